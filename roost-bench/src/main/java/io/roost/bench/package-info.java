@@ -1,0 +1,5 @@
+/** Workload generator, load driver, cache simulator and microbenchmarks. */
+@NullMarked
+package io.roost.bench;
+
+import org.jspecify.annotations.NullMarked;

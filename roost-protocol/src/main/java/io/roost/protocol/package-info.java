@@ -1,0 +1,5 @@
+/** Expressions, error codes, wire frames and placement. */
+@NullMarked
+package io.roost.protocol;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The page cache, its policy and prefetch. */
+@NullMarked
+package io.roost.query.cache;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Input formats, publish guards and the writer service. */
+@NullMarked
+package io.roost.writer;
+
+import org.jspecify.annotations.NullMarked;
