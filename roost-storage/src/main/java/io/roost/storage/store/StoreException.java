@@ -1,0 +1,50 @@
+package io.roost.storage.store;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import org.jspecify.annotations.Nullable;
+
+/** A failed store request. Transient kinds have the code {@code store_unavailable}. */
+public final class StoreException extends RoostException {
+  /** The cause, which tells the caller what is safe to do next. */
+  public enum Kind {
+    /** The object or multipart upload does not exist. */
+    NOT_FOUND,
+    /** The object is shorter than the requested range. */
+    INVALID_RANGE,
+    /** 412: this attempt was not applied, though an earlier attempt may have been. */
+    PRECONDITION_FAILED,
+    /** 409: a concurrent conditional write interfered. Transient. */
+    CONFLICT,
+    /** 503 SlowDown or 429. Transient. */
+    THROTTLED,
+    /** A timeout, I/O error or 5xx. Transient; the outcome of a write is unknown. */
+    UNAVAILABLE,
+    /** Bad credentials, a missing bucket or another error that a retry does not resolve. */
+    REJECTED;
+
+    /** Returns whether repeating the same request may succeed. */
+    public boolean isTransient() {
+      return this == CONFLICT || this == THROTTLED || this == UNAVAILABLE;
+    }
+  }
+
+  private final Kind kind;
+
+  public StoreException(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public StoreException(Kind kind, String message, @Nullable Throwable cause) {
+    super(kind.isTransient() ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.INTERNAL, message, cause);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  public boolean isTransient() {
+    return kind.isTransient();
+  }
+}
