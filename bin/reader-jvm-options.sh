@@ -1,0 +1,40 @@
+# shellcheck shell=bash
+# Sourced by bin/roost for `roost reader`, with the command's arguments in "$@". Derives the JVM's
+# limits from --memory-limit and leaves them in the array reader_jvm_options. MemoryPlan divides the rest.
+
+# Prints --memory-limit in MiB. A malformed value prints the default: the command reports the error.
+get_memory_limit_mib() {
+  local value=${ROOST_MEMORY_LIMIT:-} previous='' argument
+  for argument in "$@"; do
+    if [[ $previous == --memory-limit ]]; then value=$argument; fi
+    if [[ $argument == --memory-limit=* ]]; then value=${argument#*=}; fi
+    previous=$argument
+  done
+  if [[ $value =~ ^([0-9]{1,7})[Gg]([Ii][Bb])?$ ]]; then
+    echo $((10#${BASH_REMATCH[1]} * 1024))
+  elif [[ $value =~ ^([0-9]{1,7})[Mm]([Ii][Bb])?$ ]]; then
+    echo $((10#${BASH_REMATCH[1]}))
+  else
+    echo 1024
+  fi
+}
+
+memory_limit_mib=$(get_memory_limit_mib "$@")
+heap_mib=$(((52 + memory_limit_mib / 18) / 2 * 2))
+network_mib=$((8 + memory_limit_mib / 128))
+
+# shellcheck disable=SC2034
+reader_jvm_options=(
+  "-Xms${heap_mib}m" "-Xmx${heap_mib}m" "-Xmn$((heap_mib / 5))m"
+  -XX:+UseSerialGC -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
+  -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k
+  -XX:TrimNativeHeapInterval=1000 -XX:+PerfDisableSharedMem
+  "-XX:MaxDirectMemorySize=$((memory_limit_mib + network_mib))m"
+  "-Dio.netty.maxDirectMemory=$((network_mib * 1024 * 1024))"
+  -Dio.netty.allocator.type=pooled -Dio.netty.allocator.maxOrder=5
+  -Dio.netty.leakDetection.level=disabled -Dio.netty.jfr.enabled=false
+  -Djdk.nio.maxCachedBufferSize=131072
+)
+
+# glibc otherwise keeps freed memory in up to eight arenas per core.
+export MALLOC_ARENA_MAX=2

@@ -1,0 +1,59 @@
+package io.roost.query.memory;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+
+/**
+ * Divides the limit on a reader's resident memory. The cache gets what the other budgets leave.
+ *
+ * @param limitBytes the limit for the whole process
+ * @param heapBytes the Java heap, which {@code bin/reader-jvm-options.sh} derives from the limit
+ * @param runtimeBytes the JVM outside its heap: libraries, classes, compiled code, compiler arenas
+ *     and thread stacks
+ * @param networkBytes off-heap connection buffers
+ * @param fetchBytes off-heap buffers of store reads and scan windows
+ * @param cacheBytes off-heap cached pages
+ */
+public record MemoryPlan(
+    long limitBytes,
+    long heapBytes,
+    long runtimeBytes,
+    long networkBytes,
+    long fetchBytes,
+    long cacheBytes) {
+  private static final long MIB = 1 << 20;
+  private static final long MIN_CACHE_BYTES = 8 * MIB;
+
+  /**
+   * Returns the plan for a process with the given heap and network budgets.
+   *
+   * @throws RoostException {@code invalid_argument} if too little is left for the cache
+   */
+  public static MemoryPlan create(
+      long limitBytes, long heapBytes, long networkBytes, long cacheLimitBytes) {
+    if (cacheLimitBytes < MIN_CACHE_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--cache-limit must be at least %d MiB, but is %d bytes"
+              .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
+    }
+    long runtimeBytes = 100 * MIB + limitBytes / 64;
+    long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
+    long overheadBytes = heapBytes + runtimeBytes + networkBytes + fetchBytes;
+    if (limitBytes - overheadBytes < MIN_CACHE_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("--memory-limit of %d MiB leaves no cache: the JVM and buffers need %d MiB, including a"
+                  + " heap of %d MiB. Raise the limit, or lower -Xmx if you set it.")
+              .formatted(limitBytes / MIB, overheadBytes / MIB, heapBytes / MIB));
+    }
+    long cacheBytes = Math.min(limitBytes - overheadBytes, cacheLimitBytes) / MIB * MIB;
+    return new MemoryPlan(
+        limitBytes, heapBytes, runtimeBytes, networkBytes, fetchBytes, cacheBytes);
+  }
+
+  /** Returns the share of the heap that the cache's page directories and statistics may use. */
+  public long getCacheMetadataBytes() {
+    return 8 * MIB + cacheBytes / 100;
+  }
+}
