@@ -16,6 +16,7 @@
     <module>roost-devstore</module>
     <module>roost-storage</module>
     <module>roost-query</module>
+    <module>roost-server</module>
     <module>roost-reader</module>
     <module>roost-writer</module>
     <module>roost-bench</module>

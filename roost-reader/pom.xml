@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.roost</groupId>
-      <artifactId>roost-client</artifactId>
+      <artifactId>roost-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

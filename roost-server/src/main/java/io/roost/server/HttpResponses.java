@@ -1,0 +1,87 @@
+package io.roost.server;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Builds the JSON and error responses of the HTTP API. */
+public final class HttpResponses {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private HttpResponses() {}
+
+  public static FullHttpResponse create(
+      HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    return response;
+  }
+
+  /** Returns a 200 response with one JSON object, whose properties {@code writer} writes. */
+  public static FullHttpResponse createJson(Consumer<JsonGenerator> writer) {
+    return create(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, encodeObject(writer));
+  }
+
+  public static FullHttpResponse createError(RoostException error) {
+    return createError(error, _ -> {});
+  }
+
+  /** Returns an error response whose body also has the properties that {@code writer} writes. */
+  public static FullHttpResponse createError(RoostException error, Consumer<JsonGenerator> writer) {
+    ErrorCode code = error.getCode();
+    FullHttpResponse response =
+        createJson(json -> {
+          json.writeStringProperty("code", code.getWireName());
+          json.writeStringProperty("message", error.getMessage());
+          if (code.isRetryable()) {
+            json.writeNumberProperty("retry_after_ms", error.getRetryAfterMillis());
+          }
+          if (!error.getVersions().isEmpty()) {
+            writeVersions(json, error.getVersions());
+          }
+          writer.accept(json);
+        });
+    if (code.isRetryable()) {
+      int seconds = Math.ceilDiv(error.getRetryAfterMillis(), 1000);
+      response.headers().addInt(HttpHeaderNames.RETRY_AFTER, seconds);
+    } else if (code == ErrorCode.UNAUTHENTICATED) {
+      response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response.setStatus(HttpResponseStatus.valueOf(code.getHttpStatus()));
+  }
+
+  /** Writes the property {@code versions}. */
+  public static void writeVersions(JsonGenerator json, Map<String, Long> versions) {
+    json.writeObjectPropertyStart("versions");
+    versions.forEach(json::writeNumberProperty);
+    json.writeEndObject();
+  }
+
+  /** Returns one JSON object and a line feed as UTF-8. */
+  public static byte[] encodeObject(Consumer<JsonGenerator> writer) {
+    var body = new ByteArrayOutputStream(128);
+    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
+      json.writeStartObject();
+      writer.accept(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
+    return body.toByteArray();
+  }
+}
