@@ -1,0 +1,26 @@
+package io.roost.storage.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** The kinds of metadata record. Each starts with its magic number and {@link #VERSION}. */
+enum Format {
+  POINTER("RPTR"),
+  HISTORY("RHIS"),
+  HEAD("RHED"),
+  SNAPSHOT_BLOCK("RSNP");
+
+  static final int VERSION = 1;
+
+  private final int magic;
+
+  Format(String magic) {
+    this.magic = ByteBuffer.wrap(magic.getBytes(UTF_8)).order(ByteOrder.LITTLE_ENDIAN).getInt();
+  }
+
+  int getMagic() {
+    return magic;
+  }
+}

@@ -1,0 +1,47 @@
+package io.roost.storage.metadata;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+
+/**
+ * The safeguards stored with a segment.
+ *
+ * @param maxRemovedShare the largest share of the base version's ids that one version may remove: 0
+ *     makes the segment grow-only and 1 allows anything
+ * @param retention how long a replaced version is kept, if longer than the collector's setting
+ */
+public record SegmentPolicy(double maxRemovedShare, Duration retention) {
+  private static final Duration MAX_RETENTION = Duration.ofDays(3650);
+
+  /** The policy of a segment that was never given one. */
+  public static final SegmentPolicy DEFAULT = new SegmentPolicy(1, Duration.ZERO);
+
+  public SegmentPolicy {
+    if (!(maxRemovedShare >= 0 && maxRemovedShare <= 1)) {
+      throw new IllegalArgumentException("maxRemovedShare must be from 0 to 1: " + maxRemovedShare);
+    }
+    if (retention.isNegative() || retention.compareTo(MAX_RETENTION) > 0) {
+      throw new IllegalArgumentException(
+          "retention must be from 0 to " + MAX_RETENTION.toDays() + " days: " + retention);
+    }
+    retention = Duration.ofMillis(retention.toMillis());
+  }
+
+  /** Returns how many of a version's {@code cardinality} ids its successor may remove. */
+  public long getMaxRemovedCount(long cardinality) {
+    // Decimal arithmetic: in binary floating point, 0.29 * 100 is below 29.
+    return BigDecimal.valueOf(maxRemovedShare)
+        .multiply(BigDecimal.valueOf(cardinality))
+        .longValue();
+  }
+
+  void write(RecordEncoder encoder) {
+    encoder.writeLong(Double.doubleToLongBits(maxRemovedShare));
+    encoder.writeVarint(retention.toMillis());
+  }
+
+  static SegmentPolicy read(RecordDecoder decoder) {
+    return new SegmentPolicy(
+        Double.longBitsToDouble(decoder.readLong()), Duration.ofMillis(decoder.readVarint()));
+  }
+}

@@ -1,0 +1,109 @@
+package io.roost.storage.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.storage.SegmentVersion;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permanent record of one version. It outlives the version's object.
+ *
+ * @param data the version's object, or null for a tombstone
+ * @param publishedAt the publisher's wall clock, for audits only
+ * @param source a description of where the ids came from
+ * @param notes free-form annotations, and the guards that the load overrode
+ */
+public record VersionRecord(
+    String segment,
+    long version,
+    @Nullable SegmentVersion data,
+    String loadId,
+    Instant publishedAt,
+    String source,
+    Map<String, String> notes) {
+  private static final String PREFIX = "history/";
+
+  public VersionRecord {
+    if (version < 1) {
+      throw new IllegalArgumentException("version must be at least 1: " + version);
+    }
+    notes = Collections.unmodifiableMap(new TreeMap<>(notes));
+  }
+
+  public boolean isDeleted() {
+    return data == null;
+  }
+
+  /** Returns the number of ids, which is 0 for a tombstone. */
+  public long getCardinality() {
+    return data == null ? 0 : data.object().cardinality();
+  }
+
+  /** Returns the key that holds a record once it has left the pointer's short history. */
+  public static String getKey(String segment, long version) {
+    return PREFIX + segment + "/versions/" + version;
+  }
+
+  /** Returns the key of the record's second copy, which makes a load id look-up one request. */
+  public static String getLoadKey(String segment, String loadId) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(loadId.getBytes(UTF_8));
+      return PREFIX + segment + "/loads/" + HexFormat.of().formatHex(hash);
+    } catch (NoSuchAlgorithmException missing) {
+      throw new IllegalStateException("the Java runtime lacks SHA-256", missing);
+    }
+  }
+
+  public byte[] encode() {
+    RecordEncoder encoder = new RecordEncoder(Format.HISTORY);
+    encoder.writeString(segment);
+    write(encoder);
+    return encoder.finish();
+  }
+
+  /** Decodes the object at {@code key}. A valid record that belongs to another key is corrupt. */
+  public static VersionRecord decode(String key, byte[] bytes) {
+    VersionRecord record =
+        RecordDecoder.decode(
+            Format.HISTORY, key, bytes, decoder -> read(decoder, decoder.readString()));
+    if (!key.equals(getKey(record.segment, record.version))
+        && !key.equals(getLoadKey(record.segment, record.loadId))) {
+      throw RecordDecoder.createCorruptionError(
+          key, "it holds the record of " + record.segment + "@" + record.version);
+    }
+    return record;
+  }
+
+  void write(RecordEncoder encoder) {
+    encoder.writeVarint(version);
+    SegmentVersionCodec.write(encoder, data);
+    encoder.writeString(loadId);
+    encoder.writeLong(publishedAt.toEpochMilli());
+    encoder.writeString(source);
+    encoder.writeVarint(notes.size());
+    notes.forEach((name, value) -> {
+      encoder.writeString(name);
+      encoder.writeString(value);
+    });
+  }
+
+  static VersionRecord read(RecordDecoder decoder, String segment) {
+    long version = decoder.readVarint();
+    SegmentVersion data = SegmentVersionCodec.read(decoder, segment, version);
+    String loadId = decoder.readString();
+    Instant publishedAt = Instant.ofEpochMilli(decoder.readLong());
+    String source = decoder.readString();
+    Map<String, String> notes = new TreeMap<>();
+    for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
+      notes.put(decoder.readString(), decoder.readString());
+    }
+    return new VersionRecord(segment, version, data, loadId, publishedAt, source, notes);
+  }
+}
