@@ -1,0 +1,93 @@
+package io.roost.bitmap;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+
+/** A whole segment object in memory, with every byte verified. Thread-safe. */
+public final class SegmentObject implements IdSet {
+  private final ObjectDescriptor descriptor;
+  private final PageDirectory directory;
+  private final MemorySegment bytes;
+
+  private SegmentObject(ObjectDescriptor descriptor, PageDirectory directory, MemorySegment bytes) {
+    this.descriptor = descriptor;
+    this.directory = directory;
+    this.bytes = bytes;
+  }
+
+  /**
+   * Verifies an object. The result reads {@code bytes} in place, so they must not change.
+   *
+   * @throws CorruptDataException if any byte does not match {@code descriptor}
+   */
+  public static SegmentObject parse(ObjectDescriptor descriptor, MemorySegment bytes) {
+    if (bytes.byteSize() != descriptor.length()
+        || Integer.compareUnsigned(descriptor.directoryOffset(), descriptor.length()) > 0) {
+      throw new CorruptDataException(
+          "object of %d bytes does not match %s".formatted(bytes.byteSize(), descriptor));
+    }
+    var directory = PageDirectory.parse(descriptor, bytes.asSlice(descriptor.directoryOffset()));
+    verifyBytes("header", bytes, 0, ObjectFormat.encodeHeader());
+    verifyBytes(
+        "footer",
+        bytes,
+        descriptor.length() - ObjectFormat.FOOTER_LENGTH,
+        ObjectFormat.encodeFooter(descriptor));
+    for (int i = 0; i < directory.getPageCount(); i++) {
+      Page.verify(bytes, directory.getOffset(i), directory.getLength(i), directory.getChecksum(i));
+    }
+    return new SegmentObject(descriptor, directory, bytes);
+  }
+
+  /** Encodes {@code ids} as an object on the heap. */
+  public static SegmentObject encode(IdSet ids) {
+    var output = new ByteArrayOutputStream();
+    try {
+      ObjectDescriptor descriptor = ObjectEncoder.encode(ids, output);
+      return parse(descriptor, MemorySegment.ofArray(output.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public ObjectDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public PageDirectory getDirectory() {
+    return directory;
+  }
+
+  public MemorySegment getBytes() {
+    return bytes;
+  }
+
+  /** Returns whether the set holds the unsigned {@code id}. */
+  public boolean contains(int id) {
+    int pageIndex = directory.findPage(id >>> 16);
+    return pageIndex >= 0 && Page.contains(bytes, directory.getOffset(pageIndex), id);
+  }
+
+  @Override
+  public long getCardinality() {
+    return descriptor.cardinality();
+  }
+
+  @Override
+  public void writeTo(ChunkSink sink) throws IOException {
+    var decoder = new PageDecoder();
+    for (int i = 0; i < directory.getPageCount(); i++) {
+      decoder.writePage(bytes, directory.getOffset(i), sink);
+    }
+  }
+
+  private static void verifyBytes(String name, MemorySegment bytes, int offset, byte[] expected) {
+    long index = bytes.asSlice(offset, expected.length).mismatch(MemorySegment.ofArray(expected));
+    if (index >= 0) {
+      throw new CorruptDataException(
+          "object %s is corrupt at offset %d".formatted(name, offset + index));
+    }
+  }
+}
