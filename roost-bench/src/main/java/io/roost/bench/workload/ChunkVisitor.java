@@ -1,0 +1,16 @@
+package io.roost.bench.workload;
+
+/**
+ * Receives the non-empty chunks of a segment by ascending key. The arrays are reused after a call
+ * returns.
+ */
+public interface ChunkVisitor {
+  int WORDS_PER_CHUNK = 1024;
+  int IDS_PER_CHUNK = 65_536;
+
+  /** Receives the ascending low 16 bits of a chunk's members. */
+  void visitValues(int key, char[] values, int valueCount);
+
+  /** Receives a chunk as a bitmap. */
+  void visitWords(int key, long[] words);
+}
