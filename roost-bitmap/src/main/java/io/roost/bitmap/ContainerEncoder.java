@@ -20,11 +20,22 @@ final class ContainerEncoder implements ChunkSink {
   private static final int MIN_BULK_COPY_COUNT = 16;
 
   private final Output output;
+  private final boolean runsAllowed;
   private final long[] scratchWords = new long[Chunks.WORD_COUNT];
   private int previousKey = -1;
 
   ContainerEncoder(Output output) {
+    this(output, true);
+  }
+
+  private ContainerEncoder(Output output, boolean runsAllowed) {
     this.output = output;
+    this.runsAllowed = runsAllowed;
+  }
+
+  /** Returns an encoder that writes only array and bitmap containers. */
+  static ContainerEncoder withoutRuns(Output output) {
+    return new ContainerEncoder(output, false);
   }
 
   /** Starts another sequence of ascending keys. */
@@ -43,7 +54,7 @@ final class ContainerEncoder implements ChunkSink {
       return;
     }
     int runCount = Chunks.countRuns(words);
-    ContainerType type = ContainerType.chooseType(cardinality, runCount);
+    ContainerType type = chooseType(cardinality, runCount);
     ByteBuffer buffer =
         output.reserveContainer(key, type, cardinality, type.getLength(cardinality, runCount));
     switch (type) {
@@ -60,7 +71,7 @@ final class ContainerEncoder implements ChunkSink {
       return;
     }
     int runCount = Chunks.countRuns(values, count);
-    ContainerType type = ContainerType.chooseType(count, runCount);
+    ContainerType type = chooseType(count, runCount);
     ByteBuffer buffer = output.reserveContainer(key, type, count, type.getLength(count, runCount));
     switch (type) {
       case ARRAY -> putArray(buffer, values, count);
@@ -71,6 +82,12 @@ final class ContainerEncoder implements ChunkSink {
       }
       case RUN -> putRuns(buffer.putChar((char) runCount), values, count);
     }
+  }
+
+  private ContainerType chooseType(int cardinality, int runCount) {
+    return runsAllowed
+        ? ContainerType.chooseType(cardinality, runCount)
+        : ContainerType.of(false, cardinality);
   }
 
   private void advanceKey(int key) {

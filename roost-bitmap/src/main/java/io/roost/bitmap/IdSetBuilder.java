@@ -1,0 +1,217 @@
+package io.roost.bitmap;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects unsigned ids, in any order and with repeats, from any number of threads.
+ *
+ * <p>A chunk takes at most 8 KiB of heap however often its ids repeat, so no set needs more than
+ * about 516 MiB.
+ *
+ * <p>Invariant: a chunk is accessed only under the lock of its stripe. The stripe is the low byte
+ * of the chunk key, so ids crowded into a narrow range still spread over many locks. A batch is
+ * grouped by stripe first and takes each lock once, which lets its cache misses overlap.
+ */
+public final class IdSetBuilder {
+  /** The batch size at which {@link #addAll(int[], int, int)} is fastest. */
+  public static final int BATCH_SIZE = 1 << 16;
+
+  private static final int STRIPE_COUNT = 256;
+
+  /** Below this many added ids, {@link #build} stays on the calling thread. */
+  private static final int MIN_PARALLEL_ID_COUNT = 1 << 20;
+
+  private final @Nullable MutableChunk[] chunks = new MutableChunk[Chunks.KEY_COUNT];
+  private final Object[] locks = new Object[STRIPE_COUNT];
+  private final LongAdder batchedIdCount = new LongAdder();
+  private final AtomicBoolean built = new AtomicBoolean();
+
+  public IdSetBuilder() {
+    Arrays.setAll(locks, _ -> new Object());
+  }
+
+  /** Adds one id. Batches are many times faster. */
+  public void add(int id) {
+    updateChunk(id >>> 16, chunk -> chunk.addValue((char) id));
+  }
+
+  /** Adds {@code count} ids from index {@code offset} on. The array is not changed or retained. */
+  public void addAll(int[] ids, int offset, int count) {
+    Objects.checkFromIndexSize(offset, count, ids.length);
+    batchedIdCount.add(count);
+    int[] groupedIds = new int[Math.min(count, BATCH_SIZE)];
+    for (int remaining = count; remaining > 0; remaining -= BATCH_SIZE) {
+      int start = offset + count - remaining;
+      addBatch(ids, start, start + Math.min(remaining, BATCH_SIZE), groupedIds);
+    }
+  }
+
+  /** Adds every id of {@code ids}. */
+  public void addAll(IdSet ids) throws IOException {
+    ids.writeTo(asSink());
+  }
+
+  /** Returns a thread-safe sink that adds the chunks that it receives, in any key order. */
+  public ChunkSink asSink() {
+    return new ChunkSink() {
+      @Override
+      public void writeWords(int key, long[] words) {
+        updateChunk(key, chunk -> chunk.addWords(words));
+      }
+
+      @Override
+      public void writeValues(int key, char[] values, int count) {
+        updateChunk(
+            key,
+            chunk -> {
+              for (int i = 0; i < count; i++) {
+                chunk.addValue(values[i]);
+              }
+            });
+      }
+    };
+  }
+
+  /** Removes every id of {@code ids} from the ids added so far. */
+  public void removeAll(IdSet ids) throws IOException {
+    ids.writeTo(
+        new ChunkSink() {
+          private final long[] scratchWords = new long[Chunks.WORD_COUNT];
+
+          @Override
+          public void writeWords(int key, long[] words) {
+            updateChunk(key, chunk -> chunk.removeWords(words));
+          }
+
+          @Override
+          public void writeValues(int key, char[] values, int count) {
+            Arrays.fill(scratchWords, 0);
+            Chunks.setBits(scratchWords, values, count);
+            writeWords(key, scratchWords);
+          }
+        });
+  }
+
+  /** Returns the set, which takes over the builder's memory. Later changes to the builder throw. */
+  public IdSet build() {
+    if (built.getAndSet(true)) {
+      throw createBuiltException();
+    }
+    IntStream stripes = IntStream.range(0, STRIPE_COUNT);
+    if (batchedIdCount.sum() >= MIN_PARALLEL_ID_COUNT) {
+      return new BuiltSet(
+          chunks,
+          stripes.parallel().mapToLong(i -> normalizeStripe(i, new long[Chunks.WORD_COUNT])).sum());
+    }
+    long[] scratchWords = new long[Chunks.WORD_COUNT];
+    return new BuiltSet(chunks, stripes.mapToLong(i -> normalizeStripe(i, scratchWords)).sum());
+  }
+
+  private void addBatch(int[] ids, int start, int end, int[] groupedIds) {
+    // After the counting sort, stripe s occupies bounds[s] until bounds[s + 1].
+    int[] bounds = new int[STRIPE_COUNT + 2];
+    for (int i = start; i < end; i++) {
+      bounds[getStripe(ids[i] >>> 16) + 2]++;
+    }
+    for (int i = 1; i < bounds.length; i++) {
+      bounds[i] += bounds[i - 1];
+    }
+    for (int i = start; i < end; i++) {
+      groupedIds[bounds[getStripe(ids[i] >>> 16) + 1]++] = ids[i];
+    }
+    // A random odd stride visits every stripe, and keeps threads from queueing behind each other.
+    int stripe = ThreadLocalRandom.current().nextInt(STRIPE_COUNT);
+    int stride = ThreadLocalRandom.current().nextInt(STRIPE_COUNT) | 1;
+    for (int i = 0; i < STRIPE_COUNT; i++, stripe = getStripe(stripe + stride)) {
+      if (bounds[stripe] < bounds[stripe + 1]) {
+        addToStripe(stripe, groupedIds, bounds[stripe], bounds[stripe + 1]);
+      }
+    }
+  }
+
+  private void addToStripe(int stripe, int[] ids, int start, int end) {
+    synchronized (locks[stripe]) {
+      checkNotBuilt();
+      for (int i = start; i < end; i++) {
+        getOrCreateChunk(ids[i] >>> 16).addValue((char) ids[i]);
+      }
+    }
+  }
+
+  private void updateChunk(int key, Consumer<MutableChunk> update) {
+    Objects.checkIndex(key, Chunks.KEY_COUNT);
+    synchronized (locks[getStripe(key)]) {
+      checkNotBuilt();
+      update.accept(getOrCreateChunk(key));
+    }
+  }
+
+  private long normalizeStripe(int stripe, long[] scratchWords) {
+    long cardinality = 0;
+    synchronized (locks[stripe]) {
+      for (int key = stripe; key < Chunks.KEY_COUNT; key += STRIPE_COUNT) {
+        MutableChunk chunk = chunks[key];
+        if (chunk != null) {
+          cardinality += chunk.normalizeValues(scratchWords);
+        }
+      }
+    }
+    return cardinality;
+  }
+
+  private MutableChunk getOrCreateChunk(int key) {
+    MutableChunk chunk = chunks[key];
+    if (chunk == null) {
+      chunk = new MutableChunk();
+      chunks[key] = chunk;
+    }
+    return chunk;
+  }
+
+  private static int getStripe(int key) {
+    return key & (STRIPE_COUNT - 1);
+  }
+
+  private void checkNotBuilt() {
+    if (built.get()) {
+      throw createBuiltException();
+    }
+  }
+
+  private static IllegalStateException createBuiltException() {
+    return new IllegalStateException("build() was already called on this builder");
+  }
+
+  private static final class BuiltSet implements IdSet {
+    private final @Nullable MutableChunk[] chunks;
+    private final long cardinality;
+
+    BuiltSet(@Nullable MutableChunk[] chunks, long cardinality) {
+      this.chunks = chunks;
+      this.cardinality = cardinality;
+    }
+
+    @Override
+    public long getCardinality() {
+      return cardinality;
+    }
+
+    @Override
+    public void writeTo(ChunkSink sink) throws IOException {
+      for (int key = 0; key < Chunks.KEY_COUNT; key++) {
+        MutableChunk chunk = chunks[key];
+        if (chunk != null) {
+          chunk.writeTo(key, sink);
+        }
+      }
+    }
+  }
+}

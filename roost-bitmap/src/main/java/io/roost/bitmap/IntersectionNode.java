@@ -1,0 +1,98 @@
+package io.roost.bitmap;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The ids that are in every included node and in no excluded one: a flattened chain of AND and
+ * EXCLUDING.
+ *
+ * <p>In each chunk the smallest included node is the source, and every other node that can remove
+ * an id is a filter. A sparse source is filtered as a list of values, any other as bitmap words.
+ */
+final class IntersectionNode extends EvaluationNode {
+  /** The included nodes, then the excluded ones. */
+  private final EvaluationNode[] children;
+
+  private final int includedCount;
+
+  /** Indexes into {@link #children} for the current chunk: the source, then the filters. */
+  private final int[] steps;
+
+  private int stepCount;
+
+  IntersectionNode(Scratch scratch, List<EvaluationNode> included, List<EvaluationNode> excluded) {
+    super(scratch);
+    children = Stream.concat(included.stream(), excluded.stream()).toArray(EvaluationNode[]::new);
+    includedCount = included.size();
+    steps = new int[children.length];
+  }
+
+  @Override
+  void planChunk() {
+    maxCardinality = 0;
+    full = false;
+    int sourceIndex = 0;
+    for (int i = 0; i < children.length; i++) {
+      EvaluationNode child = children[i];
+      child.planChunk();
+      if (i < includedCount ? child.maxCardinality == 0 : child.full) {
+        return;
+      }
+      if (i < includedCount && child.maxCardinality < children[sourceIndex].maxCardinality) {
+        sourceIndex = i;
+      }
+    }
+    steps[0] = sourceIndex;
+    stepCount = 1;
+    for (int i = 0; i < children.length; i++) {
+      EvaluationNode child = children[i];
+      if (i != sourceIndex && (i < includedCount ? !child.full : child.maxCardinality > 0)) {
+        steps[stepCount++] = i;
+      }
+    }
+    maxCardinality = getNode(0).maxCardinality;
+    full = stepCount == 1 && getNode(0).full;
+  }
+
+  @Override
+  int countValues() {
+    if (stepCount == 1) {
+      return getNode(0).countValues();
+    }
+    if (isSparse()) {
+      return writeValues(scratch.values);
+    }
+    return Chunks.countBits(materializeWords());
+  }
+
+  @Override
+  boolean isSparse() {
+    return getNode(0).isSparse();
+  }
+
+  @Override
+  int writeValues(char[] target) {
+    int count = getNode(0).writeValues(target);
+    for (int step = 1; step < stepCount && count > 0; step++) {
+      count = getNode(step).filterValues(target, count, isNegated(step));
+    }
+    return count;
+  }
+
+  @Override
+  void writeWords(long[] target) {
+    getNode(0).writeWords(target);
+    for (int step = 1; step < stepCount; step++) {
+      getNode(step).filterWords(target, isNegated(step));
+    }
+  }
+
+  private EvaluationNode getNode(int step) {
+    return children[steps[step]];
+  }
+
+  private boolean isNegated(int step) {
+    return steps[step] >= includedCount;
+  }
+}

@@ -1,0 +1,23 @@
+package io.roost.bitmap;
+
+import java.util.List;
+
+/** A set expression over numbered operands, the input of {@link ChunkEvaluator}. */
+public sealed interface SetExpression {
+  /** The operand {@code index}, which may appear several times in one expression. */
+  record Operand(int index) implements SetExpression {}
+
+  /** An operator applied to at least one subexpression. */
+  record Operation(SetOperator operator, List<SetExpression> operands) implements SetExpression {
+    public Operation {
+      operands = List.copyOf(operands);
+      if (operands.isEmpty()) {
+        throw new IllegalArgumentException("operands of " + operator + " must not be empty");
+      }
+    }
+
+    public Operation(SetOperator operator, SetExpression... operands) {
+      this(operator, List.of(operands));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.roost.bitmap;
+
+import java.util.List;
+
+/** The OR, or the XOR if exclusive, of any number of nodes, accumulated in one bitmap. */
+final class UnionNode extends EvaluationNode {
+  private final EvaluationNode[] children;
+  private final boolean exclusive;
+
+  /** The children that contribute to the current chunk. */
+  private final EvaluationNode[] active;
+
+  private int activeCount;
+
+  UnionNode(Scratch scratch, List<EvaluationNode> children, boolean exclusive) {
+    super(scratch);
+    this.children = children.toArray(EvaluationNode[]::new);
+    this.active = this.children.clone();
+    this.exclusive = exclusive;
+  }
+
+  @Override
+  void planChunk() {
+    activeCount = 0;
+    long cardinalitySum = 0;
+    for (EvaluationNode child : children) {
+      child.planChunk();
+      cardinalitySum += child.maxCardinality;
+      if (child.full && !exclusive) {
+        active[0] = child;
+        activeCount = 1;
+        break;
+      }
+      if (child.maxCardinality > 0) {
+        active[activeCount++] = child;
+      }
+    }
+    maxCardinality = (int) Math.min(cardinalitySum, Chunks.MAX_CARDINALITY);
+    full = activeCount == 1 && active[0].full;
+  }
+
+  @Override
+  int countValues() {
+    return activeCount == 1 ? active[0].countValues() : Chunks.countBits(materializeWords());
+  }
+
+  @Override
+  boolean isSparse() {
+    return activeCount == 1 && active[0].isSparse();
+  }
+
+  @Override
+  int writeValues(char[] target) {
+    return active[0].writeValues(target);
+  }
+
+  @Override
+  void writeWords(long[] target) {
+    active[0].writeWords(target);
+    for (int i = 1; i < activeCount; i++) {
+      if (exclusive) {
+        active[i].toggleIn(target);
+      } else {
+        active[i].addTo(target);
+      }
+    }
+  }
+}
