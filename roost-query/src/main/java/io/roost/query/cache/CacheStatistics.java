@@ -1,0 +1,12 @@
+package io.roost.query.cache;
+
+/** The cache's counters since start-up and its current sizes. Hits and misses count probes. */
+public record CacheStatistics(
+    long hitCount,
+    long missCount,
+    long cachedBytes,
+    long capacityBytes,
+    long metadataBytes,
+    long pageCount,
+    long evictionCount,
+    long prefetchedBytes) {}

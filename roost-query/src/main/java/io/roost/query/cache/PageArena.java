@@ -1,0 +1,195 @@
+package io.roost.query.cache;
+
+import static io.roost.query.cache.CachedPage.NO_LOCATION;
+import static io.roost.query.cache.SegmentCache.ABSENT;
+import static io.roost.query.cache.SegmentCache.NOT_CACHED;
+import static io.roost.query.cache.SegmentCache.PRESENT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.roost.bitmap.Chunks;
+import io.roost.bitmap.ContainerType;
+import io.roost.bitmap.Page;
+import io.roost.query.memory.OffHeapMemory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Off-heap page storage of a fixed size, read without locks or atomic writes.
+ *
+ * <p>Memory is cut into regions that are filled by bumping an offset. One region is always empty.
+ * When the open region is full, the live pages of the region with the most garbage move into the
+ * empty one, which becomes the open region. So no mix of page sizes can fragment the arena.
+ *
+ * <p>Invariant: a page's {@code location} changes before the bytes at the old location are
+ * overwritten, and a location value carries its region's generation, so it does not recur. A reader
+ * loads the location, reads the bytes, and accepts the result only if the location is still the
+ * same. Otherwise it may have read recycled memory, and discards the result or the exception.
+ */
+final class PageArena implements PageStore {
+  private static final int ADDRESS_BITS = 40;
+  private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+  private static final int MIN_REGION_BYTES = 128 << 10;
+  private static final int MAX_REGION_BYTES = 8 << 20;
+  private static final int TARGET_REGION_COUNT = 128;
+
+  private static final class Region {
+    final long address;
+    final List<CachedPage> pages = new ArrayList<>();
+    long generation;
+    int usedBytes;
+    int liveBytes;
+
+    Region(long address) {
+      this.address = address;
+    }
+  }
+
+  private final MemorySegment memory;
+  private final int regionBytes;
+  private final Region[] regions;
+  private Region openRegion;
+  private Region emptyRegion;
+
+  PageArena(long byteCount) {
+    if (byteCount < 2 * MIN_REGION_BYTES || byteCount > ADDRESS_MASK) {
+      throw new IllegalArgumentException(
+          "byteCount is %d, expected %d..%d"
+              .formatted(byteCount, 2 * MIN_REGION_BYTES, ADDRESS_MASK));
+    }
+    long nominalBytes =
+        Math.clamp(byteCount / TARGET_REGION_COUNT, MIN_REGION_BYTES, MAX_REGION_BYTES);
+    regions = new Region[(int) (byteCount / nominalBytes)];
+    regionBytes = (int) (byteCount / regions.length) & -Long.BYTES;
+    memory = OffHeapMemory.allocate(Arena.ofAuto(), byteCount);
+    for (int i = 0; i < regions.length; i++) {
+      regions[i] = new Region((long) i * regionBytes);
+    }
+    openRegion = regions[0];
+    emptyRegion = regions[1];
+  }
+
+  /** Within this capacity some region always has room for the largest page once compacted. */
+  @Override
+  public long getCapacityBytes() {
+    return (regions.length - 1L) * (regionBytes - Page.MAX_LENGTH);
+  }
+
+  @Override
+  public void addPage(CachedPage page, MemorySegment source, long offset) {
+    if (openRegion.usedBytes + page.getCachedLength() > regionBytes) {
+      compactEmptiestRegion();
+    }
+    MemorySegment.copy(source, offset, memory, getNextAddress(), page.storedLength);
+    page.bitmapOffset = findBitmapOffset(page, source, offset);
+    commitPage(page);
+  }
+
+  @Override
+  public void removePage(CachedPage page) {
+    Region region = regions[(int) ((page.location & ADDRESS_MASK) / regionBytes)];
+    page.location = NO_LOCATION;
+    region.liveBytes -= page.getCachedLength();
+    CachedPage last = region.pages.removeLast();
+    if (page.regionIndex < region.pages.size()) {
+      region.pages.set(page.regionIndex, last);
+      last.regionIndex = page.regionIndex;
+    }
+  }
+
+  @Override
+  public byte probe(CachedPage page, int id) {
+    for (long location; (location = page.location) != NO_LOCATION; ) {
+      try {
+        byte result = probeAt(page, location & ADDRESS_MASK, id);
+        if (isStillAt(page, location)) {
+          return result;
+        }
+      } catch (RuntimeException failure) {
+        if (isStillAt(page, location)) {
+          throw failure;
+        }
+      }
+    }
+    return NOT_CACHED;
+  }
+
+  @Override
+  public boolean copyPage(CachedPage page, MemorySegment destination) {
+    for (long location; (location = page.location) != NO_LOCATION; ) {
+      MemorySegment.copy(memory, location & ADDRESS_MASK, destination, 0, page.getCachedLength());
+      if (isStillAt(page, location)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private byte probeAt(CachedPage page, long address, int id) {
+    if (page.bitmapOffset != 0) {
+      // No branch depends on the loaded byte, so the DRAM misses of consecutive probes overlap.
+      int bitIndex = id - (page.firstKey << 16);
+      return (byte)
+          ((memory.get(JAVA_BYTE, address + page.bitmapOffset + (bitIndex >>> 3)) >> (id & 7)) & 1);
+    }
+    return Page.contains(memory, address, id) ? PRESENT : ABSENT;
+  }
+
+  private static boolean isStillAt(CachedPage page, long location) {
+    VarHandle.acquireFence();
+    return page.location == location;
+  }
+
+  private static byte findBitmapOffset(CachedPage page, MemorySegment source, long offset) {
+    int chunkCount = Page.getChunkCount(source, offset);
+    if (chunkCount != page.lastKey - page.firstKey + 1) {
+      return 0;
+    }
+    long firstOffset = Page.getContainerOffset(source, offset, 0);
+    for (int i = 0; i < chunkCount; i++) {
+      if (Page.getType(source, offset, i) != ContainerType.BITMAP
+          || Page.getContainerOffset(source, offset, i)
+              != firstOffset + (long) i * Chunks.BITMAP_LENGTH) {
+        return 0;
+      }
+    }
+    return (byte) (firstOffset - offset);
+  }
+
+  private long getNextAddress() {
+    return openRegion.address + openRegion.usedBytes;
+  }
+
+  /** Publishes the bytes that were just written at {@link #getNextAddress} as the page's. */
+  private void commitPage(CachedPage page) {
+    page.location = (openRegion.generation << ADDRESS_BITS) | getNextAddress();
+    page.regionIndex = openRegion.pages.size();
+    openRegion.pages.add(page);
+    openRegion.usedBytes += page.getCachedLength();
+    openRegion.liveBytes += page.getCachedLength();
+  }
+
+  private void compactEmptiestRegion() {
+    Region source = openRegion;
+    for (Region region : regions) {
+      if (region.liveBytes < source.liveBytes && region.address != emptyRegion.address) {
+        source = region;
+      }
+    }
+    openRegion = emptyRegion;
+    emptyRegion = source;
+    // Orders the earlier changes of locations before the writes that recycle their memory.
+    VarHandle.storeStoreFence();
+    for (CachedPage page : source.pages) {
+      MemorySegment.copy(
+          memory, page.location & ADDRESS_MASK, memory, getNextAddress(), page.getCachedLength());
+      commitPage(page);
+    }
+    source.pages.clear();
+    source.usedBytes = 0;
+    source.liveBytes = 0;
+    source.generation++;
+  }
+}
