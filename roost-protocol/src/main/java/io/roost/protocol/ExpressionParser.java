@@ -1,0 +1,206 @@
+package io.roost.protocol;
+
+import static io.roost.protocol.Arguments.createError;
+import static io.roost.protocol.Arguments.quoteValue;
+
+import io.roost.protocol.Expression.Node;
+import io.roost.protocol.Expression.Operand;
+import io.roost.protocol.Expression.Operation;
+import io.roost.protocol.Expression.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A recursive-descent parser for one expression.
+ *
+ * <pre>
+ * exclusion = union {EXCLUDING primary}
+ * union     = xor {OR xor}
+ * xor       = and {XOR and}
+ * and       = primary {AND primary}
+ * primary   = "(" exclusion ")" | name ["@" ["&gt;="] version]
+ * </pre>
+ */
+final class ExpressionParser {
+  private static final String WHITESPACE = " \t\r\n";
+  private static final String DELIMITERS = WHITESPACE + "()";
+
+  private final String text;
+  private final List<Segment> segments = new ArrayList<>();
+
+  /** The current token, which is empty at the end of the text. */
+  private String token = "";
+
+  private int tokenOffset;
+  private int depth;
+  private int operandCount;
+
+  ExpressionParser(String text) {
+    this.text = text;
+  }
+
+  Expression parseExpression() {
+    if (text.length() > Expression.MAX_LENGTH) {
+      throw createError(
+          "expression has " + text.length() + " characters; the limit is " + Expression.MAX_LENGTH);
+    }
+    readToken();
+    Node root = parseExclusion();
+    if (!token.isEmpty()) {
+      throw createSyntaxError("AND, XOR, OR or EXCLUDING");
+    }
+    return new Expression(text, root, segments);
+  }
+
+  private Node parseExclusion() {
+    int startOffset = tokenOffset;
+    List<Node> operands = new ArrayList<>();
+    operands.add(parseUnion());
+    while (acceptOperator(Operator.EXCLUDING)) {
+      int excludedOffset = tokenOffset;
+      operands.add(parsePrimary());
+      Operator next = Operator.findKeyword(token);
+      if (next != null && next != Operator.EXCLUDING) {
+        throw createAmbiguityError(startOffset, excludedOffset);
+      }
+    }
+    return combineOperands(Operator.EXCLUDING, operands);
+  }
+
+  private Node parseUnion() {
+    return parseChain(Operator.OR, this::parseSymmetricDifference);
+  }
+
+  private Node parseSymmetricDifference() {
+    return parseChain(Operator.XOR, this::parseIntersection);
+  }
+
+  private Node parseIntersection() {
+    return parseChain(Operator.AND, this::parsePrimary);
+  }
+
+  private Node parseChain(Operator operator, Supplier<Node> operandParser) {
+    List<Node> operands = new ArrayList<>();
+    do {
+      operands.add(operandParser.get());
+    } while (acceptOperator(operator));
+    return combineOperands(operator, operands);
+  }
+
+  private static Node combineOperands(Operator operator, List<Node> operands) {
+    return operands.size() == 1 ? operands.get(0) : new Operation(operator, List.copyOf(operands));
+  }
+
+  private Node parsePrimary() {
+    if (!token.equals("(")) {
+      return parseOperand();
+    }
+    if (++depth > Expression.MAX_DEPTH) {
+      throw createError(
+          "expression has more than " + Expression.MAX_DEPTH + " levels of parentheses");
+    }
+    readToken();
+    Node node = parseExclusion();
+    if (!token.equals(")")) {
+      throw createSyntaxError("an operator or ')'");
+    }
+    readToken();
+    depth--;
+    return node;
+  }
+
+  private Node parseOperand() {
+    if (token.isEmpty() || token.equals(")") || Operator.findKeyword(token) != null) {
+      throw createSyntaxError("a segment name or '('");
+    }
+    if (++operandCount > Expression.MAX_OPERANDS) {
+      throw createError("expression has more than " + Expression.MAX_OPERANDS + " operands");
+    }
+    var operand = new Operand(addSegment(parseSegment(token)));
+    readToken();
+    return operand;
+  }
+
+  private static Segment parseSegment(String reference) {
+    int separatorIndex = reference.indexOf('@');
+    if (separatorIndex <= 0) {
+      return new Segment(SegmentNames.checkName(reference), 0, 0);
+    }
+    String name = SegmentNames.checkName(reference.substring(0, separatorIndex));
+    boolean isMinimum = reference.startsWith("@>=", separatorIndex);
+    String digits = reference.substring(separatorIndex + (isMinimum ? 3 : 1));
+    long version =
+        Arguments.parseDecimal("version of " + name, digits, isMinimum ? 0 : 1, Long.MAX_VALUE);
+    return isMinimum ? new Segment(name, version, 0) : new Segment(name, 0, version);
+  }
+
+  private int addSegment(Segment segment) {
+    for (int i = 0; i < segments.size(); i++) {
+      if (segments.get(i).name().equals(segment.name())) {
+        segments.set(i, mergeConstraints(segments.get(i), segment));
+        return i;
+      }
+    }
+    segments.add(segment);
+    return segments.size() - 1;
+  }
+
+  private static Segment mergeConstraints(Segment first, Segment second) {
+    long minimum = Math.max(first.minimumVersion(), second.minimumVersion());
+    long pinned = Math.max(first.pinnedVersion(), second.pinnedVersion());
+    if (pinned == 0) {
+      return new Segment(first.name(), minimum, 0);
+    }
+    long otherPinned = Math.min(first.pinnedVersion(), second.pinnedVersion());
+    if (pinned < minimum || (otherPinned != 0 && otherPinned != pinned)) {
+      String other = otherPinned != 0 ? "@" + otherPinned : "@>=" + minimum;
+      throw createError(
+          "%1$s@%2$s contradicts %1$s%3$s: a query reads one version per segment"
+              .formatted(first.name(), pinned, other));
+    }
+    return new Segment(first.name(), 0, pinned);
+  }
+
+  private boolean acceptOperator(Operator operator) {
+    boolean matches = Operator.findKeyword(token) == operator;
+    if (matches) {
+      readToken();
+    }
+    return matches;
+  }
+
+  private void readToken() {
+    tokenOffset += token.length();
+    while (tokenOffset < text.length() && WHITESPACE.indexOf(text.charAt(tokenOffset)) >= 0) {
+      tokenOffset++;
+    }
+    int endOffset = tokenOffset;
+    while (endOffset < text.length() && DELIMITERS.indexOf(text.charAt(endOffset)) < 0) {
+      endOffset++;
+    }
+    boolean isParenthesis = endOffset == tokenOffset && endOffset < text.length();
+    token = text.substring(tokenOffset, isParenthesis ? endOffset + 1 : endOffset);
+  }
+
+  private RoostException createAmbiguityError(int startOffset, int excludedOffset) {
+    int operatorOffset = tokenOffset;
+    readToken();
+    parseUnion();
+    String left = text.substring(startOffset, excludedOffset);
+    String excluded = text.substring(excludedOffset, operatorOffset).strip();
+    String right = text.substring(operatorOffset, tokenOffset).strip();
+    return createError(
+        "expression is ambiguous: write "
+            + quoteValue("(" + left + excluded + ") " + right)
+            + " or "
+            + quoteValue(left + "(" + excluded + " " + right + ")"));
+  }
+
+  private RoostException createSyntaxError(String expected) {
+    String actual = token.isEmpty() ? "the end of the expression" : quoteValue(token);
+    return createError(
+        "expected %s at offset %s of expression %s, got %s"
+            .formatted(expected, tokenOffset, quoteValue(text), actual));
+  }
+}
