@@ -1,0 +1,111 @@
+package io.roost.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.IdRange;
+
+/** The frame header, and the field encodings that requests and replies share. */
+public final class Frames {
+  /** The first byte of every frame. It starts no HTTP, RESP or TLS message. */
+  public static final byte MAGIC = (byte) 0xB7;
+
+  public static final int PROTOCOL_VERSION = 1;
+  public static final int HEADER_LENGTH = 16;
+  public static final int MAX_RANGE_COUNT = 1 << 16;
+
+  /** Holds the longest expression with its versions and {@link #MAX_RANGE_COUNT} ranges. */
+  public static final int MAX_REQUEST_PAYLOAD_LENGTH = 640 << 10;
+
+  public static final int MAX_REPLY_PAYLOAD_LENGTH = 2 << 20;
+
+  static final int EXACT_VERSIONS_FLAG = 1;
+  static final int NO_FORWARD_FLAG = 2;
+  static final int RANGE_LENGTH = 2 * Integer.BYTES;
+
+  private static final int TYPE_OFFSET = 1;
+  private static final int FLAGS_OFFSET = 2;
+  private static final int REQUEST_ID_OFFSET = 4;
+  private static final int MEMBER_LIST_HASH_OFFSET = 8;
+  private static final int PAYLOAD_LENGTH_OFFSET = 12;
+  private static final int MAX_STRING_LENGTH = 4096;
+  private static final FrameType[] TYPES = FrameType.values();
+
+  private Frames() {}
+
+  /**
+   * Returns the length of the frame at the reader index, or 0 if the frame is incomplete.
+   *
+   * @throws io.roost.protocol.RoostException if the header is invalid
+   */
+  public static int getFrameLength(ByteBuf input, int maxPayloadLength) {
+    int offset = input.readerIndex();
+    if (input.isReadable() && input.getByte(offset) != MAGIC) {
+      throw Arguments.createError(
+          "frame must start with byte 0xb7, got 0x%02x".formatted(input.getByte(offset)));
+    }
+    if (input.readableBytes() < HEADER_LENGTH) {
+      return 0;
+    }
+    Arguments.checkRange("frame type", input.getByte(offset + TYPE_OFFSET), 0, TYPES.length - 1);
+    long payloadLength = input.getUnsignedIntLE(offset + PAYLOAD_LENGTH_OFFSET);
+    Arguments.checkRange("payload length", payloadLength, 0, maxPayloadLength);
+    int frameLength = HEADER_LENGTH + (int) payloadLength;
+    return input.readableBytes() < frameLength ? 0 : frameLength;
+  }
+
+  public static FrameType getType(ByteBuf input, int frameOffset) {
+    return TYPES[input.getByte(frameOffset + TYPE_OFFSET)];
+  }
+
+  public static int getRequestId(ByteBuf input, int frameOffset) {
+    return input.getIntLE(frameOffset + REQUEST_ID_OFFSET);
+  }
+
+  public static int getMemberListHash(ByteBuf input, int frameOffset) {
+    return input.getIntLE(frameOffset + MEMBER_LIST_HASH_OFFSET);
+  }
+
+  static int getFlags(ByteBuf input, int frameOffset) {
+    return input.getUnsignedShortLE(frameOffset + FLAGS_OFFSET);
+  }
+
+  /** Appends {@code request} as one frame. */
+  public static void writeRequest(ByteBuf output, int requestId, Request<?> request) {
+    int frameOffset = beginFrame(output, request.getType(), request.getFlags(), requestId, 0);
+    request.writePayload(output);
+    endFrame(output, frameOffset);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
+  static int beginFrame(
+      ByteBuf output, FrameType type, int flags, int requestId, int memberListHash) {
+    int frameOffset = output.writerIndex();
+    output.writeByte(MAGIC).writeByte(type.ordinal()).writeShortLE(flags);
+    output.writeIntLE(requestId).writeIntLE(memberListHash).writeIntLE(0);
+    return frameOffset;
+  }
+
+  static void endFrame(ByteBuf output, int frameOffset) {
+    int payloadLength = output.writerIndex() - frameOffset - HEADER_LENGTH;
+    output.setIntLE(frameOffset + PAYLOAD_LENGTH_OFFSET, payloadLength);
+  }
+
+  static void writeString(ByteBuf output, String text) {
+    byte[] bytes = text.substring(0, Math.min(text.length(), MAX_STRING_LENGTH)).getBytes(UTF_8);
+    output.writeShortLE(bytes.length).writeBytes(bytes);
+  }
+
+  static String readString(ByteBuf input) {
+    return input.readCharSequence(input.readUnsignedShortLE(), UTF_8).toString();
+  }
+
+  static void writeRange(ByteBuf output, IdRange range) {
+    output.writeIntLE((int) range.from()).writeIntLE((int) range.to());
+  }
+
+  static IdRange readRange(ByteBuf input) {
+    return new IdRange(input.readUnsignedIntLE(), input.readUnsignedIntLE());
+  }
+}

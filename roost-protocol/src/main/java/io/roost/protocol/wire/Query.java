@@ -1,0 +1,50 @@
+package io.roost.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
+
+/**
+ * The text of a valid expression and its versions by segment index. The versions may be omitted,
+ * and 0 is no constraint. The array is not copied.
+ */
+public final class Query {
+  private final String expression;
+  private final long[] versions;
+  private final int flags;
+
+  private Query(String expression, long[] versions, int flags) {
+    Arguments.checkRange("expression length", expression.length(), 0, Expression.MAX_LENGTH);
+    this.expression = expression;
+    this.versions = versions;
+    this.flags = flags;
+  }
+
+  /** Returns a query with last-seen versions, which do not apply to pinned segments. */
+  public static Query withMinimumVersions(String expression, long... versions) {
+    return new Query(expression, versions, 0);
+  }
+
+  public static Query withExactVersions(String expression, long... versions) {
+    return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG);
+  }
+
+  /** Returns a query with exact versions that its receiver must not forward. */
+  public static Query forPeer(String expression, long... versions) {
+    return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG | Frames.NO_FORWARD_FLAG);
+  }
+
+  int getFlags() {
+    return flags;
+  }
+
+  void writeTo(ByteBuf output) {
+    output.writeShortLE(expression.length());
+    ByteBufUtil.writeAscii(output, expression);
+    output.writeShortLE(versions.length);
+    for (long version : versions) {
+      output.writeLongLE(version);
+    }
+  }
+}

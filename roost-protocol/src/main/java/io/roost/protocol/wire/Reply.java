@@ -1,0 +1,34 @@
+package io.roost.protocol.wire;
+
+/** The decoded answer to a {@link Query}, with the versions that it was computed from. */
+public final class Reply<T> implements ReplyVersions {
+  private final long[] versions;
+  private final byte[] layouts;
+  private final T value;
+
+  /** Creates a reply that owns both arrays. */
+  public Reply(long[] versions, byte[] layouts, T value) {
+    this.versions = versions;
+    this.layouts = layouts;
+    this.value = value;
+  }
+
+  public T getValue() {
+    return value;
+  }
+
+  @Override
+  public int getSegmentCount() {
+    return versions.length;
+  }
+
+  @Override
+  public long getVersionNumber(int segmentIndex) {
+    return versions[segmentIndex];
+  }
+
+  @Override
+  public int getLayout(int segmentIndex) {
+    return layouts[segmentIndex];
+  }
+}

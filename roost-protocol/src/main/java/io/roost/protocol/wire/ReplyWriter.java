@@ -1,0 +1,121 @@
+package io.roost.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.Member;
+import io.roost.protocol.ResultPage;
+import io.roost.protocol.ResultPart;
+import io.roost.protocol.RoostException;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
+public final class ReplyWriter {
+  private final IntSupplier memberListHash;
+
+  /** Creates a writer whose frames carry the current value of {@code memberListHash}. */
+  public ReplyWriter(IntSupplier memberListHash) {
+    this.memberListHash = memberListHash;
+  }
+
+  /** Answers HELLO or PING. */
+  public void writeEmpty(ByteBuf output, int requestId) {
+    Frames.endFrame(output, beginReply(output, requestId));
+  }
+
+  /** Refuses a request. Request id 0 gives the reason for closing the connection. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
+  public void writeError(ByteBuf output, int requestId, RoostException error) {
+    int frameOffset =
+        Frames.beginFrame(output, FrameType.ERROR, 0, requestId, memberListHash.getAsInt());
+    output.writeByte(error.getCode().ordinal()).writeIntLE(error.getRetryAfterMillis());
+    Frames.writeString(output, error.getMessage());
+    for (var entry : error.getVersions().entrySet()) {
+      Frames.writeString(output, entry.getKey());
+      output.writeLongLE(entry.getValue());
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writeMemberList(ByteBuf output, int requestId, List<Member> members) {
+    int frameOffset = beginReply(output, requestId);
+    for (Member member : members) {
+      Frames.writeString(output, member.id());
+      Frames.writeString(output, member.address().toString());
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writeStatus(ByteBuf output, int requestId, ReaderStatus status) {
+    int frameOffset = beginReply(output, requestId);
+    status.writeTo(output);
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writePeerMessage(ByteBuf output, int requestId, byte[] message) {
+    int frameOffset = beginReply(output, requestId);
+    Frames.endFrame(output.writeBytes(message), frameOffset);
+  }
+
+  /** Answers CONTAINS for one id. */
+  public void writeContains(ByteBuf output, int requestId, ReplyVersions versions, boolean member) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    Frames.endFrame(output.writeBoolean(member), frameOffset);
+  }
+
+  public void writeContains(
+      ByteBuf output, int requestId, ReplyVersions versions, boolean[] members) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    for (boolean member : members) {
+      output.writeBoolean(member);
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writeExplain(
+      ByteBuf output,
+      int requestId,
+      ReplyVersions versions,
+      boolean member,
+      List<Boolean> segmentMembers) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    output.writeBoolean(member);
+    segmentMembers.forEach(output::writeBoolean);
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writeCount(ByteBuf output, int requestId, ReplyVersions versions, long[] counts) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    for (long count : counts) {
+      output.writeLongLE(count);
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writePage(ByteBuf output, int requestId, ReplyVersions versions, ResultPage page) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    Frames.endFrame(output.writeLongLE(page.getNextId()).writeBytes(page.getChunks()), frameOffset);
+  }
+
+  public void writeSplit(
+      ByteBuf output, int requestId, ReplyVersions versions, List<ResultPart> parts) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    for (ResultPart part : parts) {
+      Frames.writeRange(output, part.range());
+      output.writeLongLE(part.count());
+    }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  private int beginReply(ByteBuf output, int requestId) {
+    return Frames.beginFrame(output, FrameType.REPLY, 0, requestId, memberListHash.getAsInt());
+  }
+
+  private int beginQueryReply(ByteBuf output, int requestId, ReplyVersions versions) {
+    int frameOffset = beginReply(output, requestId);
+    output.writeShortLE(versions.getSegmentCount());
+    for (int i = 0; i < versions.getSegmentCount(); i++) {
+      output.writeLongLE(versions.getVersionNumber(i)).writeByte(versions.getLayout(i));
+    }
+    return frameOffset;
+  }
+}

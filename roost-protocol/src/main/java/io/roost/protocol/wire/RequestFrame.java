@@ -1,0 +1,206 @@
+package io.roost.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A reusable view of one request in a receive buffer, valid until that buffer changes. Reading a
+ * membership request allocates nothing. Not thread-safe.
+ *
+ * <pre>{@code
+ * while (frame.readFrom(input)) { // a failure here ends the connection
+ *   frame.validatePayload();      // a failure from here on refuses only this request
+ *   switch (frame.getType()) { ... }
+ * }
+ * }</pre>
+ */
+public final class RequestFrame {
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private FrameType type = FrameType.PING;
+  private int frameOffset;
+  private int endOffset;
+  private int expressionLength;
+  private int versionCount;
+
+  /** The offset of the fields that follow the query, or of the payload if there is no query. */
+  private int bodyOffset;
+
+  /** Consumes the next frame of {@code input}, or returns false if it is incomplete. */
+  public boolean readFrom(ByteBuf input) {
+    int frameLength = Frames.getFrameLength(input, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
+    if (frameLength == 0) {
+      return false;
+    }
+    buffer = input;
+    frameOffset = input.readerIndex();
+    bodyOffset = frameOffset + Frames.HEADER_LENGTH;
+    endOffset = frameOffset + frameLength;
+    type = Frames.getType(input, frameOffset);
+    input.readerIndex(endOffset);
+    return true;
+  }
+
+  /** Checks the payload's structure, or throws {@code invalid_argument}. Call it once per frame. */
+  public void validatePayload() {
+    switch (type) {
+      case CONTAINS -> validateQuery(Integer.BYTES, 0, Ids.MAX_BATCH_SIZE);
+      case EXPLAIN -> validateQuery(Integer.BYTES, 1, 1);
+      case COUNT -> validateQuery(Frames.RANGE_LENGTH, 0, Frames.MAX_RANGE_COUNT);
+      case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
+      case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
+      case HELLO ->
+          Arguments.checkRange("protocol version", readShortField(), 1, Frames.PROTOCOL_VERSION);
+      case PING, CANCEL, MEMBER_LIST, STATUS, PEER_MESSAGE -> {}
+      case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
+    }
+  }
+
+  private void validateQuery(int elementLength, int minElementCount, int maxElementCount) {
+    expressionLength = readShortField();
+    bodyOffset += expressionLength;
+    versionCount = readShortField();
+    Arguments.checkRange("the number of versions", versionCount, 0, Expression.MAX_OPERANDS);
+    bodyOffset += versionCount * Long.BYTES;
+    int bodyLength = endOffset - bodyOffset;
+    if (bodyLength < 0 || bodyLength % elementLength != 0) {
+      throw createTruncationError();
+    }
+    Arguments.checkRange(
+        "the number of ids or ranges",
+        bodyLength / elementLength,
+        minElementCount,
+        maxElementCount);
+  }
+
+  private int readShortField() {
+    if (endOffset - bodyOffset < Short.BYTES) {
+      throw createTruncationError();
+    }
+    bodyOffset += Short.BYTES;
+    return buffer.getUnsignedShortLE(bodyOffset - Short.BYTES);
+  }
+
+  private RuntimeException createTruncationError() {
+    return Arguments.createError(type + " frame of " + getLength() + " bytes ends inside a field");
+  }
+
+  public FrameType getType() {
+    return type;
+  }
+
+  /** Returns the length of the frame, including its header. */
+  public int getLength() {
+    return endOffset - frameOffset;
+  }
+
+  public int getRequestId() {
+    return Frames.getRequestId(buffer, frameOffset);
+  }
+
+  /** Returns whether the versions are exact. Otherwise they are last-seen versions. */
+  public boolean hasExactVersions() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.EXACT_VERSIONS_FLAG) != 0;
+  }
+
+  public boolean isForwardingAllowed() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.NO_FORWARD_FLAG) == 0;
+  }
+
+  /** Returns the index of the expression's first byte in the input buffer. */
+  public int getExpressionOffset() {
+    return frameOffset + Frames.HEADER_LENGTH + Short.BYTES;
+  }
+
+  public int getExpressionLength() {
+    return expressionLength;
+  }
+
+  public String getExpressionText() {
+    return buffer.toString(getExpressionOffset(), expressionLength, UTF_8);
+  }
+
+  /** Returns the number of versions sent, which may be below the number of segments. */
+  public int getVersionCount() {
+    return versionCount;
+  }
+
+  /** Returns the version for a segment, or 0 if the request has none. */
+  public long getVersion(int segmentIndex) {
+    return segmentIndex < versionCount
+        ? buffer.getLongLE(bodyOffset - (versionCount - segmentIndex) * Long.BYTES)
+        : 0;
+  }
+
+  public long[] copyVersions() {
+    long[] versions = new long[versionCount];
+    Arrays.setAll(versions, this::getVersion);
+    return versions;
+  }
+
+  /** Returns the number of ids of CONTAINS or EXPLAIN. */
+  public int getIdCount() {
+    return (endOffset - bodyOffset) / Integer.BYTES;
+  }
+
+  public int getId(int index) {
+    return buffer.getIntLE(bodyOffset + index * Integer.BYTES);
+  }
+
+  public int[] copyIds() {
+    int[] ids = new int[getIdCount()];
+    Arrays.setAll(ids, this::getId);
+    return ids;
+  }
+
+  /** Returns the ranges of COUNT, or throws {@code invalid_argument} unless they ascend. */
+  public List<IdRange> getRanges() {
+    List<IdRange> ranges = new ArrayList<>();
+    ByteBuf body = sliceBody();
+    long minimumFrom = 0;
+    while (body.isReadable()) {
+      IdRange range = Frames.readRange(body);
+      Arguments.checkRange("from", range.from(), minimumFrom, Ids.MAX_ID);
+      minimumFrom = range.to() + 1;
+      ranges.add(range);
+    }
+    return ranges;
+  }
+
+  /** Returns the range of PAGE or SPLIT. */
+  public IdRange getRange() {
+    return Frames.readRange(sliceBody());
+  }
+
+  /** Returns the unvalidated id limit of PAGE or part count of SPLIT. */
+  public int getLimit() {
+    return buffer.getIntLE(bodyOffset + Frames.RANGE_LENGTH);
+  }
+
+  /** Returns the unvalidated byte limit of PAGE. */
+  public int getMaxBytes() {
+    return buffer.getIntLE(bodyOffset + Frames.RANGE_LENGTH + Integer.BYTES);
+  }
+
+  /** Returns the token of HELLO, which is empty if the caller has none. */
+  public String getToken() {
+    return sliceBody().toString(UTF_8);
+  }
+
+  public byte[] copyPeerMessage() {
+    return ByteBufUtil.getBytes(sliceBody());
+  }
+
+  private ByteBuf sliceBody() {
+    return buffer.slice(bodyOffset, endOffset - bodyOffset);
+  }
+}

@@ -1,0 +1,237 @@
+package io.roost.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import io.roost.protocol.Member;
+import io.roost.protocol.ResultPage;
+import io.roost.protocol.ResultPart;
+import io.roost.protocol.RoostException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Creates each kind of {@link Request}. Arrays and lists are not copied. */
+public final class Requests {
+  public static final Request<Boolean> PING = createEmpty(FrameType.PING, payload -> true);
+  public static final Request<Boolean> CANCEL = createEmpty(FrameType.CANCEL, payload -> true);
+  public static final Request<List<Member>> MEMBER_LIST =
+      createEmpty(FrameType.MEMBER_LIST, payload -> readList(payload, Requests::readMember));
+  public static final Request<ReaderStatus> STATUS =
+      createEmpty(FrameType.STATUS, ReaderStatus::readFrom);
+
+  private Requests() {}
+
+  /** Returns the first request of a connection. An empty {@code token} means none. */
+  public static Request<Boolean> createHello(String token) {
+    return new ControlRequest<>(
+        FrameType.HELLO,
+        output -> output.writeShortLE(Frames.PROTOCOL_VERSION).writeCharSequence(token, UTF_8),
+        payload -> true);
+  }
+
+  public static Request<byte[]> createPeerMessage(byte[] message) {
+    Arguments.checkRange("message length", message.length, 0, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
+    return new ControlRequest<>(
+        FrameType.PEER_MESSAGE, output -> output.writeBytes(message), ByteBufUtil::getBytes);
+  }
+
+  /** Returns a request for the membership of each unsigned id. */
+  public static Request<Reply<boolean[]>> createContains(Query query, int... ids) {
+    Ids.checkBatchSize(ids.length);
+    return new QueryRequest<>(FrameType.CONTAINS, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        for (int id : ids) {
+          output.writeIntLE(id);
+        }
+      }
+
+      @Override
+      boolean[] readValue(ByteBuf payload) {
+        checkValueLength(payload, ids.length);
+        boolean[] members = new boolean[ids.length];
+        for (int i = 0; i < members.length; i++) {
+          members[i] = payload.readBoolean();
+        }
+        return members;
+      }
+    };
+  }
+
+  /** Returns a request whose value is the expression's answer followed by each segment's. */
+  public static Request<Reply<List<Boolean>>> createExplain(Query query, int id) {
+    return new QueryRequest<>(FrameType.EXPLAIN, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        output.writeIntLE(id);
+      }
+
+      @Override
+      List<Boolean> readValue(ByteBuf payload) {
+        return readList(payload, ByteBuf::readBoolean);
+      }
+    };
+  }
+
+  /** Returns a request for one count per range. The ranges must be ascending and disjoint. */
+  public static Request<Reply<long[]>> createCount(Query query, List<IdRange> ranges) {
+    Arguments.checkRange("the number of ranges", ranges.size(), 0, Frames.MAX_RANGE_COUNT);
+    return new QueryRequest<>(FrameType.COUNT, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        ranges.forEach(range -> Frames.writeRange(output, range));
+      }
+
+      @Override
+      long[] readValue(ByteBuf payload) {
+        checkValueLength(payload, ranges.size() * Long.BYTES);
+        long[] counts = new long[ranges.size()];
+        for (int i = 0; i < counts.length; i++) {
+          counts[i] = payload.readLongLE();
+        }
+        return counts;
+      }
+    };
+  }
+
+  /** Returns a request for the first ids of the result in {@code range}. */
+  public static Request<Reply<ResultPage>> createPage(
+      Query query, IdRange range, int maxIds, int maxBytes) {
+    return new QueryRequest<>(FrameType.PAGE, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        Frames.writeRange(output, range);
+        output.writeIntLE(maxIds).writeIntLE(maxBytes);
+      }
+
+      @Override
+      ResultPage readValue(ByteBuf payload) {
+        long nextId = payload.readLongLE();
+        return new ResultPage(ByteBuffer.wrap(ByteBufUtil.getBytes(payload)), nextId);
+      }
+    };
+  }
+
+  /** Returns a request that splits the result in {@code range} into parts of nearly equal count. */
+  public static Request<Reply<List<ResultPart>>> createSplit(
+      Query query, IdRange range, int partCount) {
+    return new QueryRequest<>(FrameType.SPLIT, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        Frames.writeRange(output, range);
+        output.writeIntLE(partCount);
+      }
+
+      @Override
+      List<ResultPart> readValue(ByteBuf payload) {
+        return readList(
+            payload, input -> new ResultPart(Frames.readRange(input), input.readLongLE()));
+      }
+    };
+  }
+
+  /** Decodes the payload of an {@link FrameType#ERROR} frame. */
+  public static RoostException readError(ByteBuf payload) {
+    ErrorCode[] codes = ErrorCode.values();
+    int codeIndex = payload.readUnsignedByte();
+    ErrorCode code = codeIndex < codes.length ? codes[codeIndex] : ErrorCode.INTERNAL;
+    int retryAfterMillis = payload.readIntLE();
+    String message = Frames.readString(payload);
+    Map<String, Long> versions = new HashMap<>();
+    while (payload.isReadable()) {
+      versions.put(Frames.readString(payload), payload.readLongLE());
+    }
+    return new RoostException(code, message, retryAfterMillis, versions, null);
+  }
+
+  private static <T> Request<T> createEmpty(FrameType type, Function<ByteBuf, T> decoder) {
+    return new ControlRequest<>(type, output -> {}, decoder);
+  }
+
+  private static Member readMember(ByteBuf input) {
+    return new Member(Frames.readString(input), HostPort.parse(Frames.readString(input)));
+  }
+
+  private static <T> List<T> readList(ByteBuf payload, Function<ByteBuf, T> elementDecoder) {
+    List<T> elements = new ArrayList<>();
+    while (payload.isReadable()) {
+      elements.add(elementDecoder.apply(payload));
+    }
+    return List.copyOf(elements);
+  }
+
+  private static void checkValueLength(ByteBuf payload, int expectedLength) {
+    Arguments.checkRange("value length", payload.readableBytes(), expectedLength, expectedLength);
+  }
+
+  private record ControlRequest<T>(
+      FrameType type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder)
+      implements Request<T> {
+    @Override
+    public FrameType getType() {
+      return type;
+    }
+
+    @Override
+    public void writePayload(ByteBuf output) {
+      encoder.accept(output);
+    }
+
+    @Override
+    public T readReply(ByteBuf payload) {
+      return decoder.apply(payload);
+    }
+  }
+
+  private abstract static class QueryRequest<T> implements Request<Reply<T>> {
+    private final FrameType type;
+    private final Query query;
+
+    QueryRequest(FrameType type, Query query) {
+      this.type = type;
+      this.query = query;
+    }
+
+    abstract void writeBody(ByteBuf output);
+
+    abstract T readValue(ByteBuf payload);
+
+    @Override
+    public final FrameType getType() {
+      return type;
+    }
+
+    @Override
+    public final int getFlags() {
+      return query.getFlags();
+    }
+
+    @Override
+    public final void writePayload(ByteBuf output) {
+      query.writeTo(output);
+      writeBody(output);
+    }
+
+    @Override
+    public final Reply<T> readReply(ByteBuf payload) {
+      long[] versions = new long[payload.readUnsignedShortLE()];
+      byte[] layouts = new byte[versions.length];
+      for (int i = 0; i < versions.length; i++) {
+        versions[i] = payload.readLongLE();
+        layouts[i] = payload.readByte();
+      }
+      return new Reply<>(versions, layouts, readValue(payload));
+    }
+  }
+}
