@@ -1,0 +1,111 @@
+package io.roost.query.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.Expression;
+import io.roost.query.version.PreparedExpression;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded cache of prepared expressions, keyed by a slice of request bytes so that a hit
+ * allocates nothing.
+ *
+ * <p>An entry lies within {@link #PROBE_LENGTH} slots of its hash. Lookups read the slots without
+ * locking, which is safe because entries are immutable. Eviction ignores recency: parsing an
+ * evicted expression again is cheaper than recording every hit.
+ */
+final class ExpressionCache {
+  private static final int PROBE_LENGTH = 8;
+
+  /** The estimated heap of an entry with its resolution, and of each operand in it. */
+  private static final int ENTRY_BYTES = 200;
+
+  private static final int OPERAND_BYTES = 200;
+
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Entry(int hash, byte[] text, PreparedExpression prepared, int weight) {}
+
+  private final @Nullable Entry[] slots;
+  private final long capacityBytes;
+
+  // Guarded by the monitor.
+  private long usedBytes;
+  private int evictionIndex;
+
+  ExpressionCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    long entryCount = capacityBytes / (ENTRY_BYTES + OPERAND_BYTES);
+    this.slots =
+        new Entry[4 * Integer.highestOneBit(Math.clamp(entryCount, PROBE_LENGTH, 1 << 22))];
+  }
+
+  /** Returns the expression in {@code source[offset, offset + length)}, parsing it if needed. */
+  PreparedExpression getExpression(byte[] source, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(source, offset, length);
+    int hash = (int) checksum.getValue();
+    for (int i = 0; i < PROBE_LENGTH; i++) {
+      Entry entry = slots[getSlotIndex(hash + i)];
+      if (entry != null
+          && entry.hash == hash
+          && Arrays.equals(entry.text, 0, entry.text.length, source, offset, offset + length)) {
+        return entry.prepared;
+      }
+    }
+    return parseExpression(hash, Arrays.copyOfRange(source, offset, offset + length));
+  }
+
+  synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
+  private PreparedExpression parseExpression(int hash, byte[] text) {
+    Expression expression = Expression.parse(new String(text, UTF_8));
+    int weight =
+        ENTRY_BYTES + 3 * text.length + OPERAND_BYTES * countOperands(expression.getRoot());
+    PreparedExpression prepared = new PreparedExpression(expression);
+    addEntry(new Entry(hash, text, prepared, weight));
+    return prepared;
+  }
+
+  private synchronized void addEntry(Entry entry) {
+    int slotIndex = chooseSlotIndex(entry.hash);
+    clearSlot(slotIndex);
+    slots[slotIndex] = entry;
+    usedBytes += entry.weight;
+    while (usedBytes > capacityBytes) {
+      evictionIndex = getSlotIndex(evictionIndex + 1);
+      clearSlot(evictionIndex);
+    }
+  }
+
+  private int chooseSlotIndex(int hash) {
+    for (int i = 0; i < PROBE_LENGTH; i++) {
+      if (slots[getSlotIndex(hash + i)] == null) {
+        return getSlotIndex(hash + i);
+      }
+    }
+    return getSlotIndex(hash + ThreadLocalRandom.current().nextInt(PROBE_LENGTH));
+  }
+
+  private void clearSlot(int slotIndex) {
+    Entry entry = slots[slotIndex];
+    if (entry != null) {
+      usedBytes -= entry.weight;
+      slots[slotIndex] = null;
+    }
+  }
+
+  private int getSlotIndex(int position) {
+    return position & (slots.length - 1);
+  }
+
+  private static int countOperands(Expression.Node node) {
+    return node instanceof Expression.Operation operation
+        ? operation.operands().stream().mapToInt(ExpressionCache::countOperands).sum()
+        : 1;
+  }
+}

@@ -1,0 +1,328 @@
+package io.roost.query.check;
+
+import static io.roost.protocol.Expression.UNKNOWN;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.RoostException;
+import io.roost.query.check.PeerRouter.Peer;
+import io.roost.query.version.ResolvedVersions;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A check of one or more ids that waits for peers or the store.
+ *
+ * <p>{@code values} has one row per id and one column per segment. After the local probes, every
+ * unknown cell that can still affect its row is requested from its owner or loaded, in parallel
+ * within a window. The check completes as soon as every row is decided, even with requests in
+ * flight, and fails only if a failed request leaves a row undecided.
+ *
+ * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
+ * thread delivered an event. No thread waits for another, and futures that are already complete do
+ * not deepen the stack.
+ */
+final class PendingCheck {
+  /** Bounds the fetches and peer requests that one large batch occupies. */
+  private static final int MAX_REQUESTS_IN_FLIGHT = 256;
+
+  /** Bounds the id arrays of peer requests: no further segment is routed beyond this. */
+  private static final int MAX_ROUTED_ID_COUNT = 32_768;
+
+  /** The owner and its next choice. After that, this reader loads the data itself. */
+  private static final int MAX_PEER_ATTEMPTS = 2;
+
+  /** A row of a batch with fewer unknown cells than this is evaluated after every reply. */
+  private static final int EAGER_CELL_COUNT = 8;
+
+  private static final int BASE_BYTES = 500;
+  private static final int REQUEST_BYTES = 200;
+  private static final int ROUTED_ID_BYTES = 16;
+
+  /** The rows of one segment that go to the same peer, or to the local cache if that is null. */
+  private static final class Lookup {
+    final int segmentIndex;
+    final @Nullable Peer peer;
+    final int attemptCount;
+    int[] rows = new int[1];
+    int rowCount;
+    int nextRowIndex;
+
+    Lookup(int segmentIndex, @Nullable Peer peer, int attemptCount) {
+      this.segmentIndex = segmentIndex;
+      this.peer = peer;
+      this.attemptCount = attemptCount;
+    }
+
+    void addRow(int row) {
+      if (rowCount == rows.length) {
+        rows = Arrays.copyOf(rows, 2 * rowCount);
+      }
+      rows[rowCount++] = row;
+    }
+  }
+
+  private final CheckEngine engine;
+  private final PeerRouter router;
+  private final Expression expression;
+  private final ResolvedVersions versions;
+  private final int[] ids;
+  private final byte[] values;
+  private final int segmentCount;
+  private final CompletableFuture<CheckResult> result = new CompletableFuture<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger taskCount = new AtomicInteger();
+
+  private final boolean[] members;
+  private final boolean[] isDecided;
+  private final BitSet relevantCells;
+  private final int[] unknownCellCounts;
+  private final Queue<Lookup> lookups = new ArrayDeque<>(2);
+  private int undecidedCount;
+  private int nextSegmentIndex;
+  private int routedIdCount;
+  private int requestsInFlight;
+  private @Nullable RoostException failure;
+
+  /** Creates a check that owns {@code ids} and {@code values}, the cells known so far. */
+  PendingCheck(
+      CheckEngine engine,
+      PeerRouter router,
+      Expression expression,
+      ResolvedVersions versions,
+      int[] ids,
+      byte[] values) {
+    this.engine = engine;
+    this.router = router;
+    this.expression = expression;
+    this.versions = versions;
+    this.ids = ids;
+    this.values = values;
+    this.segmentCount = versions.getSegmentCount();
+    this.members = new boolean[ids.length];
+    this.isDecided = new boolean[ids.length];
+    this.relevantCells = new BitSet(values.length);
+    this.unknownCellCounts = new int[ids.length];
+    this.undecidedCount = ids.length;
+  }
+
+  /** Returns an upper estimate of the heap that a check retains while it waits. */
+  static long estimateBytes(Expression expression, int idCount) {
+    long cellCount = (long) idCount * expression.getSegmentCount();
+    return BASE_BYTES
+        + 10L * idCount
+        + expression.getText().length()
+        + cellCount * 9 / 8
+        + REQUEST_BYTES * Math.min(cellCount, MAX_REQUESTS_IN_FLIGHT)
+        + ROUTED_ID_BYTES * Math.min(cellCount, MAX_ROUTED_ID_COUNT + idCount);
+  }
+
+  static byte toValue(boolean isMember) {
+    return isMember ? Expression.TRUE : Expression.FALSE;
+  }
+
+  CompletableFuture<CheckResult> start() {
+    runSerially(this::probeCache);
+    return result;
+  }
+
+  private void runSerially(Runnable task) {
+    tasks.add(task);
+    if (taskCount.getAndIncrement() != 0) {
+      return;
+    }
+    if (values.length > CheckEngine.MAX_INLINE_PROBE_COUNT) {
+      engine.batchExecutor.execute(this::runTasks);
+    } else {
+      runTasks();
+    }
+  }
+
+  private void runTasks() {
+    do {
+      Runnable task = tasks.remove();
+      try {
+        if (!result.isDone()) {
+          task.run();
+          advance();
+        }
+      } catch (RuntimeException | OutOfMemoryError unexpected) {
+        result.completeExceptionally(unexpected);
+      }
+    } while (taskCount.decrementAndGet() != 0);
+  }
+
+  private void probeCache() {
+    byte[] rowValues = new byte[segmentCount];
+    boolean[] isRelevant = new boolean[segmentCount];
+    for (int row = 0; row < ids.length; row++) {
+      int offset = row * segmentCount;
+      for (int i = 0; i < segmentCount; i++) {
+        if (values[offset + i] == UNKNOWN) {
+          values[offset + i] = engine.probeLocally(router, versions, i, ids[row]);
+        }
+      }
+      evaluateRow(row);
+      if (!isDecided[row]) {
+        System.arraycopy(values, offset, rowValues, 0, segmentCount);
+        expression.markRelevantSegments(rowValues, isRelevant);
+        for (int i = 0; i < segmentCount; i++) {
+          relevantCells.set(offset + i, isRelevant[i]);
+          unknownCellCounts[row] += isRelevant[i] ? 1 : 0;
+        }
+      }
+    }
+  }
+
+  /** Fills the window, then completes the result if nothing more can change it. */
+  private void advance() {
+    while (undecidedCount > 0 && failure == null && requestsInFlight < MAX_REQUESTS_IN_FLIGHT) {
+      Lookup lookup = lookups.peek();
+      if (lookup == null) {
+        if (nextSegmentIndex == segmentCount || routedIdCount >= MAX_ROUTED_ID_COUNT) {
+          break;
+        }
+        routeSegment(nextSegmentIndex++);
+      } else if (lookup.peer != null) {
+        askPeer(lookup.peer, lookups.remove());
+      } else if (lookup.nextRowIndex < lookup.rowCount) {
+        loadCell(lookup.rows[lookup.nextRowIndex++], lookup.segmentIndex);
+      } else {
+        routedIdCount -= lookups.remove().rowCount;
+      }
+    }
+    if (undecidedCount == 0) {
+      result.complete(new CheckResult(versions, members));
+    } else if (requestsInFlight == 0) {
+      result.completeExceptionally(
+          failure != null
+              ? failure
+              : new IllegalStateException(undecidedCount + " ids remain undecided"));
+    }
+  }
+
+  private void routeSegment(int segmentIndex) {
+    Lookup unrouted = new Lookup(segmentIndex, null, 0);
+    for (int row = 0; row < ids.length; row++) {
+      if (relevantCells.get(row * segmentCount + segmentIndex)) {
+        unrouted.addRow(row);
+      }
+    }
+    routeRows(unrouted);
+  }
+
+  /** Queues the next attempt for the undecided rows of {@code previous}, grouped by reader. */
+  private void routeRows(Lookup previous) {
+    Map<@Nullable Peer, Lookup> lookupByPeer = HashMap.newHashMap(1);
+    for (int i = 0; i < previous.rowCount; i++) {
+      int row = previous.rows[i];
+      if (isDecided[row]) {
+        continue;
+      }
+      Peer peer = router.findPeer(versions.getSlot(previous.segmentIndex, ids[row]));
+      if (peer != null
+          && (previous.attemptCount >= MAX_PEER_ATTEMPTS || peer.equals(previous.peer))) {
+        peer = null;
+      }
+      Lookup lookup = lookupByPeer.get(peer);
+      if (lookup == null) {
+        lookup = new Lookup(previous.segmentIndex, peer, previous.attemptCount + 1);
+        lookupByPeer.put(peer, lookup);
+        lookups.add(lookup);
+      }
+      lookup.addRow(row);
+      routedIdCount++;
+    }
+  }
+
+  private void askPeer(Peer peer, Lookup lookup) {
+    int[] peerIds = new int[lookup.rowCount];
+    Arrays.setAll(peerIds, i -> ids[lookup.rows[i]]);
+    engine.peerRequestCount.increment();
+    awaitReply(
+        peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
+        answers -> {
+          routedIdCount -= lookup.rowCount;
+          for (int i = 0; i < lookup.rowCount; i++) {
+            setCell(lookup.rows[i], lookup.segmentIndex, toValue(answers[i]));
+          }
+        },
+        error -> {
+          routedIdCount -= lookup.rowCount;
+          engine.peerFailureCount.increment();
+          if (error.getCode() == ErrorCode.OVERLOADED) {
+            // Readers that all bypassed a busy owner would each fetch its data from the store.
+            failure = error;
+          } else {
+            routeRows(lookup);
+          }
+        });
+  }
+
+  private void loadCell(int row, int segmentIndex) {
+    if (isDecided[row]) {
+      return;
+    }
+    SegmentVersion version = versions.getVersion(segmentIndex);
+    // An earlier load of this batch may have cached the page.
+    byte value = engine.cache.probe(version, ids[row]);
+    if (value != UNKNOWN) {
+      setCell(row, segmentIndex, value);
+      return;
+    }
+    awaitReply(
+        engine.cache.load(version, ids[row]),
+        isMember -> setCell(row, segmentIndex, toValue(isMember)),
+        error -> failure = error);
+  }
+
+  private <T> void awaitReply(
+      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RoostException> onFailure) {
+    requestsInFlight++;
+    var _ =
+        reply.handle((value, error) -> {
+          runSerially(() -> {
+            requestsInFlight--;
+            if (error == null) {
+              onSuccess.accept(value);
+            } else {
+              onFailure.accept(RoostException.from(error));
+            }
+          });
+          return true;
+        });
+  }
+
+  private void setCell(int row, int segmentIndex, byte value) {
+    values[row * segmentCount + segmentIndex] = value;
+    // Evaluating a wide expression after every cell would be quadratic in its operand count.
+    int remainingCount = --unknownCellCounts[row];
+    if (ids.length == 1
+        || remainingCount < EAGER_CELL_COUNT
+        || Integer.bitCount(remainingCount) == 1) {
+      evaluateRow(row);
+    }
+  }
+
+  private void evaluateRow(int row) {
+    if (isDecided[row]) {
+      return;
+    }
+    byte value = expression.evaluate(values, row * segmentCount);
+    if (value != UNKNOWN) {
+      members[row] = value == Expression.TRUE;
+      isDecided[row] = true;
+      undecidedCount--;
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.roost.query.version;
+
+import io.roost.protocol.RoostException;
+import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.CatalogFollower;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.store.ConditionalRead;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoredObject;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the catalog head and applies its changes to a {@link CatalogState}.
+ *
+ * <p>Polls overlap: a slow one is hedged by starting the next one early. A poll confirms the
+ * catalog, as of its send time, only if the head that it saw has been applied completely. One poll
+ * applies a head at a time; others that found a change are dropped, which costs only freshness.
+ */
+final class CatalogPoller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogPoller.class);
+
+  /** The delay before a hedge. After a timely answer, the next poll starts after twice this. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+
+  private static final long WARNING_INTERVAL_MILLIS = 10_000;
+
+  private record AppliedHead(String etag, Timestamp receivedAt) {}
+
+  private final ObjectStore store;
+  private final TimeSource time;
+  private final CatalogState state;
+  private final AtomicLong failureCount = new AtomicLong();
+  private final Map<Thread, Timestamp> requestsInFlight = new ConcurrentHashMap<>();
+  private final ReentrantLock followerLock = new ReentrantLock();
+  private final CatalogFollower follower;
+  private volatile @Nullable AppliedHead appliedHead;
+  private volatile boolean hasSeenPointer;
+  private volatile Timestamp lastWarningAt = Timestamp.NEVER;
+
+  CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
+    this.store = store;
+    this.time = time;
+    this.state = state;
+    this.follower = new CatalogFollower(new MetadataReader(store));
+  }
+
+  /** Starts polls on schedule until the thread is interrupted. */
+  void runSchedule() {
+    try {
+      while (true) {
+        long failureCountBefore = failureCount.get();
+        Thread poll = Thread.ofVirtual().name("roost-catalog-poll").start(this::pollHead);
+        Thread.sleep(HEDGE_DELAY);
+        if (!requestsInFlight.containsKey(poll) && failureCount.get() == failureCountBefore) {
+          Thread.sleep(HEDGE_DELAY);
+        }
+        interruptRequestsOlderThan(CatalogState.FRESHNESS_MILLIS);
+      }
+    } catch (InterruptedException _) {
+      interruptRequestsOlderThan(0);
+    }
+  }
+
+  /** Performs one poll on the calling thread. A failure is counted and logged. */
+  void pollHead() {
+    AppliedHead known = appliedHead;
+    Timestamp sentAt = Timestamp.read(time);
+    try {
+      ConditionalRead response = readHead(known, sentAt);
+      state.confirmStoreReached(sentAt);
+      boolean isApplied =
+          switch (response) {
+            case ConditionalRead.Unchanged _ -> true;
+            case ConditionalRead.Missing _ -> known == null && isBucketEmpty();
+            case StoredObject object -> applyHead(object, sentAt);
+          };
+      if (isApplied) {
+        state.confirmCatalog(sentAt);
+      }
+    } catch (RuntimeException failure) {
+      recordFailure(RoostException.from(failure));
+    }
+  }
+
+  long getFailureCount() {
+    return failureCount.get();
+  }
+
+  /** Returns whether the first snapshot is being read. */
+  boolean isLoading() {
+    return appliedHead == null && followerLock.isLocked();
+  }
+
+  private ConditionalRead readHead(@Nullable AppliedHead known, Timestamp sentAt) {
+    requestsInFlight.put(Thread.currentThread(), sentAt);
+    try {
+      return known != null
+          ? store.getIfChanged(CatalogHead.KEY, known.etag)
+          : store
+              .get(CatalogHead.KEY)
+              .map(ConditionalRead.class::cast)
+              .orElseGet(ConditionalRead.Missing::new);
+    } finally {
+      requestsInFlight.remove(Thread.currentThread());
+    }
+  }
+
+  /** A missing head proves nothing, but the absence of pointers proves that no segment exists. */
+  private boolean isBucketEmpty() {
+    if (!hasSeenPointer && !store.listPage(Pointer.PREFIX, "").objects().isEmpty()) {
+      hasSeenPointer = true;
+    }
+    return !hasSeenPointer;
+  }
+
+  private boolean applyHead(StoredObject object, Timestamp sentAt) {
+    Timestamp receivedAt = Timestamp.read(time);
+    CatalogHead head = CatalogHead.decode(object.content());
+    if (head.isRebuilding() || !followerLock.tryLock()) {
+      return false;
+    }
+    try {
+      AppliedHead previous = appliedHead;
+      // An overlapping poll can return an older head, which must not cause a snapshot download.
+      boolean mayBeOlder = previous != null && sentAt.isBefore(previous.receivedAt);
+      if ((mayBeOlder && follower.needsSnapshot(head))
+          || !follower.advance(head, state::applyEntry)) {
+        return false;
+      }
+      appliedHead = new AppliedHead(object.etag(), receivedAt);
+      return true;
+    } finally {
+      followerLock.unlock();
+    }
+  }
+
+  /** Frees the connections of polls whose answers would arrive too late to count. */
+  private void interruptRequestsOlderThan(long ageMillis) {
+    Timestamp now = Timestamp.read(time);
+    requestsInFlight.forEach((thread, sentAt) -> {
+      if (!sentAt.isYoungerThan(ageMillis, now)) {
+        thread.interrupt();
+      }
+    });
+  }
+
+  private void recordFailure(RoostException failure) {
+    failureCount.incrementAndGet();
+    Timestamp now = Timestamp.read(time);
+    if (state.getConfirmedAt().isYoungerThan(CatalogState.FRESHNESS_MILLIS, now)
+        || lastWarningAt.isYoungerThan(WARNING_INTERVAL_MILLIS, now)) {
+      LOGGER.debug("Catalog poll failed", failure);
+    } else {
+      lastWarningAt = now;
+      LOGGER.warn("The catalog is stale because polls fail: {}", failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.roost.query.version;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.RoostException;
+
+/**
+ * The versions that a request carries beside its expression, by segment index; 0 is no constraint.
+ *
+ * <p>An instance is a view of the caller's array, which may be longer than needed. No asynchronous
+ * call retains it, so an event loop can reuse one array and its views for every request.
+ */
+public final class RequestedVersions {
+  /** No constraints other than the expression's own. */
+  public static final RequestedVersions NONE = atLeast();
+
+  private final long[] versions;
+  private final boolean isExact;
+
+  private RequestedVersions(long[] versions, boolean isExact) {
+    this.versions = versions;
+    this.isExact = isExact;
+  }
+
+  /** Returns last-seen versions. They do not apply to segments that the expression pins. */
+  public static RequestedVersions atLeast(long... versions) {
+    return new RequestedVersions(versions, false);
+  }
+
+  /** Returns the exact versions of a peer request, a retry or a cursor. */
+  public static RequestedVersions exactly(long... versions) {
+    return new RequestedVersions(versions, true);
+  }
+
+  boolean isExact() {
+    return isExact;
+  }
+
+  /** Returns whether {@code resolved} meets the minimum versions, or has all exact versions. */
+  boolean isSatisfiedBy(ResolvedVersions resolved) {
+    if (versions.length == 0) {
+      return !isExact;
+    }
+    for (int i = 0; i < resolved.getSegmentCount(); i++) {
+      long version = resolved.getVersion(i).version();
+      if (isExact ? version != getVersion(i) : version < getVersion(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Merges the constraints on one segment, or throws {@code invalid_argument} if they conflict. */
+  VersionConstraint getConstraint(Expression expression, int segmentIndex) {
+    String segment = expression.getSegment(segmentIndex);
+    long pinned = expression.getPinnedVersion(segmentIndex);
+    long minimum = expression.getMinimumVersion(segmentIndex);
+    long requested = getVersion(segmentIndex);
+    if (!isExact || requested == 0) {
+      return pinned != 0
+          ? new VersionConstraint(segment, pinned, true)
+          : new VersionConstraint(segment, Math.max(minimum, requested), false);
+    }
+    if (requested < minimum || (pinned != 0 && pinned != requested)) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "exact version %d of segment %s contradicts the expression"
+              .formatted(requested, segment));
+    }
+    return new VersionConstraint(segment, requested, true);
+  }
+
+  private long getVersion(int segmentIndex) {
+    return segmentIndex < versions.length ? versions[segmentIndex] : 0;
+  }
+}

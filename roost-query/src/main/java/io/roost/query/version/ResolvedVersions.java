@@ -1,0 +1,71 @@
+package io.roost.query.version;
+
+import io.roost.protocol.Partitioning;
+import io.roost.storage.SegmentVersion;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The one version of each segment that a query reads, by the expression's segment index. */
+public final class ResolvedVersions {
+  /** The generation of a resolution that does not prove its versions to be the current ones. */
+  static final long NO_GENERATION = -1;
+
+  private final SegmentVersion[] versions;
+  private final byte[] layouts;
+
+  /** The oldest poll that justifies serving a replaced version, or null if none is served. */
+  final @Nullable Timestamp deferredSince;
+
+  /** The {@link CatalogState} generation in which these versions were last found to be current. */
+  volatile long generation;
+
+  ResolvedVersions(SegmentVersion[] versions, @Nullable Timestamp deferredSince, long generation) {
+    this.versions = versions;
+    this.deferredSince = deferredSince;
+    this.generation = generation;
+    this.layouts = new byte[versions.length];
+    for (int i = 0; i < versions.length; i++) {
+      layouts[i] = (byte) versions[i].getLayout();
+    }
+  }
+
+  public int getSegmentCount() {
+    return versions.length;
+  }
+
+  public SegmentVersion getVersion(int segmentIndex) {
+    return versions[segmentIndex];
+  }
+
+  /** Returns the version's {@link Partitioning} layout. */
+  public int getLayout(int segmentIndex) {
+    return layouts[segmentIndex];
+  }
+
+  /** Returns the placement slot of the unsigned {@code id} in the segment. */
+  public int getSlot(int segmentIndex, int id) {
+    return Partitioning.getSlot(versions[segmentIndex].segment(), layouts[segmentIndex], id);
+  }
+
+  public List<SegmentVersion> toList() {
+    return List.of(versions);
+  }
+
+  /** Returns the version numbers by segment name, in segment index order. */
+  public Map<String, Long> toMap() {
+    Map<String, Long> numbers = new LinkedHashMap<>();
+    for (SegmentVersion version : versions) {
+      numbers.put(version.segment(), version.version());
+    }
+    return numbers;
+  }
+
+  boolean hasContent(SegmentVersion[] otherVersions, @Nullable Timestamp otherDeferredSince) {
+    return Arrays.equals(versions, otherVersions)
+        && Objects.equals(deferredSince, otherDeferredSince);
+  }
+}

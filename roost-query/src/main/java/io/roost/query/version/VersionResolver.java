@@ -1,0 +1,244 @@
+package io.roost.query.version;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves segment names to versions. Thread-safe; only {@link #pollCatalog} blocks.
+ *
+ * <p>A resolved version was the newest acknowledged one less than 2 s ago, meets the request's
+ * constraints, and is never older than one that this resolver has served as current. Resolution
+ * fails with {@code segment_not_found}, {@code version_not_found}, {@code store_unavailable},
+ * {@code overloaded} or {@code corrupt_data}. A pinned version may resolve although its object has
+ * been collected.
+ */
+public final class VersionResolver implements AutoCloseable {
+  private static final Duration READ_RETRY_TIMEOUT = Duration.ofMillis(1500);
+
+  /** A pointer, and the position of its read in the order in which reads were sent. */
+  private record PointerRead(StoredPointer stored, long sequence) {}
+
+  /** When a request arrived, on the clocks and in the order of pointer reads. */
+  private record Arrival(Timestamp time, long lastReadSequence) {}
+
+  private final TimeSource time;
+  private final CatalogState state;
+  private final CatalogPoller poller;
+  private final Thread pollScheduler;
+  private final MetadataReader metadata;
+  private final SharedReads<String, PointerRead> pointerReads;
+  private final SharedReads<VersionConstraint, CatalogEntry> historyReads;
+  private final AtomicLong pointerReadCount = new AtomicLong();
+  private final Timestamp createdAt;
+
+  /**
+   * Creates a resolver on the system clock.
+   *
+   * @param catalogStore serves polls only, from a pool of at least 12 connections of its own
+   * @param pointerStore serves the pointer and history reads that requests cause
+   */
+  public VersionResolver(
+      ObjectStore catalogStore, ObjectStore pointerStore, VersionListener listener) {
+    this(
+        catalogStore,
+        new MetadataReader(pointerStore, StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
+        listener,
+        TimeSource.SYSTEM,
+        Thread::startVirtualThread);
+  }
+
+  /** Creates a resolver that reads pointers and history on {@code readExecutor}. */
+  public VersionResolver(
+      ObjectStore catalogStore,
+      MetadataReader metadata,
+      VersionListener listener,
+      TimeSource time,
+      Executor readExecutor) {
+    this.time = time;
+    this.metadata = metadata;
+    this.state = new CatalogState(time, listener);
+    this.poller = new CatalogPoller(catalogStore, time, state);
+    this.pollScheduler = Thread.ofVirtual().name("roost-catalog").unstarted(poller::runSchedule);
+    this.pointerReads = new SharedReads<>(time, readExecutor);
+    this.historyReads = new SharedReads<>(time, readExecutor);
+    this.createdAt = Timestamp.read(time);
+  }
+
+  /** Starts polling in the background. */
+  public void start() {
+    pollScheduler.start();
+  }
+
+  /** Polls once on the calling thread, for a caller that controls the schedule. */
+  public void pollCatalog() {
+    poller.pollHead();
+  }
+
+  /** Returns whether the store answers polls and the catalog, if there is one, has been loaded. */
+  public boolean isReady() {
+    return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
+  }
+
+  public TimeSource getTimeSource() {
+    return time;
+  }
+
+  /**
+   * Resolves without I/O, and without locking or allocating while nothing has changed.
+   *
+   * @return null if {@link #resolve} must read the store
+   * @throws RoostException if the request is refused
+   */
+  public @Nullable ResolvedVersions tryResolve(
+      PreparedExpression prepared, RequestedVersions requested) {
+    return tryResolve(prepared, requested, time.nanoTime(), time.currentTimeMillis());
+  }
+
+  /** As above, with readings of {@link #getTimeSource} taken after the request arrived. */
+  public @Nullable ResolvedVersions tryResolve(
+      PreparedExpression prepared, RequestedVersions requested, long nowNanos, long nowMillis) {
+    ResolvedVersions last = prepared.lastResolution;
+    return last != null && state.isReusable(last, requested, nowNanos, nowMillis)
+        ? last
+        : state.resolveExpression(prepared, requested);
+  }
+
+  /** Resolves every segment. The future is already complete unless the store must be read. */
+  public CompletableFuture<ResolvedVersions> resolve(
+      Expression expression, RequestedVersions requested) {
+    List<CompletableFuture<SegmentVersion>> versions = new ArrayList<>();
+    try {
+      Arrival arrival = recordArrival();
+      for (int i = 0; i < expression.getSegmentCount(); i++) {
+        versions.add(resolveConstraint(requested.getConstraint(expression, i), arrival));
+      }
+    } catch (RoostException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return CompletableFuture.allOf(versions.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> versions.stream().map(CompletableFuture::join).toArray(SegmentVersion[]::new))
+        .thenApply(
+            resolved -> new ResolvedVersions(resolved, null, ResolvedVersions.NO_GENERATION));
+  }
+
+  /** Resolves the current version of one segment. */
+  public CompletableFuture<SegmentVersion> resolveSegment(String segment) {
+    try {
+      return resolveConstraint(
+          new VersionConstraint(SegmentNames.checkName(segment), 0, false), recordArrival());
+    } catch (RoostException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /** Returns the newest known version, however stale. For warming only, never for answers. */
+  public @Nullable SegmentVersion findLatestVersion(String segment) {
+    return state.getLatestEntry(segment).data();
+  }
+
+  /**
+   * Lists up to {@code limit} segments with {@code prefix} in name order, after {@code startAfter}
+   * ("" to start). Throws {@code store_unavailable} unless the catalog is fresh.
+   */
+  public List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
+    return state.listSegments(prefix, startAfter, limit);
+  }
+
+  public VersionStatistics getStatistics() {
+    return new VersionStatistics(
+        state.getSegmentCount(),
+        createdAt.selectLater(state.getConfirmedAt()).getAgeMillis(Timestamp.read(time)),
+        poller.getFailureCount(),
+        pointerReadCount.get());
+  }
+
+  /** Stops polling. The stores stay open. */
+  @Override
+  public void close() {
+    pollScheduler.interrupt();
+  }
+
+  private Arrival recordArrival() {
+    return new Arrival(Timestamp.read(time), pointerReadCount.get());
+  }
+
+  private CompletableFuture<SegmentVersion> resolveConstraint(
+      VersionConstraint constraint, Arrival arrival) {
+    SegmentVersion known = state.resolveSegment(constraint, arrival.time);
+    return known != null
+        ? CompletableFuture.completedFuture(known)
+        : resolveFromStore(constraint, arrival);
+  }
+
+  private CompletableFuture<SegmentVersion> resolveFromStore(
+      VersionConstraint constraint, Arrival arrival) {
+    return pointerReads
+        .joinRead(constraint.segment(), () -> readPointer(constraint.segment()))
+        .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
+  }
+
+  private CompletableFuture<SegmentVersion> resolveAfterRead(
+      VersionConstraint constraint, Arrival arrival, PointerRead read) {
+    SegmentVersion known = state.resolveSegment(constraint, arrival.time);
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    Pointer pointer = read.stored.pointer();
+    if (constraint.isExact() && constraint.version() <= pointer.getVersion()) {
+      return historyReads
+          .joinRead(constraint, () -> readHistory(pointer, constraint.version()))
+          .thenApply(CatalogState::requireData);
+    }
+    if (read.sequence <= arrival.lastReadSequence) {
+      // The read was in flight when the request arrived, so it cannot prove a version absent.
+      return resolveFromStore(constraint, arrival);
+    }
+    if (pointer.getVersion() == 0) {
+      throw CatalogState.createNotFoundError(read.stored.toCatalogEntry());
+    }
+    if (pointer.getVersion() >= constraint.version()) {
+      throw new RoostException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "the pointer read of segment " + pointer.segment() + " is already stale");
+    }
+    throw new RoostException(
+        ErrorCode.VERSION_NOT_FOUND,
+        "segment %s has no version %d; the latest is %d"
+            .formatted(pointer.segment(), constraint.version(), pointer.getVersion()));
+  }
+
+  private PointerRead readPointer(String segment) {
+    long sequence = pointerReadCount.incrementAndGet();
+    Timestamp sentAt = Timestamp.read(time);
+    StoredPointer stored = metadata.readPointer(segment);
+    state.applyEntry(stored.toCatalogEntry());
+    state.confirmPointer(segment, sentAt);
+    return new PointerRead(stored, sequence);
+  }
+
+  private CatalogEntry readHistory(Pointer pointer, long version) {
+    VersionRecord record = metadata.readRecord(pointer, version);
+    CatalogEntry entry = new CatalogEntry(pointer.segment(), version, record.data(), 0);
+    state.addEarlierVersion(entry);
+    return entry;
+  }
+}

@@ -1,0 +1,13 @@
+package io.roost.query.version;
+
+/**
+ * The state of a {@link VersionResolver}.
+ *
+ * @param segmentCount the known segments that are not deleted
+ * @param freshnessMillis the age of the last poll that confirmed the catalog, or the resolver's own
+ *     age if there was none
+ * @param pollFailureCount the polls that failed or returned a corrupt head
+ * @param pointerReadCount the pointer reads that requests caused
+ */
+public record VersionStatistics(
+    int segmentCount, long freshnessMillis, long pollFailureCount, long pointerReadCount) {}
