@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * The one object that readers poll. It changes only by compare-and-swap.
  *
  * <p>Invariant: unless the head is rebuilding, its snapshot and log, merged by highest version,
- * show every acknowledged version or a newer one. Every write draws a new incarnation or raises the
- * epoch, the log's sequence number or the snapshot's, so no content ever repeats.
+ * show every acknowledged version or a newer one. Every write has a new incarnation, a new
+ * snapshot, a higher epoch or a higher sequence number, so no content ever repeats.
  *
  * @param snapshot null until the incarnation's rebuild has finished
  */

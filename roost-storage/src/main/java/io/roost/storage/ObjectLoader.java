@@ -1,0 +1,74 @@
+package io.roost.storage;
+
+import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
+import java.lang.foreign.MemorySegment;
+import java.util.stream.LongStream;
+
+/** Downloads whole versions onto the heap, for diffs, rollbacks and verification. Thread-safe. */
+public final class ObjectLoader {
+  private static final int RANGE_LENGTH = 8 << 20;
+  private static final int PARALLELISM = 16;
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final MetadataReader metadata;
+
+  public ObjectLoader(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    this.metadata = new MetadataReader(store, environment.createRetrier());
+  }
+
+  /**
+   * Returns a version's object with every byte verified.
+   *
+   * @throws RoostException {@code version_expired} if the version was replaced and collected;
+   *     {@code corrupt_data} if its object is damaged, or missing although the version is current
+   */
+  public SegmentObject loadObject(SegmentVersion version) {
+    return metadata.readVerified(() -> downloadObject(version));
+  }
+
+  private SegmentObject downloadObject(SegmentVersion version) {
+    String key = version.getObjectKey();
+    int length = version.object().length();
+    MemorySegment bytes = MemorySegment.ofArray(new byte[length]);
+    StoreRetrier retrier = environment.createRetrier();
+    try {
+      environment.forEachInParallel(
+          LongStream.iterate(0, offset -> offset < length, offset -> offset + RANGE_LENGTH)
+              .boxed()
+              .toList(),
+          PARALLELISM,
+          offset -> {
+            MemorySegment range = bytes.asSlice(offset, Math.min(RANGE_LENGTH, length - offset));
+            retrier.run(() -> store.getRange(key, offset, range));
+          });
+      return SegmentObject.parse(version.object(), bytes);
+    } catch (CorruptDataException failure) {
+      throw new RoostException(ErrorCode.CORRUPT_DATA, key + ": " + failure.getMessage(), failure);
+    } catch (StoreException failure) {
+      boolean isMissing = failure.getKind() == StoreException.Kind.NOT_FOUND;
+      if (isMissing
+          && metadata.readPointer(version.segment()).pointer().getVersion() > version.version()) {
+        throw new RoostException(
+            ErrorCode.VERSION_EXPIRED,
+            version.segment() + "@" + version.version() + " is past its retention time");
+      }
+      if (isMissing || failure.getKind() == StoreException.Kind.INVALID_RANGE) {
+        throw new RoostException(
+            ErrorCode.CORRUPT_DATA,
+            key + (isMissing ? " is missing" : " has fewer than " + length + " bytes"),
+            failure);
+      }
+      throw failure;
+    }
+  }
+}

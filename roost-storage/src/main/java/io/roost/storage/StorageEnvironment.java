@@ -1,0 +1,90 @@
+package io.roost.storage;
+
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, randomness and threads of a publisher or collector. The simulation replaces all three.
+ *
+ * @param random a thread-safe source of nonces, load ids and jitter
+ * @param executor runs catalog maintenance and parallel requests
+ * @param retryTimeout how long one step is retried before its failure is reported
+ */
+public record StorageEnvironment(
+    TimeSource time, RandomGenerator random, Executor executor, Duration retryTimeout) {
+  public static final StorageEnvironment SYSTEM =
+      new StorageEnvironment(
+          TimeSource.SYSTEM,
+          new SecureRandom(),
+          Thread::startVirtualThread,
+          Duration.ofSeconds(30));
+
+  public StorageEnvironment withRetryTimeout(Duration timeout) {
+    return new StorageEnvironment(time, random, executor, timeout);
+  }
+
+  /** Returns a retrier that waits on this environment's clock. */
+  public StoreRetrier createRetrier() {
+    return new StoreRetrier() {
+      @Override
+      public <T> T call(Supplier<T> request) {
+        Backoff backoff = new Backoff(StorageEnvironment.this);
+        while (true) {
+          try {
+            return request.get();
+          } catch (StoreException failure) {
+            if (!failure.isTransient()) {
+              throw failure;
+            }
+            backoff.sleepOrThrow(failure);
+          }
+        }
+      }
+    };
+  }
+
+  /**
+   * Applies {@code action} to all items, {@code parallelism} at a time, until the first failure.
+   */
+  public <T> void forEachInParallel(Collection<T> items, int parallelism, Consumer<T> action) {
+    Queue<T> remaining = new ConcurrentLinkedQueue<>(items);
+    Runnable worker =
+        () -> {
+          try {
+            for (T item = remaining.poll(); item != null; item = remaining.poll()) {
+              action.accept(item);
+            }
+          } finally {
+            remaining.clear();
+          }
+        };
+    CompletableFuture<?>[] workers = new CompletableFuture<?>[Math.min(parallelism, items.size())];
+    Arrays.setAll(workers, _ -> CompletableFuture.runAsync(worker, executor));
+    joinFuture(CompletableFuture.allOf(workers));
+  }
+
+  /** Waits for {@code future} and rethrows its original failure. */
+  public static void joinFuture(CompletableFuture<?> future) {
+    try {
+      future.join();
+    } catch (CompletionException failure) {
+      switch (failure.getCause()) {
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.roost.storage.admin;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.CatalogTable;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Lists and verifies a store's segments. It writes nothing. */
+public final class StoreInspector {
+  private static final int PARALLELISM = 64;
+
+  /** Bounds the heap: objects are verified whole, and a larger one is verified alone. */
+  private static final int MAX_BYTES_IN_FLIGHT = 256 << 20;
+
+  private final StorageEnvironment environment;
+  private final MetadataReader metadata;
+  private final ObjectLoader loader;
+  private final CatalogTable catalog;
+  private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+
+  /**
+   * The result of a verification.
+   *
+   * @param errors damaged or missing data
+   * @param warnings states that a publish in progress or the next collection resolves
+   */
+  public record VerificationReport(
+      int segmentCount, long byteCount, List<String> errors, List<String> warnings) {}
+
+  public StoreInspector(ObjectStore store, StorageEnvironment environment) {
+    this.environment = environment;
+    this.metadata = new MetadataReader(store, environment.createRetrier());
+    this.loader = new ObjectLoader(store, environment);
+    this.catalog = new CatalogTable(metadata);
+  }
+
+  /** Returns all segments in name order, deleted ones included, even if the catalog is damaged. */
+  public synchronized List<CatalogEntry> listSegments() {
+    return catalog.refreshEntries().isPresent()
+        ? List.copyOf(catalog.getEntries().values())
+        : CatalogTable.scanPointers(metadata, environment);
+  }
+
+  /**
+   * Verifies the catalog, and each segment's pointer, whole history and current object.
+   *
+   * @param names the segments to verify, or none for all
+   */
+  public synchronized VerificationReport verifySegments(Collection<String> names) {
+    names.forEach(SegmentNames::checkName);
+    Queue<String> errors = new ConcurrentLinkedQueue<>();
+    Queue<String> warnings = new ConcurrentLinkedQueue<>();
+    LongAdder byteCount = new LongAdder();
+    boolean hasCatalog =
+        catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
+    Set<String> segments = new TreeSet<>(names);
+    if (names.isEmpty()) {
+      segments.addAll(metadata.listPointerEtags().keySet());
+      segments.addAll(catalog.getEntries().keySet());
+    }
+    if (!hasCatalog && !segments.isEmpty()) {
+      warnings.add("the catalog is incomplete; gc or rebuild-catalog rebuilds it");
+    }
+    environment.forEachInParallel(
+        segments,
+        PARALLELISM,
+        segment -> {
+          try {
+            Pointer pointer = metadata.readPointer(segment).pointer();
+            verifyHistory(pointer);
+            byteCount.add(verifyObject(pointer));
+            if (hasCatalog && catalog.getVersion(segment) < pointer.getVersion()) {
+              warnings.add(segment + "@" + pointer.getVersion() + " is not in the catalog yet");
+            }
+          } catch (RoostException failure) {
+            errors.add("segment " + segment + ": " + failure.getMessage());
+          }
+        });
+    return new VerificationReport(
+        segments.size(),
+        byteCount.sum(),
+        errors.stream().sorted().toList(),
+        warnings.stream().sorted().toList());
+  }
+
+  private void verifyHistory(Pointer pointer) {
+    CatalogEntry entry = catalog.getEntries().get(pointer.segment());
+    if (entry != null
+        && (entry.version() > pointer.getVersion()
+            || !Objects.equals(
+                entry.data(), metadata.readRecord(pointer, entry.version()).data()))) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "the catalog's version %d is not in the history of the pointer, which is at version %d"
+              .formatted(entry.version(), pointer.getVersion()));
+    }
+    if (pointer.revision() == 0) {
+      throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "it does not exist");
+    }
+    for (long version = 1; version <= pointer.getVersion(); version++) {
+      VersionRecord record = metadata.readRecord(pointer, version);
+      if (!metadata.findLoad(pointer, record.loadId()).equals(Optional.of(record))) {
+        throw new RoostException(
+            ErrorCode.CORRUPT_DATA,
+            "load id " + record.loadId() + " does not resolve to version " + version);
+      }
+    }
+  }
+
+  /** Returns the number of bytes verified. */
+  private int verifyObject(Pointer pointer) {
+    SegmentVersion data = pointer.getData();
+    if (data == null) {
+      return 0;
+    }
+    int permitCount = Math.min(data.object().length(), MAX_BYTES_IN_FLIGHT);
+    bytePermits.acquireUninterruptibly(permitCount);
+    try {
+      return loader.loadObject(data).getDescriptor().length();
+    } finally {
+      bytePermits.release(permitCount);
+    }
+  }
+}

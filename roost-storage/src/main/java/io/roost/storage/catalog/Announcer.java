@@ -1,0 +1,92 @@
+package io.roost.storage.catalog;
+
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Combines one process's announcements, since the head takes only about ten writes a second.
+ *
+ * <p>This is a group commit. The first thread to join a batch is its leader: it waits for the
+ * previous batch, closes its own and writes it. A batch is closed before its head is read, so every
+ * caller's result comes from a request sent after its call.
+ */
+public final class Announcer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Announcer.class);
+
+  private static final class Batch {
+    final List<CatalogEntry> entries = new ArrayList<>();
+    final CompletableFuture<CatalogHead> result = new CompletableFuture<>();
+  }
+
+  private final CatalogWriter catalog;
+  private final Executor executor;
+  private final Object writeLock = new Object();
+  private final Semaphore snapshotPermit = new Semaphore(1);
+
+  /** Guarded by {@code this}. */
+  private Batch openBatch = new Batch();
+
+  public Announcer(ObjectStore store, StorageEnvironment environment) {
+    this.catalog = new CatalogWriter(store, environment);
+    this.executor = environment.executor();
+  }
+
+  /** Returns once the catalog shows the committed {@code entry} or a newer version. */
+  public void announceEntry(CatalogEntry entry) {
+    Batch batch;
+    boolean isLeader;
+    synchronized (this) {
+      batch = openBatch;
+      isLeader = batch.entries.isEmpty();
+      batch.entries.add(entry);
+    }
+    if (isLeader) {
+      synchronized (writeLock) {
+        synchronized (this) {
+          openBatch = new Batch();
+        }
+        var _ = batch.result.completeAsync(() -> writeBatch(batch.entries), Runnable::run);
+      }
+    }
+    StorageEnvironment.joinFuture(batch.result);
+  }
+
+  /** Waits for a compaction or rebuild that is running in the background. */
+  @Override
+  public void close() {
+    snapshotPermit.acquireUninterruptibly();
+    snapshotPermit.release();
+  }
+
+  private CatalogHead writeBatch(List<CatalogEntry> entries) {
+    CatalogHead head = catalog.announceEntries(entries);
+    // Only an incarnation's first announcer scans the pointers, not every job that publishes.
+    boolean ownsRebuild =
+        head.isRebuilding() && entries.contains(head.log().changes().getFirst().entry());
+    if ((ownsRebuild || catalog.isSnapshotDue(head)) && snapshotPermit.tryAcquire()) {
+      executor.execute(() -> writeSnapshot(head));
+    }
+    return head;
+  }
+
+  private void writeSnapshot(CatalogHead head) {
+    try {
+      catalog.writeSnapshot(head);
+    } catch (RoostException failure) {
+      LOGGER.warn(
+          "Left the catalog snapshot to a later publisher or collector: {}", failure.getMessage());
+    } finally {
+      snapshotPermit.release();
+    }
+  }
+}

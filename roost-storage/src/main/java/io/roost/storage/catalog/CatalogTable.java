@@ -1,0 +1,98 @@
+package io.roost.storage.catalog;
+
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CatalogFollower;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/**
+ * The whole catalog on the heap, for the collector and for administration. One thread refreshes it;
+ * between refreshes any thread may use it.
+ */
+public final class CatalogTable {
+  private static final int POINTER_READ_PARALLELISM = 128;
+
+  private final MetadataReader metadata;
+  private SortedMap<String, CatalogEntry> entries = new ConcurrentSkipListMap<>();
+
+  public CatalogTable(MetadataReader metadata) {
+    this.metadata = metadata;
+  }
+
+  /** Returns what the catalog should hold, in name order. Fails if any pointer is unreadable. */
+  public static List<CatalogEntry> scanPointers(
+      MetadataReader metadata, StorageEnvironment environment) {
+    Queue<CatalogEntry> scanned = new ConcurrentLinkedQueue<>();
+    environment.forEachInParallel(
+        metadata.listPointerEtags().keySet(),
+        POINTER_READ_PARALLELISM,
+        segment -> scanned.add(metadata.readPointer(segment).toCatalogEntry()));
+    return scanned.stream()
+        .filter(entry -> entry.version() > 0)
+        .sorted(Comparator.comparing(CatalogEntry::segment))
+        .toList();
+  }
+
+  /** Reads the catalog and returns its head, or returns empty if the catalog needs a rebuild. */
+  public Optional<CatalogHead> refreshEntries() {
+    return refreshEntries(_ -> {});
+  }
+
+  /** Like {@link #refreshEntries()}, and reports a corrupt head or a damaged snapshot. */
+  public Optional<CatalogHead> refreshEntries(Consumer<RoostException> damageListener) {
+    try {
+      Optional<CatalogHead> head = metadata.readHead().filter(current -> !current.isRebuilding());
+      head.ifPresent(this::applyHead);
+      return head;
+    } catch (RoostException failure) {
+      if (!CatalogWriter.isCatalogDamage(failure)) {
+        throw failure;
+      }
+      damageListener.accept(failure);
+      return Optional.empty();
+    }
+  }
+
+  public SortedMap<String, CatalogEntry> getEntries() {
+    return Collections.unmodifiableSortedMap(entries);
+  }
+
+  /** Returns the version that the catalog shows, or 0 for an unknown segment. */
+  public long getVersion(String segment) {
+    CatalogEntry entry = entries.get(segment);
+    return entry == null ? 0 : entry.version();
+  }
+
+  /** Remembers the ETag of a pointer that a fence or a policy changed after its announcement. */
+  public void updateEtagHash(CatalogEntry current) {
+    entries.computeIfPresent(
+        current.segment(),
+        (_, known) ->
+            known.version() == current.version() && Objects.equals(known.data(), current.data())
+                ? current
+                : known);
+  }
+
+  /** Reads what a starting reader would, so that a damaged snapshot cannot stay hidden. */
+  private void applyHead(CatalogHead head) {
+    SortedMap<String, CatalogEntry> previous = entries;
+    entries = new ConcurrentSkipListMap<>();
+    new CatalogFollower(metadata)
+        .advance(head, entry -> entries.merge(entry.segment(), entry, CatalogEntry::selectNewer));
+    for (CatalogEntry entry : previous.values()) {
+      updateEtagHash(entry);
+    }
+  }
+}

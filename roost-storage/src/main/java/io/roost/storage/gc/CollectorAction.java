@@ -1,0 +1,35 @@
+package io.roost.storage.gc;
+
+import io.roost.storage.store.ObjectSummary;
+
+/**
+ * One write of a collection.
+ *
+ * @param key the object that is written or deleted; for an announcement, the pointer
+ * @param freedBytes the length of a deleted object
+ */
+public record CollectorAction(Kind kind, String key, long freedBytes) {
+  /** What is done and why. */
+  public enum Kind {
+    REBUILD_CATALOG,
+    COMPACT_CATALOG,
+    ANNOUNCE_POINTER,
+    START_RETENTION,
+    FENCE_UPLOADS,
+    FENCE_SNAPSHOTS,
+    ABORT_UPLOAD,
+    DELETE_EXPIRED_VERSION,
+    DELETE_LOSING_UPLOAD,
+    DELETE_FENCED_UPLOAD,
+    DELETE_SNAPSHOT,
+    DELETE_MARK
+  }
+
+  CollectorAction(Kind kind, String key) {
+    this(kind, key, 0);
+  }
+
+  CollectorAction(Kind kind, ObjectSummary deleted) {
+    this(kind, deleted.key(), deleted.length());
+  }
+}

@@ -1,0 +1,235 @@
+package io.roost.storage.gc;
+
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.CatalogTable;
+import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.gc.CollectorAction.Kind;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SnapshotReference;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.PendingUpload;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.WriteCondition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Deletes what no reader can need, and repairs the catalog. Run it about once a minute, and keep
+ * the instance, which remembers the pointers that it has checked.
+ *
+ * <p>Invariant: every reason to delete is permanent, and no key of an object is reused. A delete
+ * may therefore be applied at any later time, and any number of collectors may run at once. The
+ * reasons are: another object won the version; the epoch that the object needs has ended; or the
+ * catalog has shown a newer version for the retention time, by the store's clock alone. Objects are
+ * listed before the catalog and the pointers are read, so none is newer than the state that it is
+ * judged by. Deleting a mark too early only restarts the retention time.
+ */
+public final class GarbageCollector {
+  private static final int PARALLELISM = 32;
+
+  private final ObjectStore store;
+  private final CollectorOptions options;
+  private final StorageEnvironment environment;
+  private final StoreRetrier retrier;
+  private final MetadataReader metadata;
+  private final CatalogWriter catalogWriter;
+  private final CatalogTable catalog;
+
+  public GarbageCollector(ObjectStore store, CollectorOptions options) {
+    this(store, options, StorageEnvironment.SYSTEM);
+  }
+
+  public GarbageCollector(
+      ObjectStore store, CollectorOptions options, StorageEnvironment environment) {
+    this.store = store;
+    this.options = options;
+    this.environment = environment;
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(store, retrier);
+    this.catalogWriter = new CatalogWriter(store, environment);
+    this.catalog = new CatalogTable(metadata);
+  }
+
+  /**
+   * Runs one collection. If a listing or the catalog cannot be read, it throws and deletes nothing.
+   * A segment whose pointer cannot be read is left untouched and reported as a problem.
+   */
+  public synchronized CollectionReport collectGarbage() {
+    return new Pass(false).run();
+  }
+
+  /** Reports what {@link #collectGarbage} would do, and writes nothing. */
+  public synchronized CollectionReport planCollection() {
+    return new Pass(true).run();
+  }
+
+  private final class Pass {
+    private final boolean isDryRun;
+    private final Inventory inventory = new Inventory(store, retrier);
+    private final Queue<CollectorAction> actions = new ConcurrentLinkedQueue<>();
+    private final Queue<String> problems = new ConcurrentLinkedQueue<>();
+    private final Queue<CatalogEntry> unannounced = new ConcurrentLinkedQueue<>();
+
+    Pass(boolean isDryRun) {
+      this.isDryRun = isDryRun;
+    }
+
+    CollectionReport run() {
+      Optional<CatalogHead> head = catalog.refreshEntries();
+      if (head.isEmpty()) {
+        applyAction(
+            new CollectorAction(Kind.REBUILD_CATALOG, CatalogHead.KEY),
+            catalogWriter::repairCatalog);
+        head = isDryRun ? head : catalog.refreshEntries();
+      }
+      head.ifPresentOrElse(
+          this::collectAll,
+          () -> problems.add("catalog: nothing can be collected until it is rebuilt"));
+      return new CollectionReport(
+          actions.stream()
+              .sorted(
+                  Comparator.comparing(CollectorAction::kind).thenComparing(CollectorAction::key))
+              .toList(),
+          problems.stream().sorted().toList());
+    }
+
+    private void collectAll(CatalogHead head) {
+      environment.forEachInParallel(
+          findUnsettledSegments(),
+          PARALLELISM,
+          segment -> runStep("segment " + segment, () -> collectSegment(segment)));
+      runStep("announcements", this::announcePointers);
+      runStep("multipart uploads", this::abortUploads);
+      runStep("snapshots", () -> collectSnapshots(head));
+    }
+
+    /** Leaves out segments that are announced and have only their current object, if any. */
+    private Set<String> findUnsettledSegments() {
+      Map<String, String> etags = metadata.listPointerEtags();
+      Set<String> segments = new TreeSet<>(etags.keySet());
+      segments.addAll(inventory.getSegmentNames());
+      segments.removeIf(segment -> {
+        CatalogEntry entry = catalog.getEntries().get(segment);
+        String etag = etags.get(segment);
+        Inventory.SegmentObjects listed = inventory.getSegment(segment);
+        return entry != null
+            && etag != null
+            && entry.pointerEtagHash() == CatalogEntry.hashEtag(etag)
+            && listed.marks().isEmpty()
+            && listed.objects().values().stream()
+                .allMatch(object ->
+                    entry.data() != null && entry.data().getObjectKey().equals(object.key()));
+      });
+      return segments;
+    }
+
+    private void collectSegment(String segment) {
+      long catalogVersion = catalog.getVersion(segment);
+      StoredPointer stored = metadata.readPointer(segment);
+      if (stored.pointer().getVersion() > catalogVersion) {
+        unannounced.add(stored.toCatalogEntry());
+      } else {
+        catalog.updateEtagHash(stored.toCatalogEntry());
+      }
+      for (CollectorAction action :
+          new SegmentPlanner(inventory, catalogVersion, stored.pointer(), options).planActions()) {
+        switch (action.kind()) {
+          case START_RETENTION -> putObject(action, new byte[0], WriteCondition.IF_ABSENT);
+          case FENCE_UPLOADS ->
+              putObject(
+                  action, stored.pointer().withNextEpoch().encode(), stored.getWriteCondition());
+          case DELETE_EXPIRED_VERSION, DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK ->
+              deleteObject(action);
+          default -> throw new IllegalStateException("not an action on a segment: " + action);
+        }
+      }
+    }
+
+    private void announcePointers() {
+      if (!isDryRun && !unannounced.isEmpty()) {
+        catalogWriter.announceEntries(unannounced);
+      }
+      unannounced.forEach(entry ->
+          actions.add(new CollectorAction(Kind.ANNOUNCE_POINTER, Pointer.getKey(entry.segment()))));
+    }
+
+    /** An abort is its own fence: the upload cannot complete, so no pointer can ever name it. */
+    private void abortUploads() {
+      for (PendingUpload upload : inventory.getUploads()) {
+        if (inventory.hasReachedAge(upload.initiated(), options.gracePeriod())) {
+          applyAction(
+              new CollectorAction(Kind.ABORT_UPLOAD, upload.key()),
+              () -> retrier.run(() -> store.abortUpload(upload.key(), upload.uploadId())));
+        }
+      }
+    }
+
+    private void collectSnapshots(CatalogHead head) {
+      if (catalogWriter.isSnapshotDue(head)) {
+        applyAction(
+            new CollectorAction(Kind.COMPACT_CATALOG, CatalogHead.KEY),
+            () -> catalogWriter.writeSnapshot(head));
+      }
+      List<ObjectSummary> unused = findUnusedSnapshots(head);
+      String installablePrefix = SnapshotReference.getKeyPrefix(head.incarnation(), head.epoch());
+      if (unused.stream().anyMatch(snapshot -> snapshot.key().startsWith(installablePrefix))) {
+        // A stalled compactor may install one of them just before the fence.
+        unused = isDryRun ? unused : findUnusedSnapshots(catalogWriter.fenceSnapshots(head));
+        actions.add(new CollectorAction(Kind.FENCE_SNAPSHOTS, CatalogHead.KEY));
+      }
+      unused.forEach(snapshot -> deleteObject(new CollectorAction(Kind.DELETE_SNAPSHOT, snapshot)));
+    }
+
+    private List<ObjectSummary> findUnusedSnapshots(CatalogHead head) {
+      SnapshotReference current = head.snapshot();
+      return inventory.getSnapshots().stream()
+          .filter(snapshot -> current == null || !snapshot.key().equals(current.getKey()))
+          .filter(
+              snapshot -> inventory.hasReachedAge(snapshot.lastModified(), options.gracePeriod()))
+          .toList();
+    }
+
+    private void deleteObject(CollectorAction action) {
+      applyAction(action, () -> retrier.run(() -> store.delete(action.key())));
+    }
+
+    /** Ignores a failed precondition: the next collection sees what the other writer did. */
+    private void putObject(CollectorAction action, byte[] content, WriteCondition condition) {
+      try {
+        applyAction(action, () -> retrier.run(() -> store.put(action.key(), content, condition)));
+      } catch (StoreException failure) {
+        if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+          throw failure;
+        }
+      }
+    }
+
+    private void applyAction(CollectorAction action, Runnable write) {
+      if (!isDryRun) {
+        write.run();
+      }
+      actions.add(action);
+    }
+
+    private void runStep(String name, Runnable step) {
+      try {
+        step.run();
+      } catch (RoostException failure) {
+        problems.add(name + ": " + failure.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.roost.storage.publish;
+
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionRecord;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to replace a fixed base version, with the publish guards. Not thread-safe. */
+public final class Load {
+  private final PointerTransaction transaction;
+  private final ObjectLoader loader;
+  private final LoadOptions options;
+  private @Nullable SegmentObject base;
+
+  Load(PointerTransaction transaction, ObjectLoader loader, LoadOptions options) {
+    this.transaction = transaction;
+    this.loader = loader;
+    this.options = options;
+  }
+
+  public String getLoadId() {
+    return transaction.getLoadId();
+  }
+
+  /**
+   * Returns the version to replace. For a load id that has already won, it is the original base.
+   */
+  public long getBaseVersion() {
+    return transaction.getBaseVersion();
+  }
+
+  public SegmentPolicy getPolicy() {
+    return transaction.getPointer().policy();
+  }
+
+  /** Returns the base version's object reference, or null if the segment is new or deleted. */
+  public @Nullable SegmentVersion getBaseData() {
+    return transaction.getBaseData();
+  }
+
+  /**
+   * Returns the base version's ids, which are empty for a new or deleted segment. The first call
+   * downloads the whole object onto the heap.
+   */
+  public SegmentObject readBase() {
+    if (base == null) {
+      SegmentVersion data = getBaseData();
+      try {
+        base = data == null ? SegmentObject.encode(IdSet.of()) : loader.loadObject(data);
+      } catch (RoostException failure) {
+        if (failure.getCode() == ErrorCode.VERSION_EXPIRED) {
+          transaction.refreshPointer(); // Reports the conflict with the version that replaced it.
+        }
+        throw failure;
+      }
+    }
+    return base;
+  }
+
+  /** Compares {@code ids} with the base version. */
+  public SetDiff computeDiff(IdSet ids) {
+    return SetDiff.compute(readBase(), ids);
+  }
+
+  /** Fails with {@code guard_refused} if {@link #publishIds} would. It writes nothing. */
+  public void checkGuards(IdSet ids) {
+    if (ids.getCardinality() == 0 && !options.allowEmpty()) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "the input for "
+              + getSegment()
+              + " has no ids; use --allow-empty to publish an empty set");
+    }
+    checkRemovedCount(ids);
+  }
+
+  /** Publishes {@code ids} as the base version's successor. See {@link Publisher} for outcomes. */
+  public VersionRecord publishIds(IdSet ids) {
+    return transaction.publishVersion(
+        ids, collectNotes(ids.getCardinality() == 0), () -> checkGuards(ids));
+  }
+
+  VersionRecord publishTombstone() {
+    return transaction.publishVersion(
+        null,
+        collectNotes(false),
+        () -> {
+          if (getBaseData() == null) {
+            throw new RoostException(
+                ErrorCode.SEGMENT_NOT_FOUND,
+                "segment "
+                    + getSegment()
+                    + (getBaseVersion() == 0 ? " does not exist" : " is already deleted"));
+          }
+          checkRemovedCount(IdSet.of());
+        });
+  }
+
+  private Map<String, String> collectNotes(boolean isEmpty) {
+    Map<String, String> notes = new HashMap<>(options.notes());
+    if (isEmpty) {
+      notes.put("allow_empty", "true");
+    }
+    if (options.overridePolicy()) {
+      notes.put("override_policy", "true");
+    }
+    return notes;
+  }
+
+  private void checkRemovedCount(IdSet ids) {
+    SegmentVersion data = getBaseData();
+    long baseCount = data == null ? 0 : data.object().cardinality();
+    long maxRemovedCount = getPolicy().getMaxRemovedCount(baseCount);
+    if (options.overridePolicy() || maxRemovedCount == baseCount) {
+      return;
+    }
+    long removedCount = ids.getCardinality() == 0 ? baseCount : computeDiff(ids).removedCount();
+    if (removedCount > maxRemovedCount) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "the load would remove %d of the %d ids of %s@%d, but the policy's max-removed-share of %s allows %d; use --override-policy to publish anyway"
+              .formatted(
+                  removedCount,
+                  baseCount,
+                  getSegment(),
+                  getBaseVersion(),
+                  getPolicy().maxRemovedShare(),
+                  maxRemovedCount));
+    }
+  }
+
+  private String getSegment() {
+    return transaction.getPointer().segment();
+  }
+}

@@ -1,0 +1,291 @@
+package io.roost.storage.publish;
+
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.ObjectEncoder;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.Backoff;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.Announcer;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreException.Kind;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.UploadStream;
+import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The publish protocol for one load: upload, compare-and-swap (CAS) the pointer, announce.
+ *
+ * <p>Invariant: every CAS replaces a pointer at the base version, and names an object that was
+ * uploaded under that pointer's epoch and passed that pointer's policy. A failed CAS proves
+ * nothing: it may have been applied, or be applied later, and a 412 may come from this load's own
+ * earlier attempt. Only the history's record of version base + 1 decides between won and conflict.
+ * Until it does, every failure after a CAS is an unknown outcome. Nothing is ever deleted here.
+ */
+final class PointerTransaction {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PointerTransaction.class);
+  private static final int MAX_UPLOAD_COUNT = 4;
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final StoreRetrier retrier;
+  private final MetadataReader metadata;
+  private final Announcer announcer;
+  private final String segment;
+  private final String loadId;
+  private final String source;
+  private final long baseVersion;
+  private final @Nullable SegmentVersion baseData;
+
+  private StoredPointer observed;
+  private @Nullable SegmentVersion upload;
+  private int uploadCount;
+  private boolean hasUnresolvedWrite;
+  private boolean isUsed;
+
+  /** The version that this load id has won, in this call or in another. */
+  private @Nullable VersionRecord committed;
+
+  /** Reads the pointer and fixes the base version. */
+  PointerTransaction(
+      ObjectStore store,
+      StorageEnvironment environment,
+      Announcer announcer,
+      String segment,
+      LoadOptions options) {
+    this.store = store;
+    this.environment = environment;
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(store, retrier);
+    this.announcer = announcer;
+    this.segment = segment;
+    this.source = options.source();
+    this.observed = metadata.readPointer(segment);
+    if (options.loadId() == null) {
+      loadId =
+          new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
+    } else {
+      loadId = options.loadId();
+      committed = metadata.findLoad(getPointer(), loadId).orElse(null);
+    }
+    baseVersion = committed == null ? resolveBase(options.baseVersion()) : committed.version() - 1;
+    baseData = baseVersion == 0 ? null : metadata.readRecord(getPointer(), baseVersion).data();
+  }
+
+  String getLoadId() {
+    return loadId;
+  }
+
+  long getBaseVersion() {
+    return baseVersion;
+  }
+
+  @Nullable SegmentVersion getBaseData() {
+    return baseData;
+  }
+
+  /** Returns the latest pointer that this load has read or written. */
+  Pointer getPointer() {
+    return observed.pointer();
+  }
+
+  /**
+   * Commits and announces {@code ids}, or a tombstone if they are null.
+   *
+   * @param guard throws to refuse the load; it runs again whenever the policy changes
+   */
+  VersionRecord publishVersion(@Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
+    if (isUsed) {
+      throw new IllegalStateException("load " + loadId + " has ended; begin a new load to retry");
+    }
+    isUsed = true;
+    VersionRecord record;
+    try {
+      record = committed == null ? commitVersion(ids, notes, guard) : committed;
+      announcer.announceEntry(observed.toCatalogEntry());
+    } catch (RuntimeException failure) {
+      throw hasUnresolvedWrite || committed != null
+          ? new OutcomeUnknownException(segment, baseVersion, loadId, failure)
+          : failure;
+    }
+    if (!hasContent(record.data(), ids)) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "load id %s already published %s@%d with other content"
+              .formatted(loadId, segment, record.version()));
+    }
+    return record;
+  }
+
+  /** Reads the pointer again, and throws {@code conflict} if another load has replaced the base. */
+  void refreshPointer() {
+    StoredPointer latest = metadata.readPointer(segment);
+    boolean isChanged = !latest.equals(observed);
+    observed = latest;
+    if (getPointer().getVersion() > baseVersion) {
+      VersionRecord successor = metadata.readRecord(getPointer(), baseVersion + 1);
+      // Another run of this load id may have started later and won on a newer base.
+      committed =
+          successor.loadId().equals(loadId)
+              ? successor
+              : metadata.findLoad(getPointer(), loadId).orElse(null);
+      if (committed == null) {
+        throw reportConflict(baseVersion, successor);
+      }
+    } else if (getPointer().getVersion() < baseVersion) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "%s moved backward from version %d to %d"
+              .formatted(Pointer.getKey(segment), baseVersion, getPointer().getVersion()));
+    } else if (isChanged) {
+      hasUnresolvedWrite = false; // A fence or policy change ended the ETag that the CAS needs.
+    }
+  }
+
+  private long resolveBase(@Nullable Long requested) {
+    long current = getPointer().getVersion();
+    if (requested == null
+        || requested == current
+        || (requested == 0 && getPointer().getData() == null)) {
+      return current;
+    }
+    if (requested > current) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "base is %d, but segment %s is only at version %d"
+              .formatted(requested, segment, current));
+    }
+    throw reportConflict(requested, metadata.readRecord(getPointer(), requested + 1));
+  }
+
+  private VersionRecord commitVersion(
+      @Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
+    SegmentPolicy checkedPolicy = null;
+    Backoff backoff = null;
+    while (committed == null) {
+      if (!getPointer().policy().equals(checkedPolicy)) {
+        checkedPolicy = getPointer().policy();
+        guard.run();
+        archiveHistory();
+      }
+      if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
+        uploadObject(ids);
+        backoff = null;
+        continue;
+      }
+      try {
+        swapPointer(notes);
+      } catch (StoreException failure) {
+        if (failure.getKind() == Kind.REJECTED) {
+          throw failure;
+        }
+        hasUnresolvedWrite = true;
+        backoff = backoff == null ? new Backoff(environment) : backoff;
+        backoff.sleepOrThrow(failure);
+        refreshPointer();
+      } catch (RuntimeException failure) {
+        hasUnresolvedWrite = true;
+        throw failure;
+      }
+    }
+    return committed;
+  }
+
+  /** Rivals write identical bytes to these keys, so the writes need no condition. */
+  private void archiveHistory() {
+    for (VersionRecord record : getPointer().getRecordsToArchive()) {
+      List<String> keys =
+          List.of(
+              VersionRecord.getKey(segment, record.version()),
+              VersionRecord.getLoadKey(segment, record.loadId()));
+      environment.forEachInParallel(
+          keys,
+          keys.size(),
+          key -> retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE)));
+    }
+  }
+
+  /** Sets {@code upload}, or refreshes the pointer if a collector aborted the multipart upload. */
+  private void uploadObject(IdSet ids) {
+    if (++uploadCount > MAX_UPLOAD_COUNT) {
+      throw new RoostException(
+          ErrorCode.STORE_UNAVAILABLE,
+          MAX_UPLOAD_COUNT + " uploads of " + segment + " were fenced by garbage collection");
+    }
+    long epoch = getPointer().epoch();
+    long nonce = environment.random().nextLong();
+    String key = new ObjectKey(segment, baseVersion + 1, epoch, nonce).format();
+    try (UploadStream output = new UploadStream(store, key, retrier)) {
+      ObjectDescriptor descriptor = encodeObject(ids, output);
+      output.complete();
+      upload = new SegmentVersion(segment, baseVersion + 1, epoch, nonce, descriptor);
+    } catch (StoreException failure) {
+      if (failure.getKind() != Kind.NOT_FOUND) {
+        throw failure;
+      }
+      refreshPointer();
+    }
+  }
+
+  private void swapPointer(Map<String, String> notes) {
+    Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
+    VersionRecord record =
+        new VersionRecord(segment, baseVersion + 1, upload, loadId, now, source, notes);
+    Pointer next = getPointer().withVersion(record);
+    observed =
+        new StoredPointer(
+            next, store.put(Pointer.getKey(segment), next.encode(), observed.getWriteCondition()));
+    committed = record;
+  }
+
+  private boolean hasContent(@Nullable SegmentVersion data, @Nullable IdSet ids) {
+    if (data == null || ids == null) {
+      return data == null && ids == null;
+    }
+    return data.object()
+        .equals(
+            upload == null ? encodeObject(ids, OutputStream.nullOutputStream()) : upload.object());
+  }
+
+  /** Announces the rival's version, in case the rival died first, and returns the error. */
+  private RoostException reportConflict(long base, VersionRecord successor) {
+    hasUnresolvedWrite = false;
+    try {
+      announcer.announceEntry(observed.toCatalogEntry());
+    } catch (RoostException failure) {
+      LOGGER.warn(
+          "Left the announcement of {} to the collector: {}", segment, failure.getMessage());
+    }
+    return new RoostException(
+        ErrorCode.CONFLICT,
+        "base version %d of %s was replaced by load %s; the segment is now at version %d"
+            .formatted(base, segment, successor.loadId(), getPointer().getVersion()));
+  }
+
+  private static ObjectDescriptor encodeObject(IdSet ids, OutputStream output) {
+    try {
+      return ObjectEncoder.encode(ids, output);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

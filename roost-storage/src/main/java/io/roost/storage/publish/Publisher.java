@@ -1,0 +1,127 @@
+package io.roost.storage.publish;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.Backoff;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.Announcer;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import java.util.function.UnaryOperator;
+
+/**
+ * Publishes segment versions to a store. Blocking and thread-safe. Share one instance in a process,
+ * so that concurrent loads share catalog writes.
+ *
+ * <p>A method that returns has been acknowledged: within 2 s every reader serves that version or a
+ * newer one. Otherwise it throws a {@link RoostException}. After an {@link OutcomeUnknownException}
+ * the version may exist; after any other error, such as {@code conflict}, {@code guard_refused} or
+ * {@code store_unavailable}, this call has published nothing and never will.
+ */
+public final class Publisher implements AutoCloseable {
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final MetadataReader metadata;
+  private final ObjectLoader loader;
+  private final Announcer announcer;
+
+  public Publisher(ObjectStore store) {
+    this(store, StorageEnvironment.SYSTEM);
+  }
+
+  public Publisher(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    this.metadata = new MetadataReader(store, environment.createRetrier());
+    this.loader = new ObjectLoader(store, environment);
+    this.announcer = new Announcer(store, environment);
+  }
+
+  /**
+   * Starts a load and fixes its base version. Call this before reading the input, so that a version
+   * published meanwhile causes a conflict and is not overwritten.
+   */
+  public Load beginLoad(String segment, LoadOptions options) {
+    SegmentNames.checkName(segment);
+    return new Load(
+        new PointerTransaction(store, environment, announcer, segment, options), loader, options);
+  }
+
+  /** Replaces the current version of {@code segment}, if any, with {@code ids}. */
+  public VersionRecord publishSegment(String segment, IdSet ids) {
+    return publishSegment(segment, ids, LoadOptions.DEFAULT);
+  }
+
+  public VersionRecord publishSegment(String segment, IdSet ids, LoadOptions options) {
+    return beginLoad(segment, options).publishIds(ids);
+  }
+
+  /** Publishes a tombstone version. The segment's policy treats that as removing every id. */
+  public VersionRecord deleteSegment(String segment, LoadOptions options) {
+    return beginLoad(segment, options).publishTombstone();
+  }
+
+  /** Publishes a copy of the retained {@code version} as a new version. */
+  public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
+    Load load =
+        beginLoad(
+            segment, options.withAllowEmpty(true).withNote("rollback_of", Long.toString(version)));
+    SegmentVersion data = metadata.readRecord(readPointer(segment), version).data();
+    if (data == null) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "version " + version + " of " + segment + " is a tombstone and has no content");
+    }
+    return load.publishIds(loader.loadObject(data));
+  }
+
+  /** Reads the pointer of a segment that has at least one version, which may be a tombstone. */
+  public Pointer readPointer(String segment) {
+    return readExistingPointer(segment).pointer();
+  }
+
+  /**
+   * Changes a segment's policy and returns the result. It also binds loads that are in progress.
+   *
+   * @param change an idempotent function of the current policy
+   */
+  public SegmentPolicy updatePolicy(String segment, UnaryOperator<SegmentPolicy> change) {
+    return Backoff.retryConditionalWrite(
+        environment,
+        () -> {
+          StoredPointer stored = readExistingPointer(segment);
+          SegmentPolicy policy = change.apply(stored.pointer().policy());
+          if (!policy.equals(stored.pointer().policy())) {
+            store.put(
+                Pointer.getKey(segment),
+                stored.pointer().withPolicy(policy).encode(),
+                stored.getWriteCondition());
+          }
+          return policy;
+        });
+  }
+
+  /** Waits for background catalog maintenance. The store stays open. */
+  @Override
+  public void close() {
+    announcer.close();
+  }
+
+  private StoredPointer readExistingPointer(String segment) {
+    SegmentNames.checkName(segment);
+    StoredPointer stored = metadata.readPointer(segment);
+    if (stored.pointer().getVersion() == 0) {
+      throw new RoostException(
+          ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
+    }
+    return stored;
+  }
+}
