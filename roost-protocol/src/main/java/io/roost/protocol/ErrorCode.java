@@ -15,7 +15,9 @@ public enum ErrorCode {
   CORRUPT_DATA(500),
   INTERNAL(500),
   STORE_UNAVAILABLE(503),
-  OUTCOME_UNKNOWN(503);
+  OUTCOME_UNKNOWN(503),
+  /** No reader replied. Only a client raises this code. */
+  READER_UNAVAILABLE(503);
 
   private final int httpStatus;
 
@@ -34,6 +36,6 @@ public enum ErrorCode {
 
   /** Returns whether the same request may succeed after the retry hint has elapsed. */
   public boolean isRetryable() {
-    return this == OVERLOADED || this == STORE_UNAVAILABLE;
+    return this == OVERLOADED || this == STORE_UNAVAILABLE || this == READER_UNAVAILABLE;
   }
 }

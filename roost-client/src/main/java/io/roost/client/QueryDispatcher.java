@@ -1,0 +1,59 @@
+package io.roost.client;
+
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.wire.Reply;
+import io.roost.protocol.wire.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Starts queries, and holds the routing and retry state that they share. Thread-safe. */
+final class QueryDispatcher {
+  final Router router;
+  final HedgeBudget hedgeBudget = new HedgeBudget();
+  final long checkTimeoutNanos;
+
+  private final long scanTimeoutNanos;
+  private volatile boolean isClosed;
+
+  QueryDispatcher(Router router, Duration checkTimeout, Duration scanTimeout) {
+    this.router = router;
+    this.checkTimeoutNanos = checkTimeout.toNanos();
+    this.scanTimeoutNanos = scanTimeout.toNanos();
+  }
+
+  /** Sends {@code request} to the reader that owns most operands for {@code id}. */
+  <V, T> CompletableFuture<QueryResult<T>> sendCheck(
+      TrackedExpression tracked, int id, Request<Reply<V>> request, Function<V, T> valueMapper) {
+    int slot = tracked.chooseSlot(router.getPlacement(), id);
+    return startQuery(
+        new PendingQuery<>(this, tracked, request, valueMapper, slot, checkTimeoutNanos));
+  }
+
+  /** Sends {@code request} to a reader that depends only on {@code routingHash}. */
+  <V, T> CompletableFuture<QueryResult<T>> sendScan(
+      TrackedExpression tracked,
+      int routingHash,
+      Request<Reply<V>> request,
+      Function<V, T> valueMapper) {
+    int slot = Math.floorMod(routingHash, Partitioning.SLOT_COUNT);
+    return startQuery(
+        new PendingQuery<>(this, tracked, request, valueMapper, slot, scanTimeoutNanos));
+  }
+
+  private <V, T> CompletableFuture<QueryResult<T>> startQuery(PendingQuery<V, T> query) {
+    if (isClosed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    query.startRound();
+    return query;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+}

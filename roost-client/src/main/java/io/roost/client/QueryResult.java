@@ -1,0 +1,54 @@
+package io.roost.client;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
+import io.roost.protocol.wire.ReplyVersions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** An answer and the one version of each segment that it was computed from. */
+public final class QueryResult<T> {
+  private final Expression expression;
+  private final ReplyVersions versions;
+  private final T value;
+
+  QueryResult(Expression expression, ReplyVersions versions, T value) {
+    this.expression = expression;
+    this.versions = versions;
+    this.value = value;
+  }
+
+  public T getValue() {
+    return value;
+  }
+
+  /** Returns the version of {@code segment}, which must occur in the expression. */
+  public long getVersion(String segment) {
+    for (int i = 0; i < expression.getSegmentCount(); i++) {
+      if (expression.getSegment(i).equals(segment)) {
+        return versions.getVersionNumber(i);
+      }
+    }
+    throw Arguments.createError(
+        "segment " + Arguments.quoteValue(segment) + " does not occur in the expression");
+  }
+
+  /** Returns a new map of the versions by segment name, in order of first appearance. */
+  public Map<String, Long> getVersions() {
+    Map<String, Long> versionsByName = new LinkedHashMap<>();
+    for (int i = 0; i < expression.getSegmentCount(); i++) {
+      versionsByName.put(expression.getSegment(i), versions.getVersionNumber(i));
+    }
+    return versionsByName;
+  }
+
+  /** Returns the versions by segment index. */
+  long[] toVersionNumbers() {
+    return versions.toVersionNumbers();
+  }
+
+  @Override
+  public String toString() {
+    return value + " at " + getVersions();
+  }
+}

@@ -1,0 +1,202 @@
+package io.roost.client;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import io.roost.protocol.Member;
+import io.roost.protocol.ResultPage;
+import io.roost.protocol.ResultPart;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.ReaderStatus;
+import io.roost.protocol.wire.Requests;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queries a fleet of readers. Thread-safe; an application needs one instance.
+ *
+ * <pre>{@code
+ * try (RoostClient client = RoostClient.connect("127.0.0.1:7400")) {
+ *   boolean isMember = client.contains("vip EXCLUDING opted-out", 42).getValue();
+ * }
+ * }</pre>
+ *
+ * <p>A query that starts after another has completed never reads an older version of a segment,
+ * unless it pins one. A failure is a {@link RoostException}, never the answer "not a member".
+ * Invalid arguments throw at once, from asynchronous methods too. Futures complete on an I/O
+ * thread, so their callbacks must not block. Cancelling a future cancels the reader's work.
+ */
+public final class RoostClient implements AutoCloseable {
+  private final EventLoopGroup eventLoops;
+  private final ConnectionPool pool;
+  private final SegmentTracker tracker;
+  private final QueryDispatcher dispatcher;
+
+  RoostClient(RoostClientBuilder settings) {
+    eventLoops = Transports.createEventLoopGroup("roost-client", settings.threadCount);
+    pool =
+        new ConnectionPool(eventLoops, new ConnectionOptions(settings.token, settings.tlsContext));
+    tracker = new SegmentTracker(settings.sendsLastSeenVersions);
+    var router = new Router(pool, settings.seedAddresses, settings.routesToOwners);
+    dispatcher = new QueryDispatcher(router, settings.checkTimeout, settings.scanTimeout);
+  }
+
+  /** Connects with default settings. See {@link #builder(List)}. */
+  public static RoostClient connect(String... addresses) {
+    return builder(addresses).connect();
+  }
+
+  public static RoostClientBuilder builder(String... addresses) {
+    return builder(List.of(addresses));
+  }
+
+  /** Starts from the {@code HOST:PORT} of one or more readers; the client discovers the others. */
+  public static RoostClientBuilder builder(List<String> addresses) {
+    return new RoostClientBuilder(addresses);
+  }
+
+  /** Returns whether {@code id} is in the result of {@code expression}. */
+  public QueryResult<Boolean> contains(String expression, long id) {
+    return awaitResult(containsAsync(expression, id));
+  }
+
+  public CompletableFuture<QueryResult<Boolean>> containsAsync(String expression, long id) {
+    int unsignedId = Ids.checkId("id", id);
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    var request = Requests.createContains(tracked.createQuery(), unsignedId);
+    return dispatcher.sendCheck(tracked, unsignedId, request, members -> members[0]);
+  }
+
+  /** Returns the membership of up to {@link Ids#MAX_BATCH_SIZE} ids, all on the same versions. */
+  public QueryResult<boolean[]> containsEach(String expression, long... ids) {
+    return awaitResult(containsEachAsync(expression, ids));
+  }
+
+  public CompletableFuture<QueryResult<boolean[]>> containsEachAsync(
+      String expression, long... ids) {
+    int[] unsignedIds = Arrays.stream(ids).mapToInt(id -> Ids.checkId("id", id)).toArray();
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    var request = Requests.createContains(tracked.createQuery(), unsignedIds);
+    int routingId = ids.length == 0 ? 0 : unsignedIds[0];
+    return dispatcher.sendCheck(tracked, routingId, request, Function.identity());
+  }
+
+  /** Returns the answer for {@code id} together with each segment's own answer. */
+  public QueryResult<Explanation> explain(String expression, long id) {
+    return awaitResult(explainAsync(expression, id));
+  }
+
+  public CompletableFuture<QueryResult<Explanation>> explainAsync(String expression, long id) {
+    int unsignedId = Ids.checkId("id", id);
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    var request = Requests.createExplain(tracked.createQuery(), unsignedId);
+    return dispatcher.sendCheck(
+        tracked, unsignedId, request, answers -> Explanation.from(tracked.expression, answers));
+  }
+
+  /** Returns the exact number of ids in the result of {@code expression}. */
+  public QueryResult<Long> count(String expression) {
+    return count(expression, IdRange.ALL);
+  }
+
+  public QueryResult<Long> count(String expression, IdRange range) {
+    return awaitResult(countAsync(expression, range));
+  }
+
+  public CompletableFuture<QueryResult<Long>> countAsync(String expression) {
+    return countAsync(expression, IdRange.ALL);
+  }
+
+  public CompletableFuture<QueryResult<Long>> countAsync(String expression, IdRange range) {
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    var request = Requests.createCount(tracked.createQuery(), List.of(range));
+    // Identical counts go to the same reader, which evaluates them once.
+    return dispatcher.sendScan(tracked, expression.hashCode(), request, counts -> counts[0]);
+  }
+
+  /** Splits the result into {@code partCount} id ranges of nearly equal count. */
+  public QueryResult<List<ResultPart>> split(String expression, int partCount) {
+    return split(expression, IdRange.ALL, partCount);
+  }
+
+  public QueryResult<List<ResultPart>> split(String expression, IdRange range, int partCount) {
+    return awaitResult(splitAsync(expression, range, partCount));
+  }
+
+  public CompletableFuture<QueryResult<List<ResultPart>>> splitAsync(
+      String expression, IdRange range, int partCount) {
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    var request = Requests.createSplit(tracked.createQuery(), range, partCount);
+    return dispatcher.sendScan(tracked, expression.hashCode(), request, Function.identity());
+  }
+
+  /** Fetches one result page from a random reader, on {@code exactVersions} if they are given. */
+  CompletableFuture<QueryResult<ResultPage>> fetchPage(
+      String expression, long @Nullable [] exactVersions, IdRange range, int maxIds, int maxBytes) {
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    Query query =
+        exactVersions == null
+            ? tracked.createQuery()
+            : Query.withExactVersions(expression, exactVersions);
+    var request = Requests.createPage(query, range, maxIds, maxBytes);
+    int routingHash = ThreadLocalRandom.current().nextInt();
+    return dispatcher.sendScan(tracked, routingHash, request, Function.identity());
+  }
+
+  /** Returns the readers that the client knows of. Replies to queries keep the list current. */
+  public List<Member> getReaders() {
+    return dispatcher.router.getPlacement().getMembers();
+  }
+
+  /** Asks one reader for its status, without retries. */
+  public CompletableFuture<ReaderStatus> getStatusAsync(HostPort address) {
+    return pool.getEndpoint(address)
+        .send(Requests.STATUS, Duration.ofNanos(dispatcher.checkTimeoutNanos));
+  }
+
+  /** Fails the queries in flight and stops the I/O threads, without waiting for either. */
+  @Override
+  public void close() {
+    dispatcher.close();
+    pool.close();
+    var unused = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  void loadMembers(Duration timeout) {
+    awaitResult(dispatcher.router.loadMembers(timeout));
+  }
+
+  /** Waits for {@code future}. An interrupt cancels it and leaves the interrupt status set. */
+  <T> T awaitResult(CompletableFuture<T> future) {
+    for (EventExecutor eventLoop : eventLoops) {
+      if (eventLoop.inEventLoop()) {
+        future.cancel(false);
+        throw new IllegalStateException(
+            "a blocking call on the client's I/O thread would deadlock; use the Async method");
+      }
+    }
+    try {
+      return future.get();
+    } catch (ExecutionException failure) {
+      throw RoostException.from(failure);
+    } catch (InterruptedException interrupt) {
+      future.cancel(false);
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for a reply");
+    }
+  }
+}

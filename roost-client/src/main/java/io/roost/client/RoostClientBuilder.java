@@ -1,0 +1,107 @@
+package io.roost.client;
+
+import io.netty.handler.ssl.SslContext;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.HostPort;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link RoostClient}. An invalid value throws {@code invalid_argument}. */
+public final class RoostClientBuilder {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+
+  final List<HostPort> seedAddresses;
+  String token = "";
+  @Nullable SslContext tlsContext;
+  Duration checkTimeout = Duration.ofSeconds(5);
+  Duration scanTimeout = Duration.ofMinutes(5);
+  int threadCount = 1;
+  boolean routesToOwners = true;
+  boolean sendsLastSeenVersions = true;
+
+  private Duration connectTimeout = Duration.ofSeconds(10);
+
+  RoostClientBuilder(List<String> addresses) {
+    if (addresses.isEmpty()) {
+      throw Arguments.createError("addresses must name at least one reader");
+    }
+    seedAddresses = addresses.stream().map(HostPort::parse).toList();
+  }
+
+  /** Sets the readers' token. The default is the empty string, which means none. */
+  public RoostClientBuilder setToken(String token) {
+    this.token = token;
+    return this;
+  }
+
+  /** Enables TLS with the certificates of a PEM file, or with the JDK's trust store for null. */
+  public RoostClientBuilder enableTls(@Nullable Path trustedCertificates) {
+    tlsContext = Transports.createClientTlsContext(trustedCertificates);
+    return this;
+  }
+
+  /** Sets how long {@link #connect} waits. The default is 10 s. */
+  public RoostClientBuilder setConnectTimeout(Duration timeout) {
+    connectTimeout = validateTimeout("connectTimeout", timeout);
+    return this;
+  }
+
+  /**
+   * Sets the timeout of a check, including its retries. It also limits how long any query waits for
+   * unavailable readers or an unavailable store. The default is 5 s.
+   */
+  public RoostClientBuilder setCheckTimeout(Duration timeout) {
+    checkTimeout = validateTimeout("checkTimeout", timeout);
+    return this;
+  }
+
+  /** Sets the timeout of a count, a split or one result page. The default is 5 minutes. */
+  public RoostClientBuilder setScanTimeout(Duration timeout) {
+    scanTimeout = validateTimeout("scanTimeout", timeout);
+    return this;
+  }
+
+  /** Sets the number of I/O threads, which share the readers between them. The default is 1. */
+  public RoostClientBuilder setThreadCount(int threadCount) {
+    this.threadCount = (int) Arguments.checkRange("threadCount", threadCount, 1, 256);
+    return this;
+  }
+
+  /** With false, only the given addresses are used, as a load balancer needs. Default: true. */
+  public RoostClientBuilder setOwnerRouting(boolean enabled) {
+    routesToOwners = enabled;
+    return this;
+  }
+
+  /**
+   * With false, last-seen versions are not sent, so within 2 s of a publish an answer can come from
+   * an older version than the one before it. Default: true.
+   */
+  public RoostClientBuilder setLastSeenVersions(boolean enabled) {
+    sendsLastSeenVersions = enabled;
+    return this;
+  }
+
+  /** Returns a client once a reader has answered, or throws the reason why none did. */
+  public RoostClient connect() {
+    var client = new RoostClient(this);
+    try {
+      client.loadMembers(connectTimeout);
+      return client;
+    } catch (RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
+  }
+
+  private static Duration validateTimeout(String parameter, Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+      throw Arguments.createError(
+          parameter + " must be positive and at most 1 day, got " + timeout);
+    }
+    return timeout;
+  }
+}

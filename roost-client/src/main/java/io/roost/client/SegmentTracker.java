@@ -1,0 +1,77 @@
+package io.roost.client;
+
+import io.roost.protocol.Expression;
+import io.roost.protocol.Partitioning;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What replies have revealed about each segment, and a bounded cache of parsed expressions.
+ *
+ * <p>A segment's state is never evicted, because that would forget a last-seen version. It is
+ * created only by a reply, so names that do not exist cost no memory. Thread-safe.
+ */
+final class SegmentTracker {
+  private static final long MAX_CACHED_BYTES = 64 << 20;
+  private static final int BYTES_PER_EXPRESSION = 256;
+  private static final int BYTES_PER_CHARACTER = 16;
+
+  /** The newest version seen of one segment, and that version's layout. */
+  static final class SegmentState {
+    volatile long version;
+    volatile int layout = Partitioning.SINGLE_PARTITION;
+
+    void recordVersion(long seenVersion, int seenLayout) {
+      if (seenVersion > version) {
+        raiseVersion(seenVersion, seenLayout);
+      }
+    }
+
+    private synchronized void raiseVersion(long seenVersion, int seenLayout) {
+      if (seenVersion > version) {
+        layout = seenLayout;
+        version = seenVersion;
+      }
+    }
+  }
+
+  final boolean sendsLastSeenVersions;
+
+  private final Map<String, SegmentState> states = new ConcurrentHashMap<>();
+  private final Map<String, TrackedExpression> expressions = new ConcurrentHashMap<>();
+  private final AtomicLong cachedBytes = new AtomicLong();
+
+  SegmentTracker(boolean sendsLastSeenVersions) {
+    this.sendsLastSeenVersions = sendsLastSeenVersions;
+  }
+
+  /** Parses {@code text} unless it is cached, or throws {@code invalid_argument}. */
+  TrackedExpression prepareExpression(String text) {
+    TrackedExpression expression = expressions.get(text);
+    if (expression == null) {
+      expression = new TrackedExpression(this, Expression.parse(text));
+      int estimatedBytes = BYTES_PER_EXPRESSION + BYTES_PER_CHARACTER * text.length();
+      if (cachedBytes.addAndGet(estimatedBytes) > MAX_CACHED_BYTES) {
+        cachedBytes.set(0);
+        expressions.clear();
+      }
+      expressions.put(text, expression);
+    }
+    return expression;
+  }
+
+  @Nullable SegmentState findState(String segment) {
+    return states.get(segment);
+  }
+
+  SegmentState getOrCreateState(String segment) {
+    return states.computeIfAbsent(segment, name -> new SegmentState());
+  }
+
+  /** Records a tombstone, so that a lagging reader cannot serve the deleted content again. */
+  void recordDeletion(String segment, long version) {
+    getOrCreateState(segment).recordVersion(version, Partitioning.SINGLE_PARTITION);
+  }
+}

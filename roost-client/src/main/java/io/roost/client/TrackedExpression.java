@@ -1,0 +1,84 @@
+package io.roost.client;
+
+import io.roost.client.SegmentTracker.SegmentState;
+import io.roost.protocol.Expression;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.Placement;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.ReplyVersions;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** An expression linked to its segments' states, so that a check needs one map look-up. */
+final class TrackedExpression {
+  /** Routing is quadratic in the operand count, and gains little for long expressions. */
+  private static final int MAX_ROUTED_OPERANDS = 8;
+
+  final SegmentTracker tracker;
+  final Expression expression;
+
+  private final AtomicReferenceArray<@Nullable SegmentState> states;
+
+  TrackedExpression(SegmentTracker tracker, Expression expression) {
+    this.tracker = tracker;
+    this.expression = expression;
+    this.states = new AtomicReferenceArray<>(expression.getSegmentCount());
+  }
+
+  /** Returns a query with the versions that the client has seen so far. */
+  Query createQuery() {
+    long[] versions = new long[tracker.sendsLastSeenVersions ? states.length() : 0];
+    for (int i = 0; i < versions.length; i++) {
+      SegmentState state = findState(i);
+      versions[i] = state == null || expression.getPinnedVersion(i) != 0 ? 0 : state.version;
+    }
+    return Query.withMinimumVersions(expression.getText(), versions);
+  }
+
+  void recordVersions(ReplyVersions versions) {
+    for (int i = 0; i < states.length(); i++) {
+      SegmentState state = findState(i);
+      if (state == null) {
+        state = tracker.getOrCreateState(expression.getSegment(i));
+      }
+      state.recordVersion(versions.getVersionNumber(i), versions.getLayout(i));
+    }
+  }
+
+  /** Returns a slot of the reader that owns most operands for {@code id}. Colocation wins ties. */
+  int chooseSlot(Placement placement, int id) {
+    int operandCount = Math.min(states.length(), MAX_ROUTED_OPERANDS);
+    int bestSlot = 0;
+    int bestScore = 0;
+    for (int i = 0; i < operandCount; i++) {
+      int slot = getSlot(i, id);
+      int score = getLayout(i) == Partitioning.COLOCATED ? 2 : 1;
+      for (int j = i + 1; j < operandCount; j++) {
+        score += placement.getOwnerIndex(getSlot(j, id)) == placement.getOwnerIndex(slot) ? 2 : 0;
+      }
+      if (score > bestScore) {
+        bestScore = score;
+        bestSlot = slot;
+      }
+    }
+    return bestSlot;
+  }
+
+  private int getSlot(int segmentIndex, int id) {
+    return Partitioning.getSlot(expression.getSegment(segmentIndex), getLayout(segmentIndex), id);
+  }
+
+  private int getLayout(int segmentIndex) {
+    SegmentState state = findState(segmentIndex);
+    return state == null ? Partitioning.SINGLE_PARTITION : state.layout;
+  }
+
+  private @Nullable SegmentState findState(int segmentIndex) {
+    SegmentState state = states.get(segmentIndex);
+    if (state == null) {
+      state = tracker.findState(expression.getSegment(segmentIndex));
+      states.set(segmentIndex, state);
+    }
+    return state;
+  }
+}

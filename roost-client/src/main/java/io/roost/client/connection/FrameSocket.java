@@ -1,0 +1,173 @@
+package io.roost.client.connection;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.wire.Frames;
+import io.roost.protocol.wire.Request;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection that carries frames for a {@link ReaderConnection}. It buffers requests until
+ * it is connected, and reports nothing after {@link #close}. Confined to its event loop.
+ */
+final class FrameSocket extends ByteToMessageDecoder {
+  /** Name resolution blocks, so it stays off the event loops. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("roost-resolver", true));
+
+  private final ReaderConnection connection;
+  private final HostPort address;
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf output;
+  private boolean isConnected;
+  private boolean isClosed;
+
+  FrameSocket(ReaderConnection connection) {
+    this.connection = connection;
+    this.address = connection.endpoint.getAddress();
+  }
+
+  /** Starts to connect. A failure is reported by a later task, never during this call. */
+  void open() {
+    Runnable resolution =
+        () -> {
+          InetSocketAddress resolved = address.toSocketAddress();
+          connection.scheduler.execute(() -> connect(resolved));
+        };
+    if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
+      resolution.run();
+    } else {
+      RESOLVER.execute(resolution);
+    }
+  }
+
+  boolean hasUnflushedRequests() {
+    return output != null;
+  }
+
+  long getUnsentByteCount() {
+    return (output == null ? 0 : output.readableBytes())
+        + (channel != null && channel.isActive() ? channel.bytesBeforeWritable() : 0);
+  }
+
+  void write(int requestId, Request<?> request) {
+    if (output == null) {
+      output = ByteBufAllocator.DEFAULT.ioBuffer();
+    }
+    Frames.writeRequest(output, requestId, request);
+  }
+
+  void flush() {
+    if (isConnected && channel != null && output != null) {
+      ByteBuf requests = output;
+      output = null;
+      var unused = channel.writeAndFlush(requests, channel.voidPromise());
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    if (channel != null && channel.isRegistered()) {
+      var unused = channel.close();
+    }
+  }
+
+  private void connect(InetSocketAddress resolved) {
+    if (resolved.isUnresolved()) {
+      reportFailure(new UnknownHostException("unknown host"));
+    }
+    if (isClosed) {
+      return;
+    }
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(connection.scheduler.eventLoop)
+            .channel(Transports.getChannelClass())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .disableResolver()
+            .handler(new PipelineInitializer())
+            .connect(resolved);
+    channel = connected.channel();
+    connected.addListener(result -> {
+      isConnected = result.isSuccess();
+      if (isConnected) {
+        flush();
+      } else {
+        reportFailure(result.cause());
+      }
+    });
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
+    while (!isClosed) {
+      connection.recordInput();
+      int frameLength = Frames.getFrameLength(input, Frames.MAX_REPLY_PAYLOAD_LENGTH);
+      if (frameLength == 0) {
+        return;
+      }
+      int frameOffset = input.readerIndex();
+      int inputEndOffset = input.writerIndex();
+      input.setIndex(frameOffset + Frames.HEADER_LENGTH, frameOffset + frameLength);
+      connection.handleFrame(input, frameOffset);
+      input.setIndex(frameOffset + frameLength, inputEndOffset);
+    }
+    input.skipBytes(input.readableBytes());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    if (!isClosed) {
+      connection.fail(new UnreachableException(address, "closed the connection", null));
+    }
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause = failure.getCause();
+    reportFailure(failure instanceof DecoderException && cause != null ? cause : failure);
+  }
+
+  void reportFailure(Throwable failure) {
+    if (!isClosed) {
+      connection.fail(
+          new UnreachableException(address, "is unreachable: " + failure.getMessage(), failure));
+    }
+  }
+
+  private final class PipelineInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel newChannel) {
+      SslContext tlsContext = connection.endpoint.options.tlsContext();
+      if (tlsContext != null) {
+        newChannel
+            .pipeline()
+            .addLast(tlsContext.newHandler(newChannel.alloc(), address.host(), address.port()));
+      }
+      newChannel.pipeline().addLast(FrameSocket.this);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.roost.client.connection;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Selects epoll where it is available and NIO elsewhere. */
+public final class Transports {
+  private Transports() {}
+
+  /** Returns a group of daemon threads whose names start with {@code name}. */
+  public static EventLoopGroup createEventLoopGroup(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  public static Class<? extends SocketChannel> getChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  public static Class<? extends ServerSocketChannel> getServerChannelClass() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Returns a context that verifies the server's certificate chain and host name.
+   *
+   * @param trustedCertificates a PEM file, or null for the JDK's trust store
+   */
+  public static SslContext createClientTlsContext(@Nullable Path trustedCertificates) {
+    try {
+      var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      if (trustedCertificates != null) {
+        builder.trustManager(trustedCertificates.toFile());
+      }
+      return builder.build();
+    } catch (SSLException | IllegalArgumentException failure) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cannot load trusted PEM certificates from " + trustedCertificates,
+          failure);
+    }
+  }
+}
