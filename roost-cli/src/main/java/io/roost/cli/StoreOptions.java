@@ -1,0 +1,38 @@
+package io.roost.cli;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin that selects the object store. */
+final class StoreOptions {
+  @Option(
+      names = "--store",
+      paramLabel = "s3://BUCKET[/PREFIX]",
+      description = "The bucket and key prefix. Default: ROOST_STORE.")
+  private @Nullable String storeUrl = System.getenv("ROOST_STORE");
+
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      description =
+          "An S3-compatible endpoint, or the comma-separated shards of a test store."
+              + " Default: ROOST_ENDPOINT, or Amazon S3.")
+  private @Nullable String endpointList = System.getenv("ROOST_ENDPOINT");
+
+  StoreLocation getLocation() {
+    if (storeUrl == null) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "no store is selected: pass --store s3://BUCKET[/PREFIX] or set ROOST_STORE");
+    }
+    return StoreLocation.parse(storeUrl, endpointList);
+  }
+
+  ObjectStore openStore() {
+    return getLocation().open();
+  }
+}

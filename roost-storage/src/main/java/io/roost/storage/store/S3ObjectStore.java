@@ -1,0 +1,370 @@
+package io.roost.storage.store;
+
+import io.roost.storage.store.StoreException.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/** An S3 bucket, through the AWS SDK. Interrupting a virtual thread aborts its request. */
+final class S3ObjectStore implements ObjectStore {
+  private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
+  private static final int MIN_COPY_BUFFER_LENGTH = 8 << 10;
+  private static final int MAX_COPY_BUFFER_LENGTH = 64 << 10;
+  private static final int NOT_MODIFIED = 304;
+
+  private final S3Client client;
+  private final StoreLocation location;
+  private final String bucket;
+  private final Duration requestTimeout;
+
+  S3ObjectStore(S3Client client, StoreLocation location, Duration requestTimeout) {
+    this.client = client;
+    this.location = location;
+    this.bucket = location.bucket();
+    this.requestTimeout = requestTimeout;
+  }
+
+  @Override
+  public Optional<StoredObject> get(String key) {
+    return readObject(key, null) instanceof StoredObject object
+        ? Optional.of(object)
+        : Optional.empty();
+  }
+
+  @Override
+  public ConditionalRead getIfChanged(String key, String etag) {
+    return readObject(key, etag);
+  }
+
+  private ConditionalRead readObject(String key, @Nullable String knownEtag) {
+    GetObjectRequest request = createGet(key, 0).ifNoneMatch(knownEtag).build();
+    try {
+      return send(
+          "GET",
+          key,
+          () ->
+              client.getObject(
+                  request,
+                  (response, body) ->
+                      new StoredObject(
+                          body.readAllBytes(), response.eTag(), response.lastModified())));
+    } catch (StoreException failure) {
+      if (failure.getCause() instanceof S3Exception error && error.statusCode() == NOT_MODIFIED) {
+        return new ConditionalRead.Unchanged();
+      }
+      if (failure.getKind() == Kind.NOT_FOUND) {
+        return new ConditionalRead.Missing();
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public void getRange(String key, long offset, MemorySegment destination) {
+    long length = destination.byteSize();
+    String range = offset + "-" + (offset + length - 1);
+    GetObjectRequest request = createGet(key, length).range("bytes=" + range).build();
+    boolean isRangeComplete =
+        send(
+            "GET",
+            key,
+            () ->
+                client.getObject(
+                    request,
+                    (response, body) -> {
+                      String contentRange = String.valueOf(response.contentRange());
+                      if (!contentRange.startsWith("bytes " + range + "/")) {
+                        body.abort();
+                        return false;
+                      }
+                      readFully(body, destination);
+                      return true;
+                    }));
+    if (!isRangeComplete) {
+      throw new StoreException(Kind.INVALID_RANGE, location + key + " has no byte range " + range);
+    }
+  }
+
+  private static void readFully(InputStream body, MemorySegment destination) throws IOException {
+    long length = destination.byteSize();
+    byte[] buffer =
+        new byte[Math.clamp(length / 8, MIN_COPY_BUFFER_LENGTH, MAX_COPY_BUFFER_LENGTH)];
+    for (long position = 0; position < length; ) {
+      int count = body.read(buffer, 0, (int) Math.min(buffer.length, length - position));
+      if (count < 0) {
+        throw new EOFException("the body ended after " + position + " of " + length + " bytes");
+      }
+      MemorySegment.copy(buffer, 0, destination, ValueLayout.JAVA_BYTE, position, count);
+      position += count;
+    }
+  }
+
+  @Override
+  public InputStream openStream(String key) {
+    ResponseInputStream<?> body =
+        send("GET", key, () -> client.getObject(createGet(key, 0).build()));
+    return new FilterInputStream(body) {
+      // Aborts, because closing the SDK's stream would download the remaining bytes.
+      @Override
+      public void close() {
+        body.abort();
+      }
+    };
+  }
+
+  @Override
+  public String put(String key, byte[] content, WriteCondition condition) {
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(toAbsoluteKey(key))
+            .ifMatch(condition.expectedEtag())
+            .ifNoneMatch(condition.mustBeAbsent() ? "*" : null)
+            .overrideConfiguration(createOverrides(content.length))
+            .build();
+    try {
+      return send("PUT", key, () -> client.putObject(request, createBody(content, content.length)))
+          .eTag();
+    } catch (StoreException failure) {
+      // S3 answers If-Match on a missing key with 404.
+      throw failure.getKind() == Kind.NOT_FOUND
+          ? new StoreException(Kind.PRECONDITION_FAILED, failure.getMessage(), failure)
+          : failure;
+    }
+  }
+
+  @Override
+  public void delete(String key) {
+    sendDelete(
+        key,
+        () ->
+            client.deleteObject(request ->
+                request
+                    .bucket(bucket)
+                    .key(toAbsoluteKey(key))
+                    .overrideConfiguration(createOverrides(0))));
+  }
+
+  @Override
+  public ListPage listPage(String prefix, String startAfter) {
+    ListObjectsV2Request.Builder request =
+        createList(prefix).startAfter(startAfter.isEmpty() ? null : toAbsoluteKey(startAfter));
+    while (true) {
+      ListObjectsV2Response response =
+          send("LIST", prefix, () -> client.listObjectsV2(request.build()));
+      // In a versioned bucket, a truncated page may consist of delete markers only.
+      if (!response.isTruncated() || !response.contents().isEmpty()) {
+        return new ListPage(
+            response.contents().stream().map(this::toSummary).toList(), response.isTruncated());
+      }
+      request.continuationToken(response.nextContinuationToken());
+    }
+  }
+
+  private ObjectSummary toSummary(S3Object object) {
+    return new ObjectSummary(
+        toRelativeKey(object.key()), object.size(), object.eTag(), object.lastModified());
+  }
+
+  @Override
+  public Instant getStoreTime() {
+    return send("LIST", "", () -> client.listObjectsV2(createList("").maxKeys(1).build()))
+        .sdkHttpResponse()
+        .firstMatchingHeader("Date")
+        .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
+        .orElseThrow(() -> new StoreException(Kind.REJECTED, location + " sends no Date header"));
+  }
+
+  @Override
+  public String createUpload(String key) {
+    return send(
+            "CreateMultipartUpload",
+            key,
+            () ->
+                client.createMultipartUpload(request ->
+                    request
+                        .bucket(bucket)
+                        .key(toAbsoluteKey(key))
+                        .overrideConfiguration(createOverrides(0))))
+        .uploadId();
+  }
+
+  @Override
+  public String uploadPart(
+      String key, String uploadId, int partNumber, byte[] content, int length) {
+    UploadPartRequest request =
+        UploadPartRequest.builder()
+            .bucket(bucket)
+            .key(toAbsoluteKey(key))
+            .uploadId(uploadId)
+            .partNumber(partNumber)
+            .overrideConfiguration(createOverrides(length))
+            .build();
+    return send("UploadPart", key, () -> client.uploadPart(request, createBody(content, length)))
+        .eTag();
+  }
+
+  @Override
+  public void completeUpload(String key, String uploadId, List<String> partEtags) {
+    List<CompletedPart> parts =
+        IntStream.range(0, partEtags.size())
+            .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(partEtags.get(i)).build())
+            .toList();
+    // A store may process every part again, so each extends the timeout by about 0.1 s.
+    AwsRequestOverrideConfiguration overrides = createOverrides(100_000L * parts.size());
+    send(
+        "CompleteMultipartUpload",
+        key,
+        () ->
+            client.completeMultipartUpload(request ->
+                request
+                    .bucket(bucket)
+                    .key(toAbsoluteKey(key))
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts))
+                    .overrideConfiguration(overrides)));
+  }
+
+  @Override
+  public void abortUpload(String key, String uploadId) {
+    sendDelete(
+        key,
+        () ->
+            client.abortMultipartUpload(request ->
+                request
+                    .bucket(bucket)
+                    .key(toAbsoluteKey(key))
+                    .uploadId(uploadId)
+                    .overrideConfiguration(createOverrides(0))));
+  }
+
+  /** Filters on the client, because MinIO returns nothing for a directory prefix. */
+  @Override
+  public List<PendingUpload> listUploads(String prefix) {
+    ListMultipartUploadsRequest request =
+        ListMultipartUploadsRequest.builder()
+            .bucket(bucket)
+            .overrideConfiguration(createOverrides(0))
+            .build();
+    return send(
+        "ListMultipartUploads",
+        prefix,
+        () ->
+            client.listMultipartUploadsPaginator(request).uploads().stream()
+                .filter(upload -> upload.key().startsWith(toAbsoluteKey(prefix)))
+                .map(upload ->
+                    new PendingUpload(
+                        toRelativeKey(upload.key()), upload.uploadId(), upload.initiated()))
+                .toList());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private GetObjectRequest.Builder createGet(String key, long bodyLength) {
+    return GetObjectRequest.builder()
+        .bucket(bucket)
+        .key(toAbsoluteKey(key))
+        .overrideConfiguration(createOverrides(bodyLength));
+  }
+
+  private ListObjectsV2Request.Builder createList(String prefix) {
+    return ListObjectsV2Request.builder()
+        .bucket(bucket)
+        .prefix(toAbsoluteKey(prefix))
+        .encodingType(EncodingType.URL)
+        .overrideConfiguration(createOverrides(0));
+  }
+
+  private AwsRequestOverrideConfiguration createOverrides(long bodyLength) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallTimeout(requestTimeout.plusNanos(bodyLength * TIMEOUT_NANOS_PER_BYTE))
+        .build();
+  }
+
+  /** Wraps {@code content} without the copy that {@code RequestBody.fromBytes} makes. */
+  private static RequestBody createBody(byte[] content, int length) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(content, 0, length), length, "application/octet-stream");
+  }
+
+  private String toAbsoluteKey(String key) {
+    return location.prefix() + key;
+  }
+
+  private String toRelativeKey(String absoluteKey) {
+    return absoluteKey.substring(location.prefix().length());
+  }
+
+  private void sendDelete(String key, Supplier<Object> request) {
+    try {
+      send("DELETE", key, request);
+    } catch (StoreException failure) {
+      if (failure.getKind() != Kind.NOT_FOUND) {
+        throw failure;
+      }
+    }
+  }
+
+  private <T> T send(String operation, String key, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException | UncheckedIOException | CancellationException failure) {
+      String message = operation + " " + location + key + " failed: " + failure.getMessage();
+      throw new StoreException(classifyFailure(failure), message, failure);
+    }
+  }
+
+  private static Kind classifyFailure(RuntimeException failure) {
+    if (!(failure instanceof S3Exception error)) {
+      // The SDK has no exception type for missing credentials.
+      return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")
+          ? Kind.REJECTED
+          : Kind.UNAVAILABLE;
+    }
+    String code = error.awsErrorDetails() == null ? null : error.awsErrorDetails().errorCode();
+    return switch (error.statusCode()) {
+      case 404 -> "NoSuchBucket".equals(code) ? Kind.REJECTED : Kind.NOT_FOUND;
+      case 408 -> Kind.UNAVAILABLE;
+      case 409 -> Kind.CONFLICT;
+      case 412 -> Kind.PRECONDITION_FAILED;
+      case 416 -> Kind.INVALID_RANGE;
+      case 429, 503 -> Kind.THROTTLED;
+      default ->
+          error.statusCode() >= 500 || "RequestTimeout".equals(code) || "InternalError".equals(code)
+              ? Kind.UNAVAILABLE
+              : Kind.REJECTED;
+    };
+  }
+}

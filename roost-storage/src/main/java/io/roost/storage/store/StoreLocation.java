@@ -1,0 +1,116 @@
+package io.roost.storage.store;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The address of a store, and the factory of its clients.
+ *
+ * @param prefix empty, or ending in {@code /}
+ * @param endpoints none for Amazon S3, one for a compatible store, or the shards of a test store
+ * @param credentials static credentials, or null for the standard AWS sources
+ */
+public record StoreLocation(
+    String bucket, String prefix, List<URI> endpoints, @Nullable Credentials credentials) {
+  private static final int DEFAULT_MAX_CONNECTIONS = 512;
+  private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Pattern STORE_URL =
+      Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]{0,254})(/\\P{Cntrl}{0,700}|)");
+
+  /** An access key. The test store tells clients apart by {@code accessKeyId}. */
+  public record Credentials(String accessKeyId, String secretAccessKey) {
+    @Override
+    public String toString() {
+      return "Credentials[accessKeyId=" + accessKeyId + "]";
+    }
+  }
+
+  public StoreLocation {
+    endpoints = List.copyOf(endpoints);
+  }
+
+  /**
+   * Parses {@code s3://BUCKET[/PREFIX]} and optional comma-separated endpoint URLs.
+   *
+   * @throws RoostException {@code invalid_argument} if either is malformed
+   */
+  public static StoreLocation parse(String storeUrl, @Nullable String endpointList) {
+    Matcher matcher = STORE_URL.matcher(storeUrl);
+    if (!matcher.matches()) {
+      throw createInvalidArgument("store must be s3://BUCKET[/PREFIX], but is '" + storeUrl + "'");
+    }
+    String path = matcher.group(2).endsWith("/") ? matcher.group(2) : matcher.group(2) + "/";
+    if (path.contains("//") || path.contains("/./") || path.contains("/../")) {
+      throw createInvalidArgument(
+          "store '" + storeUrl + "' has an empty, '.' or '..' component in its prefix");
+    }
+    List<URI> endpoints =
+        endpointList == null || endpointList.isBlank()
+            ? List.of()
+            : Arrays.stream(endpointList.split(",", -1)).map(StoreLocation::parseEndpoint).toList();
+    if (Set.copyOf(endpoints).size() != endpoints.size()) {
+      throw createInvalidArgument("endpoint list '" + endpointList + "' has a duplicate");
+    }
+    return new StoreLocation(matcher.group(1), path.substring(1), endpoints, null);
+  }
+
+  /** Returns this location with static credentials. */
+  public StoreLocation withCredentials(String accessKeyId, String secretAccessKey) {
+    return new StoreLocation(
+        bucket, prefix, endpoints, new Credentials(accessKeyId, secretAccessKey));
+  }
+
+  /** Opens a client with up to 512 connections and a request timeout of 5 s. */
+  public ObjectStore open() {
+    return open(DEFAULT_MAX_CONNECTIONS, DEFAULT_REQUEST_TIMEOUT);
+  }
+
+  /**
+   * Opens a client with its own connection pool. No request is sent yet.
+   *
+   * @param requestTimeout the limit of a whole request, extended by 1 s per MB of an upload or a
+   *     range. For a stream it limits each read.
+   */
+  public ObjectStore open(int maxConnections, Duration requestTimeout) {
+    return S3Clients.open(this, maxConnections, requestTimeout);
+  }
+
+  @Override
+  public String toString() {
+    return "s3://" + bucket + "/" + prefix;
+  }
+
+  private static URI parseEndpoint(String text) {
+    if (text.contains("@")) {
+      throw createInvalidArgument("endpoint must not contain a user name or password");
+    }
+    String message = "endpoint must be http[s]://HOST[:PORT], but is '" + text + "'";
+    URI endpoint;
+    try {
+      endpoint = new URI(text.strip());
+    } catch (URISyntaxException failure) {
+      throw new RoostException(ErrorCode.INVALID_ARGUMENT, message, failure);
+    }
+    if (!("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme()))
+        || endpoint.getHost() == null
+        || endpoint.getPort() > 65535
+        || endpoint.getRawQuery() != null
+        || endpoint.getRawFragment() != null) {
+      throw createInvalidArgument(message);
+    }
+    return endpoint;
+  }
+
+  private static RoostException createInvalidArgument(String message) {
+    return new RoostException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}
