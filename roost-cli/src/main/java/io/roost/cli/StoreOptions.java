@@ -1,5 +1,6 @@
 package io.roost.cli;
 
+import io.roost.devstore.cluster.LocalCluster;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
@@ -12,7 +13,7 @@ final class StoreOptions {
   @Option(
       names = "--store",
       paramLabel = "s3://BUCKET[/PREFIX]",
-      description = "The bucket and key prefix. Default: ROOST_STORE.")
+      description = "The bucket and key prefix. Default: ROOST_STORE, or the store of `roost dev`.")
   private @Nullable String storeUrl = System.getenv("ROOST_STORE");
 
   @Option(
@@ -24,12 +25,22 @@ final class StoreOptions {
   private @Nullable String endpointList = System.getenv("ROOST_ENDPOINT");
 
   StoreLocation getLocation() {
-    if (storeUrl == null) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
-          "no store is selected: pass --store s3://BUCKET[/PREFIX] or set ROOST_STORE");
+    if (storeUrl != null) {
+      return StoreLocation.parse(storeUrl, endpointList);
     }
-    return StoreLocation.parse(storeUrl, endpointList);
+    return DevCluster.findRunning()
+        .filter(_ -> endpointList == null)
+        .map(cluster -> locateLocalStore(cluster.endpoint()))
+        .orElseThrow(() ->
+            new RoostException(
+                ErrorCode.INVALID_ARGUMENT,
+                "no store is selected: pass --store s3://BUCKET[/PREFIX], set ROOST_STORE or start `roost dev`"));
+  }
+
+  /** Returns the store of a {@link LocalCluster}, which never receives the user's credentials. */
+  static StoreLocation locateLocalStore(String endpoint) {
+    return StoreLocation.parse(LocalCluster.STORE_URL, endpoint)
+        .withCredentials("cli", LocalCluster.SECRET_KEY);
   }
 
   ObjectStore openStore() {

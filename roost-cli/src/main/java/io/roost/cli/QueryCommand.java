@@ -1,0 +1,72 @@
+package io.roost.cli;
+
+import io.roost.client.QueryResult;
+import io.roost.client.RoostClient;
+import io.roost.protocol.Expression;
+import io.roost.protocol.Ids;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** A command that sends one query and prints its result as text or JSON. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class QueryCommand<T> implements Runnable {
+  static final String EXPRESSION_DESCRIPTION =
+      "A segment name or a quoted expression, such as 'vip AND eu EXCLUDING opted-out'.";
+
+  @Parameters(index = "0", paramLabel = "EXPR", description = EXPRESSION_DESCRIPTION)
+  String expression;
+
+  @Option(names = "--json", description = "Print a JSON object that includes the versions read.")
+  private boolean printsJson;
+
+  @Mixin private ClientOptions clientOptions;
+  @Spec private CommandSpec command;
+
+  /** Validates the arguments, before any connection is made, and returns the call to make. */
+  abstract Function<RoostClient, QueryResult<T>> prepareQuery();
+
+  abstract void printText(QueryResult<T> result, PrintWriter output);
+
+  abstract void writeJsonProperties(T value, JsonGenerator json);
+
+  static long parseId(String parameter, String text) {
+    return Integer.toUnsignedLong(Ids.parseId(parameter, text));
+  }
+
+  @Override
+  public final void run() {
+    Expression.parse(expression);
+    Function<RoostClient, QueryResult<T>> query = prepareQuery();
+    PrintWriter output = command.commandLine().getOut();
+    try (RoostClient client = clientOptions.connect()) {
+      QueryResult<T> result = query.apply(client);
+      if (printsJson) {
+        output.println(formatJson(result));
+      } else {
+        printText(result, output);
+      }
+    }
+  }
+
+  /** Uses the streaming API, because starting the object mapper takes longer than the query. */
+  private String formatJson(QueryResult<T> result) {
+    var text = new StringWriter();
+    try (JsonGenerator json = new JsonFactory().createGenerator(ObjectWriteContext.empty(), text)) {
+      json.writeStartObject();
+      writeJsonProperties(result.getValue(), json);
+      json.writeObjectPropertyStart("versions");
+      result.getVersions().forEach(json::writeNumberProperty);
+      json.writeEndObject().writeEndObject();
+    }
+    return text.toString();
+  }
+}
