@@ -42,6 +42,10 @@ public final class QueryResult<T> {
     return versionsByName;
   }
 
+  <V> QueryResult<V> withValue(V newValue) {
+    return new QueryResult<>(expression, versions, newValue);
+  }
+
   /** Returns the versions by segment index. */
   long[] toVersionNumbers() {
     return versions.toVersionNumbers();

@@ -144,6 +144,23 @@ public final class RoostClient implements AutoCloseable {
     return dispatcher.sendScan(tracked, expression.hashCode(), request, Function.identity());
   }
 
+  /** Returns the result's ids in ascending order. Blocks until the first page has arrived. */
+  public QueryResult<ResultIterator> iterateMembers(String expression) {
+    return iterateMembers(expression, IdRange.ALL);
+  }
+
+  public QueryResult<ResultIterator> iterateMembers(String expression, IdRange range) {
+    QueryResult<ResultPage> first =
+        awaitResult(
+            fetchPage(expression, null, range, Integer.MAX_VALUE, ResultIterator.FIRST_PAGE_BYTES));
+    long[] versions = first.toVersionNumbers();
+    ResultIterator.PageSource source =
+        pageRange ->
+            fetchPage(
+                expression, versions, pageRange, Integer.MAX_VALUE, ResultPage.MAX_REQUEST_BYTES);
+    return first.withValue(new ResultIterator(range, first.getValue(), source, this::awaitResult));
+  }
+
   /** Fetches one result page from a random reader, on {@code exactVersions} if they are given. */
   CompletableFuture<QueryResult<ResultPage>> fetchPage(
       String expression, long @Nullable [] exactVersions, IdRange range, int maxIds, int maxBytes) {
