@@ -45,7 +45,7 @@ public final class ResultPage {
     return Math.min(CHUNK_HEADER_LENGTH + cardinality * Character.BYTES, MAX_CHUNK_LENGTH);
   }
 
-  /** Returns the {@code from} of the next page, which may be empty, or {@link #NO_NEXT_ID}. */
+  /** Returns the first id of the next page, or {@link #NO_NEXT_ID}. */
   public long getNextId() {
     return nextId;
   }

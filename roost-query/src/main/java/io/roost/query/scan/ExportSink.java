@@ -1,0 +1,15 @@
+package io.roost.query.scan;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** Receives an export. Calls are sequential and never come from an event loop. */
+public interface ExportSink {
+  /**
+   * Copies {@code bytes}, at most 64 KiB, without blocking.
+   *
+   * @return a future that completes when the sink can take more, and fails if it is closed. The
+   *     export waits for it between chunks, so up to 704 KiB of text may follow before that.
+   */
+  CompletableFuture<Void> write(ByteBuffer bytes);
+}

@@ -1,0 +1,120 @@
+package io.roost.query.scan;
+
+import io.roost.bitmap.ChunkSink;
+import io.roost.bitmap.RoaringEncoder;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.RoostException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Streams one result to a sink at the sink's speed.
+ *
+ * <p>An export is a sequence of scans. One ends early when the sink stalls or other scans wait, and
+ * the next resumes at the following chunk, so a slow client holds no thread and no fetch buffer.
+ */
+final class Exporter {
+  /** The encoder's buffers and the chunk cardinalities. */
+  static final int HEAP_BYTES = 384 << 10;
+
+  /** A scan keeps its resources for this long, even if the sink stalls or other scans wait. */
+  private static final long MIN_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final ScanExecutor executor;
+  private final ScanQuery query;
+  private final IdRange range;
+  private final OutputStream output;
+  private Future<?> writable = CompletableFuture.allOf();
+  private int nextKey;
+
+  Exporter(ScanExecutor executor, ScanQuery query, IdRange range, ExportSink sink) {
+    this.executor = executor;
+    this.query = query;
+    this.range = range;
+    this.nextKey = range.getFirstKey();
+    this.output =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            // A failed write must stay visible, so that a truncated export never succeeds.
+            if (length > 0 && (!writable.isDone() || writable.state() == Future.State.SUCCESS)) {
+              writable = sink.write(ByteBuffer.wrap(bytes, offset, length));
+            }
+          }
+        };
+  }
+
+  void exportText() throws InterruptedException, ExecutionException, IOException {
+    var encoder = new TextEncoder(output);
+    writeChunks(encoder);
+    encoder.flushBuffer();
+    writable.get();
+  }
+
+  void exportRoaring(int[] cardinalityByKey)
+      throws InterruptedException, ExecutionException, IOException {
+    var encoder = new RoaringEncoder(output, cardinalityByKey);
+    writeChunks(encoder);
+    encoder.finish();
+    writable.get();
+  }
+
+  private void writeChunks(ChunkSink encoder) throws InterruptedException, ExecutionException {
+    while (nextKey <= range.getLastKey()) {
+      writable.get();
+      try {
+        if (executor.runScan(query, 0, scan -> writeRemainingChunks(scan, encoder))) {
+          return;
+        }
+      } catch (RoostException | ExecutionException failure) {
+        // A client cannot resume a stream, so an export that has begun waits for overload to end.
+        RoostException error = RoostException.from(failure);
+        if (error.getCode() != ErrorCode.OVERLOADED || nextKey == range.getFirstKey()) {
+          throw error;
+        }
+        Thread.sleep(error.getRetryAfterMillis());
+      }
+    }
+  }
+
+  /** Returns false if the scan ended early. */
+  private boolean writeRemainingChunks(LocalScan scan, ChunkSink encoder)
+      throws InterruptedException, ExecutionException, IOException {
+    long startNanos = System.nanoTime();
+    scan.limitReadAhead(executor.windowBudget.getCapacityBytes() * 2 / 3);
+    return scan.visitChunks(
+        List.of(range.clipToKeys(nextKey, range.getLastKey())),
+        chunk -> {
+          chunk.writeIds(range, encoder);
+          nextKey = chunk.getKey() + 1;
+          boolean preempted =
+              System.nanoTime() - startNanos > MIN_SCAN_NANOS && executor.hasWaiters();
+          return !preempted && awaitWritable(scan);
+        });
+  }
+
+  private boolean awaitWritable(LocalScan scan) throws InterruptedException, ExecutionException {
+    if (!writable.isDone()) {
+      scan.releaseCpu();
+    }
+    try {
+      writable.get(MIN_SCAN_NANOS, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.roost.query.scan;
+
+import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.Expression;
+import io.roost.protocol.IdRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** An admitted scan of one query on this reader. It blocks, and is confined to one thread. */
+final class LocalScan {
+  /** An operand is small if the whole scan reads this many times its bytes. */
+  private static final int SMALL_OPERAND_RATIO = 16;
+
+  private static final long MAX_SMALL_OPERAND_BYTES = 2 << 20;
+
+  /** Reading small operands first costs a round trip, so it must be able to save this much. */
+  private static final long MIN_SAVED_BYTES = 512 << 10;
+
+  /** Receives the chunks that may hold result ids, in key order. */
+  interface ChunkVisitor {
+    /** Returns whether the scan should continue. {@code chunk} is valid only during the call. */
+    boolean visitChunk(ResultChunk chunk)
+        throws InterruptedException, ExecutionException, IOException;
+  }
+
+  private final ScanExecutor executor;
+  private final CpuLease cpu;
+  private final ScanQuery query;
+  private final List<PageDirectory> directories = new ArrayList<>();
+  private final ResultChunk chunk;
+  private int maxWindowBytes = Integer.MAX_VALUE;
+
+  /** Loads the page directories in parallel. */
+  LocalScan(ScanExecutor executor, CpuLease cpu, ScanQuery query)
+      throws InterruptedException, ExecutionException {
+    this.executor = executor;
+    this.cpu = cpu;
+    this.query = query;
+    for (var load : query.versions().stream().map(executor.cache::getDirectory).toList()) {
+      directories.add(cpu.awaitResult(load));
+    }
+    chunk = new ResultChunk(query.expression());
+  }
+
+  /** Limits the fetch buffers that read-ahead may take. */
+  void limitReadAhead(int byteCount) {
+    maxWindowBytes = byteCount;
+  }
+
+  /** Lets other scans use the CPU. A visitor calls this before it blocks. */
+  void releaseCpu() {
+    cpu.close();
+  }
+
+  /** Returns the number of result ids in each of the ascending, disjoint {@code ranges}. */
+  long[] countRanges(List<IdRange> ranges)
+      throws InterruptedException, ExecutionException, IOException {
+    var counter = new RangeCounter(ranges);
+    KeyPlan plan = planKeys(ranges);
+    for (int i = 0; i < directories.size(); i++) {
+      plan.countStoredPages(i, directories.get(i), counter);
+    }
+    executePlan(plan, counter);
+    return counter.getCounts();
+  }
+
+  /** Visits the chunks that overlap {@code ranges}. Returns false if the visitor stopped. */
+  boolean visitChunks(List<IdRange> ranges, ChunkVisitor visitor)
+      throws InterruptedException, ExecutionException, IOException {
+    return executePlan(planKeys(ranges), visitor);
+  }
+
+  private boolean executePlan(KeyPlan plan, ChunkVisitor visitor)
+      throws InterruptedException, ExecutionException, IOException {
+    BitSet keys = plan.getResultKeys();
+    try (var stream = new OperandStream(executor, cpu, listOperands(plan), maxWindowBytes)) {
+      for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
+        stream.seekKey(key);
+        chunk.bindOperands(key, plan, stream);
+        if (!visitor.visitChunk(chunk)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Plans from the directories. One page of a sparse operand can span all keys, so small operands
+   * are read first for their exact keys if that may spare reading the large ones.
+   */
+  private KeyPlan planKeys(List<IdRange> ranges) throws InterruptedException, ExecutionException {
+    var keys = new BitSet();
+    ranges.forEach(range -> keys.set(range.getFirstKey(), range.getLastKey() + 1));
+    Expression.Node root = query.expression().getRoot();
+    List<Occupancy> occupancies =
+        directories.stream().map(directory -> Occupancy.of(directory, keys)).toList();
+    var plan = new KeyPlan(root, occupancies, keys);
+    cpu.renewLease();
+
+    long[] neededBytes = countNeededBytes(plan).toArray();
+    long totalBytes = Arrays.stream(neededBytes).sum();
+    long smallBytes = Math.min(totalBytes / SMALL_OPERAND_RATIO, MAX_SMALL_OPERAND_BYTES);
+    List<Integer> smallIndexes =
+        IntStream.range(0, neededBytes.length)
+            .filter(i -> neededBytes[i] > 0 && neededBytes[i] <= smallBytes)
+            .boxed()
+            .toList();
+    if (smallIndexes.isEmpty()) {
+      return plan;
+    }
+    var bestCase = new ArrayList<>(occupancies);
+    smallIndexes.forEach(i -> bestCase.set(i, new Occupancy(new BitSet(), new BitSet())));
+    long bestCaseBytes =
+        countNeededBytes(new KeyPlan(root, bestCase, keys)).sum()
+            + 2 * smallIndexes.stream().mapToLong(i -> neededBytes[i]).sum();
+    if (totalBytes - bestCaseBytes < MIN_SAVED_BYTES) {
+      return plan;
+    }
+    readExactKeys(
+        smallIndexes.stream().map(listOperands(plan)::get).toList(),
+        smallIndexes.stream().map(occupancies::get).toList(),
+        plan.getResultKeys());
+    return new KeyPlan(root, occupancies, keys);
+  }
+
+  private void readExactKeys(List<ScanOperand> operands, List<Occupancy> occupancies, BitSet keys)
+      throws InterruptedException, ExecutionException {
+    try (var stream = new OperandStream(executor, cpu, operands, maxWindowBytes)) {
+      for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
+        stream.seekKey(key);
+        for (int i = 0; i < operands.size(); i++) {
+          if (operands.get(i).neededKeys().get(key)) {
+            occupancies.get(i).setCardinality(key, stream.getCursor(i).getCardinality());
+          }
+        }
+      }
+    }
+  }
+
+  private LongStream countNeededBytes(KeyPlan plan) {
+    return listOperands(plan).stream().mapToLong(ScanOperand::countNeededBytes);
+  }
+
+  private List<ScanOperand> listOperands(KeyPlan plan) {
+    return IntStream.range(0, directories.size())
+        .mapToObj(i ->
+            new ScanOperand(query.versions().get(i), directories.get(i), plan.getNeededKeys(i)))
+        .toList();
+  }
+}

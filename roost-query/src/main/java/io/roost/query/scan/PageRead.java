@@ -1,0 +1,103 @@
+package io.roost.query.scan;
+
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One ranged store read of consecutive pages. Confined to its scan's thread. */
+final class PageRead {
+  /** Unneeded bytes between two needed pages are read if that saves a request. */
+  private static final int MAX_GAP_BYTES = 4 * Page.MAX_LENGTH;
+
+  /** The unit in which the fetcher allocates buffers. */
+  private static final int BUFFER_ALIGNMENT = 4096;
+
+  private final ScanOperand operand;
+  private final int firstPage;
+  private final int lastPage;
+
+  /** The first and last keys at which the scan uses this read. */
+  final int firstKey;
+
+  final int lastKey;
+
+  private @Nullable CompletableFuture<FetchedRange> fetch;
+
+  private PageRead(ScanOperand operand, int firstPage, int lastPage) {
+    this.operand = operand;
+    this.firstPage = firstPage;
+    this.lastPage = lastPage;
+    firstKey = operand.neededKeys().nextSetBit(operand.directory().getFirstKey(firstPage));
+    lastKey = operand.neededKeys().previousSetBit(operand.directory().getLastKey(lastPage));
+  }
+
+  /** Covers {@code pages} with reads of at most {@code maxLength} bytes or one page. */
+  static List<PageRead> mergePages(ScanOperand operand, BitSet pages, long maxLength) {
+    PageDirectory directory = operand.directory();
+    var reads = new ArrayList<PageRead>();
+    int next = pages.nextSetBit(0);
+    while (next >= 0) {
+      int first = next;
+      int last;
+      do {
+        last = next;
+        next = pages.nextSetBit(last + 1);
+      } while (next >= 0
+          && directory.getOffset(next) - directory.getOffset(last + 1) <= MAX_GAP_BYTES
+          && directory.getOffset(next + 1) - directory.getOffset(first) <= maxLength);
+      reads.add(new PageRead(operand, first, last));
+    }
+    return reads;
+  }
+
+  /** Returns the memory that this read occupies in the fetcher's pool. */
+  int getBufferBytes() {
+    return Math.ceilDiv(getPageOffset(lastPage + 1), BUFFER_ALIGNMENT) * BUFFER_ALIGNMENT;
+  }
+
+  /** Returns the offset of a page from the start of this read. */
+  int getPageOffset(int page) {
+    return operand.directory().getOffset(page) - operand.directory().getOffset(firstPage);
+  }
+
+  void startFetch(RangeFetcher fetcher) {
+    fetch =
+        fetcher.fetch(
+            operand.version().getObjectKey(),
+            operand.directory().getOffset(firstPage),
+            getPageOffset(lastPage + 1),
+            RangeFetcher.Priority.SCAN,
+            this::verifyPages);
+  }
+
+  /** Returns the verified bytes, which stay valid until {@link #releaseBuffer}. */
+  MemorySegment awaitBytes(CpuLease cpu) throws InterruptedException, ExecutionException {
+    return cpu.awaitResult(Objects.requireNonNull(fetch, "the read is not started")).getBytes();
+  }
+
+  /** Cancels the fetch, or returns its buffer if it has completed. Idempotent. */
+  void releaseBuffer() {
+    if (fetch != null && !fetch.cancel(false) && fetch.state() == Future.State.SUCCESS) {
+      fetch.resultNow().close();
+    }
+    fetch = null;
+  }
+
+  private void verifyPages(MemorySegment bytes) {
+    PageDirectory directory = operand.directory();
+    for (int page = firstPage; page <= lastPage; page++) {
+      Page.verify(
+          bytes, getPageOffset(page), directory.getLength(page), directory.getChecksum(page));
+    }
+  }
+}

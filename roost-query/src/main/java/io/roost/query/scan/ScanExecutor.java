@@ -1,0 +1,121 @@
+package io.roost.query.scan;
+
+import io.roost.bitmap.Page;
+import io.roost.protocol.Arguments;
+import io.roost.query.fetch.RangeFetcher;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Admits local scans and owns what they share: threads, CPU permits and buffers.
+ *
+ * <p>A scan takes heap, then fetch buffers, then a CPU permit, and never waits for an earlier
+ * resource while it holds a later one, so scans cannot deadlock. They run on platform threads,
+ * because long computations on virtual threads would delay the store requests of checks.
+ */
+final class ScanExecutor implements AutoCloseable {
+  static final int MAX_ACTIVE_SCANS = 8;
+
+  /** Off-heap buffers that receive copies of cached pages: 2 MiB in all. */
+  static final int PAGE_BUFFER_COUNT = 63;
+
+  /** The key sets of one operand in a plan. */
+  private static final long PLAN_BYTES_PER_OPERAND = 24 << 10;
+
+  /** The body of a scan. Interruption cancels it. */
+  interface Task<T> {
+    T run(LocalScan scan) throws InterruptedException, ExecutionException, IOException;
+  }
+
+  final PageCache cache;
+  final RangeFetcher fetcher;
+  final ByteBudget heapBudget;
+  final ByteBudget windowBudget;
+  final Queue<MemorySegment> pageBuffers = new ConcurrentLinkedQueue<>();
+
+  private final Semaphore cpuPermits;
+  private final AtomicInteger activeCount = new AtomicInteger();
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(
+          MAX_ACTIVE_SCANS, Thread.ofPlatform().name("roost-scan-", 0).daemon().factory());
+
+  ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, RangeFetcher fetcher) {
+    this.cache = cache;
+    this.fetcher = fetcher;
+    this.heapBudget = new ByteBudget("running scans", heapBytes);
+    this.windowBudget = new ByteBudget("store reads", settings.windowBytes());
+    this.cpuPermits = new Semaphore(settings.threadCount(), true);
+    MemorySegment memory = Arena.ofAuto().allocate((long) PAGE_BUFFER_COUNT * Page.MAX_LENGTH, 64);
+    for (long i = 0; i < PAGE_BUFFER_COUNT; i++) {
+      pageBuffers.add(memory.asSlice(i * Page.MAX_LENGTH, Page.MAX_LENGTH));
+    }
+  }
+
+  /**
+   * Waits for admission and for the result of {@code task}. Interrupting the caller cancels it.
+   *
+   * @param outputBytes the heap memory that {@code task} allocates for its result
+   */
+  <T> T runScan(ScanQuery query, long outputBytes, Task<T> task)
+      throws InterruptedException, ExecutionException {
+    var result =
+        new FutureTask<T>(() -> {
+          try (var cpu = new CpuLease(cpuPermits)) {
+            return task.run(new LocalScan(this, cpu, query));
+          }
+        });
+    ByteBudget.Reservation heap =
+        heapBudget.awaitReservation(estimateHeapBytes(query, outputBytes));
+    threads.execute(() -> {
+      try (heap) {
+        activeCount.incrementAndGet();
+        result.run();
+        activeCount.decrementAndGet();
+      }
+    });
+    try {
+      return result.get();
+    } finally {
+      result.cancel(true);
+    }
+  }
+
+  int getActiveCount() {
+    return activeCount.get();
+  }
+
+  /** Returns whether another scan waits for memory. */
+  boolean hasWaiters() {
+    return heapBudget.getWaiterCount() + windowBudget.getWaiterCount() > 0;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+
+  /** A scan whose worst-case plan exceeds the budget runs alone. Its directories must fit. */
+  private long estimateHeapBytes(ScanQuery query, long outputBytes) {
+    int capacityBytes = heapBudget.getCapacityBytes();
+    long directoryBytes =
+        query.versions().stream().mapToLong(version -> version.object().directoryLength()).sum();
+    if (directoryBytes > capacityBytes) {
+      throw Arguments.createError(
+          ("the expression's segments have %d bytes of page directories, but this reader's"
+                  + " --memory-limit allows %d; use fewer large segments")
+              .formatted(directoryBytes, capacityBytes));
+    }
+    long planBytes = PLAN_BYTES_PER_OPERAND * query.versions().size();
+    return Math.clamp(
+        directoryBytes + planBytes + outputBytes, capacityBytes / MAX_ACTIVE_SCANS, capacityBytes);
+  }
+}

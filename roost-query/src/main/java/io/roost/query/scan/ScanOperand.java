@@ -1,0 +1,29 @@
+package io.roost.query.scan;
+
+import io.roost.bitmap.PageDirectory;
+import io.roost.storage.SegmentVersion;
+import java.util.BitSet;
+
+/** A segment version and the chunk keys at which one pass reads it. Each key lies in a page. */
+record ScanOperand(SegmentVersion version, PageDirectory directory, BitSet neededKeys) {
+  /** Returns the indexes of the pages that hold the needed keys from {@code startKey} on. */
+  BitSet findNeededPages(int startKey) {
+    var pages = new BitSet();
+    int key = neededKeys.nextSetBit(startKey);
+    for (int page = directory.findCeilingPage(key); key >= 0; page++) {
+      if (directory.getLastKey(page) >= key) {
+        pages.set(page);
+        key = neededKeys.nextSetBit(directory.getLastKey(page) + 1);
+      }
+    }
+    return pages;
+  }
+
+  long sumPageLengths(BitSet pages) {
+    return pages.stream().mapToLong(directory::getLength).sum();
+  }
+
+  long countNeededBytes() {
+    return sumPageLengths(findNeededPages(0));
+  }
+}

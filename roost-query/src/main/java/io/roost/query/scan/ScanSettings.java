@@ -1,0 +1,18 @@
+package io.roost.query.scan;
+
+import io.roost.protocol.Arguments;
+
+/**
+ * The resources that all scans of a reader share.
+ *
+ * @param threadCount the number of scans that may use a CPU at once
+ * @param windowBytes the fetch buffers that scans may hold; at least 12 MiB for 256 operands
+ * @param heapBytes heap memory for waiting requests, page directories, plans and result pages
+ */
+public record ScanSettings(int threadCount, long windowBytes, long heapBytes) {
+  public ScanSettings {
+    Arguments.checkRange("threadCount", threadCount, 1, 1024);
+    Arguments.checkRange("windowBytes", windowBytes, 1 << 20, Integer.MAX_VALUE);
+    Arguments.checkRange("heapBytes", heapBytes, 4 << 20, Integer.MAX_VALUE);
+  }
+}
