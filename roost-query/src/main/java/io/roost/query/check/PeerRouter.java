@@ -19,4 +19,9 @@ public interface PeerRouter {
 
   /** Returns the first responsive choice for {@code slot}, or null if that is this reader. */
   @Nullable Peer findPeer(int slot);
+
+  /** As {@link #findPeer}, but skips {@code failedPeer}. */
+  default @Nullable Peer findOtherPeer(int slot, Peer failedPeer) {
+    return null;
+  }
 }

@@ -229,11 +229,7 @@ final class PendingCheck {
       if (isDecided[row]) {
         continue;
       }
-      Peer peer = router.findPeer(versions.getSlot(previous.segmentIndex, ids[row]));
-      if (peer != null
-          && (previous.attemptCount >= MAX_PEER_ATTEMPTS || peer.equals(previous.peer))) {
-        peer = null;
-      }
+      Peer peer = choosePeer(previous, versions.getSlot(previous.segmentIndex, ids[row]));
       Lookup lookup = lookupByPeer.get(peer);
       if (lookup == null) {
         lookup = new Lookup(previous.segmentIndex, peer, previous.attemptCount + 1);
@@ -243,6 +239,15 @@ final class PendingCheck {
       lookup.addRow(row);
       routedIdCount++;
     }
+  }
+
+  private @Nullable Peer choosePeer(Lookup previous, int slot) {
+    if (previous.peer == null) {
+      return router.findPeer(slot);
+    }
+    return previous.attemptCount < MAX_PEER_ATTEMPTS
+        ? router.findOtherPeer(slot, previous.peer)
+        : null;
   }
 
   private void askPeer(Peer peer, Lookup lookup) {

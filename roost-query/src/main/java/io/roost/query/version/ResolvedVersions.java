@@ -1,6 +1,7 @@
 package io.roost.query.version;
 
 import io.roost.protocol.Partitioning;
+import io.roost.protocol.wire.ReplyVersions;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -10,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one version of each segment that a query reads, by the expression's segment index. */
-public final class ResolvedVersions {
+public final class ResolvedVersions implements ReplyVersions {
   /** The generation of a resolution that does not prove its versions to be the current ones. */
   static final long NO_GENERATION = -1;
 
@@ -33,6 +34,7 @@ public final class ResolvedVersions {
     }
   }
 
+  @Override
   public int getSegmentCount() {
     return versions.length;
   }
@@ -41,7 +43,12 @@ public final class ResolvedVersions {
     return versions[segmentIndex];
   }
 
-  /** Returns the version's {@link Partitioning} layout. */
+  @Override
+  public long getVersionNumber(int segmentIndex) {
+    return versions[segmentIndex].version();
+  }
+
+  @Override
   public int getLayout(int segmentIndex) {
     return layouts[segmentIndex];
   }

@@ -1,0 +1,266 @@
+package io.roost.reader.cluster;
+
+import io.roost.client.connection.ConnectionPool;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Member;
+import io.roost.protocol.Placement;
+import io.roost.protocol.RoostException;
+import io.roost.query.cache.CacheEnvironment;
+import io.roost.query.cache.SegmentCache;
+import io.roost.query.cache.WarmHint;
+import io.roost.query.check.PeerRouter;
+import io.roost.query.version.VersionResolver;
+import io.roost.storage.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One reader's part in the fleet. Thread-safe; only {@link #drain} blocks.
+ *
+ * <p>A reader answers any request in any state. While it is joining, and after it has left, it owns
+ * no slots and forwards to the owners.
+ */
+public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** How long clients get to notice that this reader has left before it may stop listening. */
+  private static final Duration DEPARTURE_DELAY = Duration.ofSeconds(1);
+
+  /** Bounds the encoded size of the peer messages being handled. Decoding multiplies it by 4. */
+  private static final int MAX_PENDING_MESSAGE_BYTES = 1 << 20;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+  private interface InterruptibleTask {
+    void run() throws InterruptedException;
+  }
+
+  private final Member self;
+  private final Membership membership;
+  private final MemberRegistry registry;
+  private final Discovery discovery;
+  private final Semaphore messageBytes = new Semaphore(MAX_PENDING_MESSAGE_BYTES);
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+
+  /** Null until {@link #start}, because the cache is created with this cluster. */
+  private volatile @Nullable Handover handover;
+
+  /**
+   * Creates a cluster of one. The caller closes {@code store} and {@code pool}.
+   *
+   * @param self an id that survives restarts, such as the advertised address, and that address
+   */
+  public Cluster(Member self, ObjectStore store, ConnectionPool pool) {
+    this.self = self;
+    this.membership = new Membership(self, pool, this::onViewChange);
+    this.registry = new MemberRegistry(store, membership.getRegistration(), System::nanoTime);
+    this.discovery = new Discovery(membership, registry);
+  }
+
+  /** Starts to join in the background. Call it once, when the reader accepts connections. */
+  public void start(SegmentCache cache, VersionResolver resolver) {
+    Handover created = new Handover(membership, cache, resolver);
+    handover = created;
+    startThread("roost-member-listing", discovery::runListings);
+    startThread("roost-member-probe", discovery::runProbes);
+    startThread("roost-join", () -> joinFleet(created, resolver));
+  }
+
+  public Member getSelf() {
+    return self;
+  }
+
+  /** Returns the current owners. The list is never empty. */
+  public Placement getPlacement() {
+    return membership.getView().getPlacement();
+  }
+
+  /** Returns whether this reader has taken over its slots and has not begun to drain. */
+  public boolean isJoined() {
+    return membership.getState() == MemberState.ACTIVE;
+  }
+
+  @Override
+  public @Nullable Peer findPeer(int slot) {
+    return membership.getView().findPeer(slot);
+  }
+
+  @Override
+  public @Nullable Peer findOtherPeer(int slot, Peer failedPeer) {
+    return membership.getView().findOtherPeer(slot, failedPeer);
+  }
+
+  @Override
+  public boolean ownsSlot(int slot) {
+    FleetView view = membership.getView();
+    return view.ownsSlotNow(slot) || view.ownsSlotNext(slot);
+  }
+
+  @Override
+  public void sendHint(WarmHint hint) {
+    RemoteReader owner = membership.getView().findPeer(hint.slot());
+    if (owner == null) {
+      applyReadAhead(hint);
+    } else {
+      var _ =
+          membership.sendMessage(
+              owner.endpoint().getAddress(),
+              PeerMessage.Type.READ_AHEAD,
+              List.of(hint),
+              Discovery.STATUS_TIMEOUT);
+    }
+  }
+
+  /** Handles the payload of a peer message frame, and returns the payload of its reply. */
+  public CompletableFuture<byte[]> handlePeerMessage(byte[] payload) {
+    int reservedBytes = payload.length + MESSAGE_OVERHEAD_BYTES;
+    if (!messageBytes.tryAcquire(reservedBytes)) {
+      return CompletableFuture.failedFuture(
+          new RoostException(
+              ErrorCode.OVERLOADED,
+              "pending peer messages exceed " + MAX_PENDING_MESSAGE_BYTES + " bytes"));
+    }
+    return CompletableFuture.completedFuture(payload)
+        .thenApply(PeerMessage::decode)
+        .thenCompose(this::verifySender)
+        .thenCompose(this::dispatchMessage)
+        .whenComplete((_, _) -> messageBytes.release(reservedBytes))
+        .thenApply(hints -> membership.encodeMessage(PeerMessage.Type.STATUS, hints));
+  }
+
+  /**
+   * Warms the next owners of this reader's slots, leaves the fleet and waits for clients to move.
+   * The reader must keep serving until this returns, usually within seconds.
+   */
+  public void drain() {
+    Handover started = handover;
+    try {
+      if (isJoined() && started != null) {
+        announceState(MemberState.DRAINING);
+        awaitAll(started.pushHints());
+      }
+      announceState(MemberState.LEFT);
+      if (!getPlacement().getMembers().contains(self)) {
+        Thread.sleep(DEPARTURE_DELAY);
+      }
+      registry.deregister();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Stops the background work. Without {@link #drain}, peers see this as a crash. */
+  @Override
+  public void close() {
+    membership.advanceState(MemberState.LEFT);
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void joinFleet(Handover started, VersionResolver resolver) throws InterruptedException {
+    // A reader that cannot register still serves, and meets its peers after a later listing.
+    awaitAll(List.of(discovery.getFirstListing()));
+    while (!resolver.isReady()) {
+      Thread.sleep(READINESS_POLL_INTERVAL);
+    }
+    announceState(MemberState.JOINING);
+    awaitAll(started.pullHints());
+    announceState(MemberState.ACTIVE);
+  }
+
+  /** Tells the reachable peers and waits for them. Probes reach the others later. */
+  private void announceState(MemberState state) throws InterruptedException {
+    membership.advanceState(state);
+    awaitAll(
+        membership.listPeers().stream()
+            .filter(membership::isReachable)
+            .map(peer -> membership.exchangeStatus(peer, Discovery.STATUS_TIMEOUT))
+            .toList());
+  }
+
+  private CompletableFuture<PeerMessage> verifySender(PeerMessage message) {
+    if (membership.isRegistered(message.sender())) {
+      return CompletableFuture.completedFuture(message);
+    }
+    if (handover == null) {
+      throw new RoostException(ErrorCode.OVERLOADED, "reader " + self.address() + " is starting");
+    }
+    return discovery
+        .requestListing()
+        .thenApply(_ -> {
+          if (!membership.isRegistered(message.sender())) {
+            throw Arguments.createError(
+                "found no registration " + message.sender().getKey() + " in the store");
+          }
+          return message;
+        });
+  }
+
+  /** Returns the hints of the reply. */
+  private CompletableFuture<List<WarmHint>> dispatchMessage(PeerMessage message) {
+    membership.recordSender(message);
+    Handover started = Objects.requireNonNull(handover);
+    return switch (message.type()) {
+      case STATUS -> CompletableFuture.completedFuture(List.of());
+      case READ_AHEAD -> {
+        message.hints().stream().findFirst().ifPresent(this::applyReadAhead);
+        yield CompletableFuture.completedFuture(List.of());
+      }
+      case PULL_HINTS ->
+          CompletableFuture.supplyAsync(
+              () -> started.exportHints(new Member(message.senderId(), message.sender().address())),
+              Thread::startVirtualThread);
+      case HAND_OVER ->
+          CompletableFuture.runAsync(
+                  () -> started.applyHints(message.hints()), Thread::startVirtualThread)
+              .thenApply(_ -> List.of());
+    };
+  }
+
+  private void applyReadAhead(WarmHint hint) {
+    Handover started = handover;
+    if (started != null) {
+      var _ = started.applyHint(hint);
+    }
+  }
+
+  private void onViewChange() {
+    Handover started = handover;
+    if (started != null) {
+      started.onPlacementChange();
+    }
+  }
+
+  private void startThread(String name, InterruptibleTask task) {
+    Runnable body =
+        () -> {
+          try {
+            task.run();
+          } catch (InterruptedException _) {
+            LOGGER.debug("Stopped {}", name);
+          }
+        };
+    threads.add(Thread.ofVirtual().name(name).start(body));
+  }
+
+  /** Waits for best-effort requests, each of which has its own timeout. */
+  private static void awaitAll(List<? extends CompletableFuture<?>> requests)
+      throws InterruptedException {
+    for (CompletableFuture<?> request : requests) {
+      try {
+        request.get();
+      } catch (ExecutionException failure) {
+        LOGGER.debug("A peer message failed", failure);
+      }
+    }
+  }
+}

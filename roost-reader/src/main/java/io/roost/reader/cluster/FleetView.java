@@ -1,0 +1,76 @@
+package io.roost.reader.cluster;
+
+import io.roost.client.connection.ConnectionPool;
+import io.roost.protocol.Member;
+import io.roost.protocol.Placement;
+import io.roost.query.check.PeerRouter;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable view of who owns each slot now, and who will once handovers have finished. */
+final class FleetView implements PeerRouter {
+  private final Placement current;
+  private final Placement next;
+  private final int selfIndex;
+  private final int nextSelfIndex;
+
+  /** By member index of {@code current}; null for this reader. */
+  private final @Nullable RemoteReader[] readers;
+
+  private final IntPredicate isEligible = this::isResponsive;
+
+  /** Creates a view. {@code members} must not be empty. */
+  FleetView(Member self, List<Member> members, List<Member> nextMembers, ConnectionPool pool) {
+    current = new Placement(members);
+    next = nextMembers.equals(members) ? current : new Placement(nextMembers);
+    selfIndex = current.getMembers().indexOf(self);
+    nextSelfIndex = next.getMembers().indexOf(self);
+    readers = new RemoteReader[members.size()];
+    for (int i = 0; i < readers.length; i++) {
+      if (i != selfIndex) {
+        readers[i] = new RemoteReader(pool.getEndpoint(current.getMember(i).address()));
+      }
+    }
+  }
+
+  Placement getPlacement() {
+    return current;
+  }
+
+  /** Returns the placement without draining readers, and with this reader if it is joining. */
+  Placement getNextPlacement() {
+    return next;
+  }
+
+  boolean ownsSlotNow(int slot) {
+    return current.getOwnerIndex(slot) == selfIndex;
+  }
+
+  boolean ownsSlotNext(int slot) {
+    return nextSelfIndex >= 0 && next.getOwnerIndex(slot) == nextSelfIndex;
+  }
+
+  @Override
+  public @Nullable RemoteReader findPeer(int slot) {
+    if (readers.length == 1 && selfIndex == 0) {
+      return null;
+    }
+    return getReader(current.chooseMemberIndex(slot, isEligible));
+  }
+
+  @Override
+  public @Nullable RemoteReader findOtherPeer(int slot, Peer failedPeer) {
+    return getReader(
+        current.chooseMemberIndex(slot, i -> isResponsive(i) && !failedPeer.equals(readers[i])));
+  }
+
+  private @Nullable RemoteReader getReader(int memberIndex) {
+    return memberIndex == Placement.NO_MEMBER ? null : readers[memberIndex];
+  }
+
+  private boolean isResponsive(int memberIndex) {
+    RemoteReader reader = readers[memberIndex];
+    return reader == null || reader.endpoint().isResponsive();
+  }
+}
