@@ -1,0 +1,110 @@
+package io.roost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.client.FakeReader.Fault;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.Placement;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+class FailoverTest {
+  @AutoClose private final FakeReader owner = new FakeReader("reader-0");
+  @AutoClose private final FakeReader nextChoice = new FakeReader("reader-1");
+  @AutoClose private RoostClient client;
+
+  private final Placement placement = new Placement(List.of(owner.member, nextChoice.member));
+  private final String segment =
+      IntStream.range(0, 100)
+          .mapToObj(i -> "segment-" + i)
+          .filter(name ->
+              placement.getOwnerIndex(Partitioning.getSlot(name, Partitioning.SINGLE_PARTITION, 0))
+                  == 0)
+          .findFirst()
+          .orElseThrow();
+
+  @BeforeEach
+  void connectClient() {
+    owner.placement = placement;
+    nextChoice.placement = placement;
+    client = nextChoice.createClientBuilder().connect();
+  }
+
+  @Test
+  void routesToTheDiscoveredOwner() throws InterruptedException {
+    client.contains(segment, 42);
+    assertThat(owner.checks.take().firstId()).isEqualTo(42);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSED", "DISCONNECTS", "TRUNCATES_REPLIES"})
+  void answersFromTheNextChoice(Fault fault) {
+    owner.fault = fault;
+    nextChoice.version = 2;
+    var results =
+        IntStream.range(0, 100).mapToObj(id -> client.containsAsync(segment, id)).toList();
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.join().getVersion(segment)).isEqualTo(2));
+  }
+
+  @Test
+  void bypassesReaderThatIsCutOffFromTheStore() {
+    owner.nextErrors.add(
+        new RoostException(ErrorCode.STORE_UNAVAILABLE, "cut off", 90_000, Map.of(), null));
+    nextChoice.version = 2;
+    assertThat(client.contains(segment, 0).getVersion(segment)).isEqualTo(2);
+  }
+
+  @Test
+  void returnsToTheOwnerAfterItRecovers() {
+    owner.fault = Fault.DISCONNECTS;
+    client.contains(segment, 0);
+    owner.fault = Fault.NONE;
+    while (owner.checks.isEmpty()) {
+      assertThat(client.contains(segment, 0).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void learnsOfMemberChangesFromReplies() {
+    owner.placement = new Placement(List.of(nextChoice.member));
+    nextChoice.placement = owner.placement;
+    while (client.getReaders().size() > 1) {
+      client.contains(segment, 0);
+    }
+    assertThat(client.getReaders()).containsExactly(nextChoice.member);
+  }
+
+  @Test
+  void prefersTheOwnerOfColocatedOperands() {
+    TrackedExpression tracked = new SegmentTracker(true).prepareExpression(segment + " AND global");
+    byte[] layouts = {Partitioning.SINGLE_PARTITION, Partitioning.COLOCATED};
+    tracked.recordVersions(new Reply<>(new long[] {1, 1}, layouts, true));
+    for (int partition = 0; partition < 100; partition++) {
+      int id = partition << Partitioning.getShift(Partitioning.COLOCATED);
+      assertThat(placement.getOwnerIndex(tracked.chooseSlot(placement, id)))
+          .isEqualTo(
+              placement.getOwnerIndex(Partitioning.getSlot("global", Partitioning.COLOCATED, id)));
+    }
+  }
+
+  @Test
+  void limitsHedgesToAShareOfReplies() {
+    var budget = new HedgeBudget();
+    assertThat(IntStream.range(0, 2 * HedgeBudget.MAX_BURST).filter(i -> budget.tryAcquire()))
+        .hasSize(HedgeBudget.MAX_BURST);
+    IntStream.range(0, HedgeBudget.REPLIES_PER_HEDGE).forEach(i -> budget.recordReply());
+    assertThat(List.of(budget.tryAcquire(), budget.tryAcquire())).containsExactly(true, false);
+  }
+}

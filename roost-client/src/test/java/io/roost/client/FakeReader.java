@@ -1,0 +1,147 @@
+package io.roost.client;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.Placement;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.Reply;
+import io.roost.protocol.wire.ReplyWriter;
+import io.roost.protocol.wire.RequestFrame;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A loopback server in which every segment holds the even ids, with injectable faults. */
+final class FakeReader implements AutoCloseable {
+  enum Fault {
+    NONE,
+    /** Answers nothing, like a stopped process. */
+    PAUSED,
+    /** Answers pings but no checks, like a reader that waits for the store. */
+    STALLED,
+    DISCONNECTS,
+    TRUNCATES_REPLIES
+  }
+
+  record ReceivedCheck(int firstId, List<Long> versions) {}
+
+  final Member member;
+  final BlockingQueue<ReceivedCheck> checks = new LinkedBlockingQueue<>();
+  final Semaphore cancellations = new Semaphore(0);
+  final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
+  volatile Fault fault = Fault.NONE;
+  volatile Placement placement = new Placement(List.of());
+  volatile long version = 1;
+  volatile String token = "";
+
+  private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("fake-reader", 1);
+  private final ReplyWriter replies = new ReplyWriter(() -> placement.getMemberListHash());
+
+  FakeReader(String id) {
+    Channel listener =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(Transports.getServerChannelClass())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new RequestHandler());
+                  }
+                })
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    member = new Member(id, new HostPort("127.0.0.1", port));
+  }
+
+  RoostClientBuilder createClientBuilder() {
+    return RoostClient.builder(member.address().toString());
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private final class RequestHandler extends ByteToMessageDecoder {
+    private final RequestFrame frame = new RequestFrame();
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
+      if (fault == Fault.DISCONNECTS) {
+        var unused = context.close();
+        return;
+      }
+      ByteBuf output = context.alloc().buffer();
+      while (fault != Fault.PAUSED && frame.readFrom(input)) {
+        frame.validatePayload();
+        try {
+          answerRequest(output);
+        } catch (RoostException error) {
+          replies.writeError(output, frame.getRequestId(), error);
+        }
+      }
+      var unused = context.writeAndFlush(output);
+    }
+
+    private void answerRequest(ByteBuf output) {
+      switch (frame.getType()) {
+        case HELLO -> {
+          if (!frame.getToken().equals(token)) {
+            throw new RoostException(ErrorCode.UNAUTHENTICATED, "wrong token");
+          }
+          replies.writeEmpty(output, frame.getRequestId());
+        }
+        case CANCEL -> cancellations.release();
+        case MEMBER_LIST ->
+            replies.writeMemberList(output, frame.getRequestId(), placement.getMembers());
+        case CONTAINS -> answerCheck(output);
+        default -> replies.writeEmpty(output, frame.getRequestId());
+      }
+    }
+
+    private void answerCheck(ByteBuf output) {
+      boolean isStalled = fault == Fault.STALLED;
+      checks.add(
+          new ReceivedCheck(frame.getId(0), Arrays.stream(frame.copyVersions()).boxed().toList()));
+      if (!nextErrors.isEmpty()) {
+        throw nextErrors.remove();
+      }
+      Expression expression = Expression.parse(frame.getExpressionText());
+      long[] versions = new long[expression.getSegmentCount()];
+      byte[] layouts = new byte[versions.length];
+      for (int i = 0; i < versions.length; i++) {
+        versions[i] =
+            expression.getPinnedVersion(i) != 0 ? expression.getPinnedVersion(i) : version;
+        layouts[i] = Partitioning.SINGLE_PARTITION;
+      }
+      boolean[] members = new boolean[fault == Fault.TRUNCATES_REPLIES ? 0 : frame.getIdCount()];
+      for (int i = 0; i < members.length; i++) {
+        members[i] = frame.getId(i) % 2 == 0;
+      }
+      if (!isStalled) {
+        replies.writeContains(
+            output, frame.getRequestId(), new Reply<>(versions, layouts, true), members);
+      }
+    }
+  }
+}

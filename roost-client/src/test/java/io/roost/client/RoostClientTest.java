@@ -1,0 +1,154 @@
+package io.roost.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.client.FakeReader.Fault;
+import io.roost.client.FakeReader.ReceivedCheck;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RoostClientTest {
+  @AutoClose private final FakeReader reader = new FakeReader("reader");
+  @AutoClose private final RoostClient client = reader.createClientBuilder().connect();
+
+  @Test
+  void matchesRepliesToConcurrentRequests() {
+    var results =
+        IntStream.range(0, 10_000)
+            .parallel()
+            .mapToObj(id -> client.containsAsync("a", id))
+            .toList();
+    for (int id = 0; id < results.size(); id++) {
+      assertThat(results.get(id).join().getValue()).isEqualTo(id % 2 == 0);
+    }
+  }
+
+  @Test
+  void answersBatchInRequestOrder() {
+    QueryResult<boolean[]> result = client.containsEach("b OR a", 4294967295L, 0, 3);
+    assertThat(result.getValue()).containsExactly(false, true, false);
+    assertThat(result.getVersions()).containsExactly(Map.entry("b", 1L), Map.entry("a", 1L));
+  }
+
+  @Test
+  void rejectsInvalidArgumentsWithoutSending() {
+    assertThatThrownBy(() -> client.contains("a", 1L << 32)).hasMessageContaining("got 4294967296");
+    assertThatThrownBy(() -> client.contains("a", -1)).hasMessageContaining("got -1");
+    assertThatThrownBy(() -> client.containsEach("a", new long[10_001]))
+        .hasMessageContaining("got 10001");
+    assertThat(reader.checks).isEmpty();
+  }
+
+  @Test
+  void sendsLastSeenVersionsAcrossExpressionsExceptForPinnedSegments() {
+    reader.version = 7;
+    client.contains("a", 0);
+    client.contains("a@3", 0);
+    client.contains("b OR a", 0);
+    assertThat(reader.checks)
+        .extracting(ReceivedCheck::versions)
+        .containsExactly(List.of(0L), List.of(0L), List.of(0L, 7L));
+  }
+
+  @Test
+  void reportsDeletedSegmentAndRemembersItsTombstone() {
+    reader.nextErrors.add(
+        new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "deleted", 0, Map.of("a", 9L), null));
+    assertThatThrownBy(() -> client.contains("a", 0))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SEGMENT_NOT_FOUND);
+    reader.version = 10;
+    client.contains("a", 0);
+    assertThat(reader.checks)
+        .extracting(ReceivedCheck::versions)
+        .containsExactly(List.of(0L), List.of(9L));
+  }
+
+  @Test
+  void retriesNoEarlierThanTheHint() {
+    reader.nextErrors.add(new RoostException(ErrorCode.OVERLOADED, "busy", 150, Map.of(), null));
+    long startNanos = System.nanoTime();
+    assertThat(client.contains("a", 0).getValue()).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos).toMillis())
+        .isGreaterThanOrEqualTo(150);
+    assertThat(reader.checks).hasSize(2);
+  }
+
+  @Test
+  void returnsRefusalWhoseHintExceedsTheTimeout() {
+    reader.nextErrors.add(new RoostException(ErrorCode.OVERLOADED, "busy", 90_000, Map.of(), null));
+    assertThatThrownBy(() -> client.contains("a", 0))
+        .hasFieldOrPropertyWithValue("retryAfterMillis", 90_000);
+  }
+
+  @Test
+  void timesOutAndCancelsTheRequest() throws InterruptedException {
+    reader.fault = Fault.STALLED;
+    try (var shortTimeoutClient =
+        reader.createClientBuilder().setCheckTimeout(Duration.ofMillis(50)).connect()) {
+      assertThatThrownBy(() -> shortTimeoutClient.contains("a", 0)).hasMessageContaining("timeout");
+      reader.cancellations.acquire();
+    }
+  }
+
+  @Test
+  void propagatesCancellation() throws InterruptedException {
+    reader.fault = Fault.STALLED;
+    var result = client.containsAsync("a", 0);
+    reader.checks.take();
+    assertThat(result.cancel(false)).isTrue();
+    reader.fault = Fault.NONE;
+    // The first request can overtake the cancellation; the second cannot.
+    client.contains("a", 2);
+    client.contains("a", 4);
+    assertThat(reader.cancellations.availablePermits()).isOne();
+  }
+
+  @Test
+  void failsOnMalformedReplyAndThenReconnects() {
+    reader.fault = Fault.TRUNCATES_REPLIES;
+    try (var shortTimeoutClient =
+        reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
+      assertThatThrownBy(() -> shortTimeoutClient.contains("a", 0))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.READER_UNAVAILABLE);
+      reader.fault = Fault.NONE;
+      assertThat(shortTimeoutClient.contains("a", 0).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void failsQueriesInFlightOnClose() {
+    reader.fault = Fault.STALLED;
+    var result = client.containsAsync("a", 0);
+    client.close();
+    assertThatThrownBy(result::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.READER_UNAVAILABLE);
+    assertThatThrownBy(() -> client.contains("a", 0)).hasMessage("the client is closed");
+  }
+
+  @Test
+  void authenticatesOnConnect() {
+    reader.token = "secret";
+    assertThatThrownBy(() -> reader.createClientBuilder().connect())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    try (var authenticated = reader.createClientBuilder().setToken("secret").connect()) {
+      assertThat(authenticated.contains("a", 0).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void namesTheReaderThatCannotBeReached() {
+    reader.fault = Fault.DISCONNECTS;
+    assertThatThrownBy(() -> reader.createClientBuilder().connect())
+        .hasMessageContaining("reader " + reader.member.address());
+  }
+}

@@ -1,0 +1,110 @@
+package io.roost.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.ResultPage;
+import io.roost.protocol.ResultPart;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  private static final Query QUERY = Query.forPeer("vip", 12);
+  private static final ReplyVersions VERSIONS = new Reply<>(new long[] {12}, new byte[] {32}, true);
+  private static final IdRange HIGH_RANGE = new IdRange(1L << 31, (1L << 32) - 1);
+
+  private final ReplyWriter writer = new ReplyWriter(() -> 9);
+  private final ByteBuf buffer = Unpooled.buffer();
+  private final RequestFrame frame = new RequestFrame();
+
+  @Test
+  void encodesTheDocumentedExample() {
+    Frames.writeRequest(buffer, 1, Requests.createContains(Query.withMinimumVersions("vip"), 42));
+    writer.writeContains(buffer, 1, VERSIONS, true);
+    assertThat(ByteBufUtil.hexDump(buffer))
+        .isEqualToIgnoringWhitespace(
+            """
+            b7 07 0000 01000000 00000000 0b000000  0300 766970 0000 2a000000
+            b7 00 0000 01000000 09000000 0c000000  0100 0c00000000000000 20 01
+            """);
+  }
+
+  @Test
+  void waitsForTheWholeFrame() {
+    Frames.writeRequest(buffer, 1, Requests.createContains(QUERY, 1, -1));
+    for (int length = 0; length < buffer.readableBytes(); length++) {
+      assertThat(frame.readFrom(buffer.slice(0, length))).isFalse();
+    }
+  }
+
+  @Test
+  void rejectsAnOversizedFrameFromItsHeader() {
+    Frames.writeRequest(buffer, 1, Requests.PING);
+    buffer.setIntLE(12, -1);
+    assertThatThrownBy(() -> frame.readFrom(buffer)).hasMessageContaining("got 4294967295");
+  }
+
+  @Test
+  void roundTripsCount() {
+    List<IdRange> ranges = List.of(new IdRange(0, 5), HIGH_RANGE);
+    var request = transferRequest(Requests.createCount(QUERY, ranges));
+    assertThat(frame.getRanges()).isEqualTo(ranges);
+    writer.writeCount(buffer, 1, VERSIONS, new long[] {0, 1L << 31});
+    assertThat(readReply(request).getValue()).containsExactly(0, 1L << 31);
+  }
+
+  @Test
+  void rejectsOverlappingRanges() {
+    transferRequest(Requests.createCount(QUERY, List.of(new IdRange(0, 5), new IdRange(5, 6))));
+    assertThatThrownBy(frame::getRanges).hasMessageContaining("from must be an integer from 6");
+  }
+
+  @Test
+  void roundTripsPage() {
+    var request = transferRequest(Requests.createPage(QUERY, HIGH_RANGE, 3, 9000));
+    assertThat(frame.getRange()).isEqualTo(HIGH_RANGE);
+    assertThat(frame.getLimit()).isEqualTo(3);
+    assertThat(frame.getMaxBytes()).isEqualTo(9000);
+    var chunks = ByteBuffer.wrap(new byte[] {1, 0, 0, 0, 7, 0});
+    writer.writePage(buffer, 1, VERSIONS, new ResultPage(chunks, 70_000));
+    ResultPage page = readReply(request).getValue();
+    assertThat(page.iterator()).toIterable().containsExactly(65_543L);
+    assertThat(page.getNextId()).isEqualTo(70_000);
+  }
+
+  @Test
+  void roundTripsSplit() {
+    var request = transferRequest(Requests.createSplit(QUERY, HIGH_RANGE, 1));
+    List<ResultPart> parts = List.of(new ResultPart(frame.getRange(), frame.getLimit()));
+    writer.writeSplit(buffer, 1, VERSIONS, parts);
+    assertThat(readReply(request).getValue()).containsExactly(new ResultPart(HIGH_RANGE, 1));
+  }
+
+  @Test
+  void roundTripsStatus() {
+    var status = new ReaderStatus("serving", 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    writer.writeStatus(buffer, 1, status);
+    assertThat(readReply(Requests.STATUS)).isEqualTo(status);
+  }
+
+  private <T> Request<T> transferRequest(Request<T> request) {
+    Frames.writeRequest(buffer, 1, request);
+    assertThat(frame.readFrom(buffer)).isTrue();
+    frame.validatePayload();
+    assertThat(frame.getExpressionText()).isEqualTo("vip");
+    assertThat(frame.copyVersions()).containsExactly(12);
+    assertThat(frame.hasExactVersions()).isTrue();
+    assertThat(frame.isForwardingAllowed()).isFalse();
+    return request;
+  }
+
+  private <T> T readReply(Request<T> request) {
+    assertThat(Frames.getFrameLength(buffer, 1000)).isEqualTo(buffer.readableBytes());
+    return request.readReply(buffer.skipBytes(Frames.HEADER_LENGTH));
+  }
+}
