@@ -62,10 +62,8 @@ final class LocalScan {
   long[] countRanges(List<IdRange> ranges)
       throws InterruptedException, ExecutionException, IOException {
     var counter = new RangeCounter(ranges);
-    KeyPlan plan = planKeys(ranges);
-    for (int i = 0; i < directories.size(); i++) {
-      plan.countStoredPages(i, directories.get(i), counter);
-    }
+    KeyPlan plan = planKeys(ranges, true);
+    countStoredPages(plan, counter);
     executePlan(plan, counter);
     return counter.getCounts();
   }
@@ -73,7 +71,7 @@ final class LocalScan {
   /** Visits the chunks that overlap {@code ranges}. Returns false if the visitor stopped. */
   boolean visitChunks(List<IdRange> ranges, ChunkVisitor visitor)
       throws InterruptedException, ExecutionException, IOException {
-    return executePlan(planKeys(ranges), visitor);
+    return executePlan(planKeys(ranges, false), visitor);
   }
 
   private boolean executePlan(KeyPlan plan, ChunkVisitor visitor)
@@ -95,7 +93,8 @@ final class LocalScan {
    * Plans from the directories. One page of a sparse operand can span all keys, so small operands
    * are read first for their exact keys if that may spare reading the large ones.
    */
-  private KeyPlan planKeys(List<IdRange> ranges) throws InterruptedException, ExecutionException {
+  private KeyPlan planKeys(List<IdRange> ranges, boolean isCount)
+      throws InterruptedException, ExecutionException {
     var keys = new BitSet();
     ranges.forEach(range -> keys.set(range.getFirstKey(), range.getLastKey() + 1));
     Expression.Node root = query.expression().getRoot();
@@ -117,8 +116,12 @@ final class LocalScan {
     }
     var bestCase = new ArrayList<>(occupancies);
     smallIndexes.forEach(i -> bestCase.set(i, new Occupancy(new BitSet(), new BitSet())));
+    var bestCasePlan = new KeyPlan(root, bestCase, keys);
+    if (isCount) {
+      countStoredPages(bestCasePlan, new RangeCounter(ranges));
+    }
     long bestCaseBytes =
-        countNeededBytes(new KeyPlan(root, bestCase, keys)).sum()
+        countNeededBytes(bestCasePlan).sum()
             + 2 * smallIndexes.stream().mapToLong(i -> neededBytes[i]).sum();
     if (totalBytes - bestCaseBytes < MIN_SAVED_BYTES) {
       return plan;
@@ -141,6 +144,12 @@ final class LocalScan {
           }
         }
       }
+    }
+  }
+
+  private void countStoredPages(KeyPlan plan, RangeCounter counter) {
+    for (int i = 0; i < directories.size(); i++) {
+      plan.countStoredPages(i, directories.get(i), counter);
     }
   }
 

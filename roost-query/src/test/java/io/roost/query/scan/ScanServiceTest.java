@@ -1,0 +1,235 @@
+package io.roost.query.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.Page;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Pruning, limits, cancellation, back-pressure and failures on one reader. */
+class ScanServiceTest extends ScanFixture {
+  private final ScanService service = startReaders(1, WINDOW_BYTES);
+
+  @Test
+  void smallOperandPrunesTheLargeOne() throws Exception {
+    RoaringBitmap large = addDenseSegment("large", 2048);
+    var small = new RoaringBitmap();
+    LongStream.of(5, 60_000_000, 134_000_000).forEach(id -> small.add(id, id + 333));
+    storage.addSegment("small", small);
+
+    assertThat(countAll("small AND large").get())
+        .isEqualTo(RoaringBitmap.andCardinality(small, large));
+    assertThat(storage.fetchedBytes.getAndSet(0)).isLessThan(2048 * 8192 / 100);
+    assertThat(countAll("large EXCLUDING small").get())
+        .isEqualTo(RoaringBitmap.andNotCardinality(large, small));
+    assertThat(storage.fetchedBytes).hasValueLessThan(2048 * 8192 / 100);
+  }
+
+  @Test
+  void fullAndEmptySetsNeedNoPages() throws Exception {
+    storage.addSegment("full", RoaringBitmap.bitmapOfRange(0, 1L << 32));
+    storage.addSegment("empty", new RoaringBitmap());
+    addDenseSegment("dense", 8);
+
+    assertThat(countAll("full").get()).isEqualTo(1L << 32);
+    assertThat(countAll("full OR dense EXCLUDING empty").get()).isEqualTo(1L << 32);
+    assertThat(countAll("dense EXCLUDING full").get()).isZero();
+    assertThat(countAll("dense AND empty").get()).isZero();
+    assertThat(storage.requestCount).hasValue(0);
+  }
+
+  @Test
+  void adjacentPagesShareLargeReads() throws Exception {
+    addDenseSegment("a", 1024);
+    addDenseSegment("b", 1024);
+    countAll("a AND b").get();
+    assertThat(storage.fetchedBytes.get() / storage.requestCount.get()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void shortPageReadsOnePagePerOperand() throws Exception {
+    addDenseSegment("a", 256);
+    addDenseSegment("b", 256);
+    service.readMembers(storage.createQuery("a AND b"), IdRange.ALL, 10).get();
+    assertThat(storage.fetchedBytes).hasValueBetween(1, 2L * Page.MAX_LENGTH);
+  }
+
+  @Test
+  void unionOf256SegmentsStaysInsideTheWindow() throws Exception {
+    var expected = new RoaringBitmap();
+    var names = new ArrayList<String>();
+    for (int i = 0; i < 256; i++) {
+      int residue = 2 * i;
+      var ids =
+          RoaringBitmap.bitmapOf(IntStream.range(0, 50_000).map(n -> n * 601 + residue).toArray());
+      names.add(storage.addSegment("s" + i, ids).segment());
+      expected.or(ids);
+    }
+    storage.isCached = key -> key == 0;
+
+    assertThat(countAll(String.join(" OR ", names)).get()).isEqualTo(expected.getLongCardinality());
+    assertThat(storage.fetchedBytes).hasValueGreaterThan(WINDOW_BYTES);
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
+  }
+
+  @Test
+  void overloadRefusesWithRetryHint() throws Exception {
+    RoaringBitmap expected =
+        RoaringBitmap.and(addDenseSegment("a", 256), addDenseSegment("b", 256));
+    ScanQuery query = storage.createQuery("a AND b");
+    storage.gate = new CompletableFuture<>();
+    var counts =
+        IntStream.range(0, 200)
+            .mapToObj(i -> service.count(query, new IdRange(i, Ids.MAX_ID)))
+            .toList();
+    storage.gate.complete(null);
+
+    int answerCount = 0;
+    for (int i = 0; i < counts.size(); i++) {
+      if (counts.get(i).handle((count, _) -> count != null).get()) {
+        assertThat(counts.get(i).get()).isEqualTo(expected.rangeCardinality(i, 1L << 32));
+        answerCount++;
+      } else {
+        assertThat(assertFailure(counts.get(i), ErrorCode.OVERLOADED).getRetryAfterMillis())
+            .isPositive();
+      }
+    }
+    assertThat(answerCount).isBetween(1, 64);
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
+  }
+
+  @Test
+  void identicalCountsShareAnEvaluationThatOutlivesItsFirstCaller() throws Exception {
+    int expected = RoaringBitmap.andCardinality(addDenseSegment("a", 8), addDenseSegment("b", 8));
+    storage.gate = new CompletableFuture<>();
+    CompletableFuture<Long> first = countAll("a AND b");
+    CompletableFuture<Long> second = countAll("a  and  b");
+    first.cancel(false);
+    storage.gate.complete(null);
+
+    assertThat(second.get()).isEqualTo(expected);
+    assertThat(storage.requestCount).hasValue(2);
+  }
+
+  @Test
+  void cancellationDropsReadsInFlight() throws Exception {
+    addDenseSegment("a", 8);
+    addDenseSegment("b", 8);
+    storage.gate = new CompletableFuture<>();
+    CompletableFuture<Long> count = countAll("a AND b");
+    waitUntil(() -> storage.requestCount.get() == 2);
+    count.cancel(false);
+
+    waitUntilIdle();
+    assertThat(storage.heldBytes).hasValue(0);
+  }
+
+  @Test
+  void stalledExportReleasesItsBuffersAndResumes() throws Exception {
+    RoaringBitmap expected = addDenseSegment("a", 256);
+    var output = new ByteArrayOutputStream();
+    var writable = new CompletableFuture<Void>();
+    var export = exportAll("a", ExportFormat.ROARING, createSink(output, writable));
+    waitUntil(() -> output.size() > 0 && service.getStatistics().activeCount() == 0);
+    assertThat(storage.heldBytes).hasValue(0);
+    assertThat(output.size()).isLessThan(100_000);
+
+    writable.complete(null);
+    export.get();
+    assertSameIds(parseRoaring(output), expected);
+  }
+
+  @Test
+  void exportFailsIfAnyWriteFailed() {
+    addDenseSegment("a", 8);
+    var writeCount = new AtomicInteger();
+    ExportSink sink =
+        _ ->
+            writeCount.incrementAndGet() == 1
+                ? CompletableFuture.failedFuture(new IOException("connection closed"))
+                : CompletableFuture.allOf();
+    assertFailure(exportAll("a", ExportFormat.TEXT, sink), ErrorCode.INTERNAL);
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void textExportHasOneDecimalIdPerLine() throws Exception {
+    var ids = RoaringBitmap.bitmapOfRange(0, 120_000);
+    LongStream.iterate(10, id -> id <= Ids.MAX_ID, id -> id * 10)
+        .forEach(id -> ids.add(id - 1, id + 2));
+    ids.add(Ids.MAX_ID - 5, 1L << 32);
+    random.ints(10_000).forEach(ids::add);
+    storage.addSegment("a", ids);
+    var output = new ByteArrayOutputStream();
+    exportAll("a", ExportFormat.TEXT, createSink(output, CompletableFuture.allOf())).get();
+
+    assertThat(output.toString(StandardCharsets.US_ASCII))
+        .isEqualTo(
+            ids.stream()
+                .mapToObj(id -> Integer.toUnsignedString(id) + "\n")
+                .collect(Collectors.joining()));
+  }
+
+  @Test
+  void corruptPageIsAnError() {
+    addDenseSegment("a", 64);
+    addDenseSegment("b", 64);
+    storage.responseFault = bytes -> bytes.asSlice(bytes.byteSize() - 16).fill((byte) 0);
+    assertThatThrownBy(countAll("a AND b")::get).hasRootCauseInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void missingObjectIsAnError() {
+    addDenseSegment("a", 8);
+    addDenseSegment("b", 8);
+    storage.gate =
+        CompletableFuture.failedFuture(
+            new RoostException(ErrorCode.VERSION_EXPIRED, "object is missing"));
+    assertFailure(countAll("a OR b"), ErrorCode.VERSION_EXPIRED);
+    assertFailure(
+        exportAll("a", ExportFormat.TEXT, _ -> CompletableFuture.allOf()),
+        ErrorCode.VERSION_EXPIRED);
+  }
+
+  @Test
+  void invalidArgumentsNameTheParameter() {
+    addDenseSegment("a", 1);
+    ScanQuery query = storage.createQuery("a");
+    Map.of(
+            "limit must", service.readMembers(query, IdRange.ALL, 1_000_001),
+            "maxIds must", service.readPage(query, IdRange.ALL, 0, 10_000),
+            "maxBytes must", service.readPage(query, IdRange.ALL, 1, 10),
+            "parts must", service.split(query, IdRange.ALL, 0),
+            "number of ranges", service.countRanges(query, List.of(), true),
+            "disjoint", service.countRanges(query, List.of(IdRange.ALL, IdRange.ALL), false))
+        .forEach((text, future) ->
+            assertThat(assertFailure(future, ErrorCode.INVALID_ARGUMENT))
+                .hasMessageContaining(text));
+  }
+
+  private CompletableFuture<Long> countAll(String expression) {
+    return service.count(storage.createQuery(expression), IdRange.ALL);
+  }
+
+  private CompletableFuture<Void> exportAll(
+      String expression, ExportFormat format, ExportSink sink) {
+    return service.export(storage.createQuery(expression), IdRange.ALL, format, sink);
+  }
+}
