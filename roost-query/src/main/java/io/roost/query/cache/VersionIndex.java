@@ -131,7 +131,9 @@ final class VersionIndex {
     }
     var selected = new BitSet();
     for (int i = 0; i < directory.getPageCount(); i++) {
-      int partition = partitions.nextSetBit(directory.getFirstKey(i) >>> keyShift);
+      // A page's entry also answers for the empty keys before it.
+      int startKey = i == 0 ? 0 : directory.getLastKey(i - 1) + 1;
+      int partition = partitions.nextSetBit(startKey >>> keyShift);
       selected.set(i, partition >= 0 && partition <= directory.getLastKey(i) >>> keyShift);
     }
     return selected;
