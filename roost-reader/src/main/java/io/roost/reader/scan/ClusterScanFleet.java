@@ -1,0 +1,41 @@
+package io.roost.reader.scan;
+
+import io.roost.client.connection.ConnectionPool;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Member;
+import io.roost.protocol.Placement;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.Reply;
+import io.roost.protocol.wire.Requests;
+import io.roost.query.scan.ScanFleet;
+import io.roost.query.scan.ScanQuery;
+import io.roost.reader.cluster.Cluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's members as a {@link ScanFleet}, reached over the native protocol. */
+public record ClusterScanFleet(Cluster cluster, ConnectionPool pool) implements ScanFleet {
+  @Override
+  public Placement getPlacement() {
+    return cluster.getPlacement();
+  }
+
+  @Override
+  public String getSelfId() {
+    return cluster.getSelf().id();
+  }
+
+  @Override
+  public boolean isAvailable(Member peer) {
+    return pool.getEndpoint(peer.address()).isResponsive();
+  }
+
+  @Override
+  public CompletableFuture<long[]> countRanges(Member peer, ScanQuery query, List<IdRange> ranges) {
+    var peerQuery = Query.forPeer(query.expression().getText(), query.getVersionNumbers());
+    var reply = pool.getEndpoint(peer.address()).send(Requests.createCount(peerQuery, ranges));
+    CompletableFuture<long[]> counts = reply.thenApply(Reply::getValue);
+    var _ = counts.whenComplete((_, _) -> reply.cancel(false));
+    return counts;
+  }
+}
