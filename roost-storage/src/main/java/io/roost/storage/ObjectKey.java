@@ -12,20 +12,19 @@ public record ObjectKey(String segment, long version, long epoch, long nonce) {
   private static final Pattern PATTERN =
       Pattern.compile(PREFIX + "../([^/]+)/(\\d{1,18})-(\\d{1,18})-([0-9a-f]{16})");
 
-  /** Returns the key. The hash prefix spreads segments over the store's partitions. */
+  /** Returns the prefix of a segment's keys. Its hash spreads them over the store's partitions. */
+  public static String getSegmentPrefix(String segment) {
+    byte hash = (byte) ((segment.hashCode() * 0x9E3779B9) >>> 24);
+    return PREFIX + HexFormat.of().toHexDigits(hash) + "/" + segment + "/";
+  }
+
   public String format() {
-    HexFormat hex = HexFormat.of();
-    String hash = hex.toHexDigits((byte) ((segment.hashCode() * 0x9E3779B9) >>> 24));
-    return PREFIX
-        + hash
-        + "/"
-        + segment
-        + "/"
+    return getSegmentPrefix(segment)
         + version
         + "-"
         + epoch
         + "-"
-        + hex.toHexDigits(nonce);
+        + HexFormat.of().toHexDigits(nonce);
   }
 
   /** Parses a key. Returns empty for any key that {@link #format} cannot have produced. */

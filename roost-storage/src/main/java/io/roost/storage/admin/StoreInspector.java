@@ -1,8 +1,10 @@
 package io.roost.storage.admin;
 
+import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -13,6 +15,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +25,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists and verifies a store's segments. It writes nothing. */
 public final class StoreInspector {
@@ -30,6 +35,7 @@ public final class StoreInspector {
   /** Bounds the heap: objects are verified whole, and a larger one is verified alone. */
   private static final int MAX_BYTES_IN_FLIGHT = 256 << 20;
 
+  private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final ObjectLoader loader;
@@ -45,7 +51,19 @@ public final class StoreInspector {
   public record VerificationReport(
       int segmentCount, long byteCount, List<String> errors, List<String> warnings) {}
 
+  /** Whether a version can be queried. Only a tombstone is {@code DELETED}. */
+  public enum VersionState {
+    CURRENT,
+    RETAINED,
+    EXPIRED,
+    DELETED
+  }
+
+  /** One row of a segment's history. */
+  public record HistoryEntry(VersionRecord record, VersionState state) {}
+
   public StoreInspector(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.loader = new ObjectLoader(store, environment);
@@ -57,6 +75,37 @@ public final class StoreInspector {
     return catalog.refreshEntries().isPresent()
         ? List.copyOf(catalog.getEntries().values())
         : CatalogTable.scanPointers(metadata, environment);
+  }
+
+  /** Returns a segment's latest {@code limit} versions, newest first. */
+  public List<HistoryEntry> readHistory(String segment, int limit) {
+    Arguments.checkRange("limit", limit, 1, Integer.MAX_VALUE);
+    Pointer pointer = metadata.readExistingPointer(segment).pointer();
+    Set<String> storedKeys = new HashSet<>();
+    store.forEachObject(
+        ObjectKey.getSegmentPrefix(segment),
+        environment.createRetrier(),
+        object -> storedKeys.add(object.key()));
+    HistoryEntry[] entries = new HistoryEntry[(int) Math.min(limit, pointer.getVersion())];
+    environment.forEachInParallel(
+        IntStream.range(0, entries.length).boxed().toList(),
+        PARALLELISM,
+        index -> {
+          VersionRecord record = metadata.readRecord(pointer, pointer.getVersion() - index);
+          entries[index] = new HistoryEntry(record, getState(record.data(), pointer, storedKeys));
+        });
+    return List.of(entries);
+  }
+
+  private static VersionState getState(
+      @Nullable SegmentVersion data, Pointer pointer, Set<String> storedKeys) {
+    if (data == null) {
+      return VersionState.DELETED;
+    }
+    if (data.version() == pointer.getVersion()) {
+      return VersionState.CURRENT;
+    }
+    return storedKeys.contains(data.getObjectKey()) ? VersionState.RETAINED : VersionState.EXPIRED;
   }
 
   /**

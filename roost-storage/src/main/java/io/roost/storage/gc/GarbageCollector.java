@@ -95,9 +95,11 @@ public final class GarbageCollector {
             catalogWriter::repairCatalog);
         head = isDryRun ? head : catalog.refreshEntries();
       }
-      head.ifPresentOrElse(
-          this::collectAll,
-          () -> problems.add("catalog: nothing can be collected until it is rebuilt"));
+      if (head.isPresent()) {
+        collectAll(head.get());
+      } else if (!isDryRun) {
+        problems.add("catalog: the rebuild was superseded, so nothing was collected");
+      }
       return new CollectionReport(
           actions.stream()
               .sorted(

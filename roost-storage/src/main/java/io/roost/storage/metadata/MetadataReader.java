@@ -2,6 +2,7 @@ package io.roost.storage.metadata;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
@@ -43,6 +44,17 @@ public final class MetadataReader {
             Pointer.getKey(segment),
             object -> new StoredPointer(Pointer.decode(segment, object.content()), object.etag()))
         .orElseGet(() -> new StoredPointer(Pointer.createInitial(segment), null));
+  }
+
+  /** Reads the pointer of a segment that has at least one version, which may be a tombstone. */
+  public StoredPointer readExistingPointer(String segment) {
+    SegmentNames.checkName(segment);
+    StoredPointer stored = readPointer(segment);
+    if (stored.pointer().getVersion() == 0) {
+      throw new RoostException(
+          ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
+    }
+    return stored;
   }
 
   /** Returns the ETag of every pointer by segment name. */

@@ -1,7 +1,6 @@
 package io.roost.storage.publish;
 
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
+import io.roost.protocol.Arguments;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +33,22 @@ public record LoadOptions(
   public LoadOptions {
     notes = Map.copyOf(notes);
     if (baseVersion != null && baseVersion < 0) {
-      throw createError("base must not be negative: " + baseVersion);
+      throw Arguments.createError("base must not be negative: " + baseVersion);
     }
     if (loadId != null && (loadId.isEmpty() || loadId.length() > MAX_LOAD_ID_LENGTH)) {
-      throw createError(
+      throw Arguments.createError(
           "load_id must have 1 to " + MAX_LOAD_ID_LENGTH + " characters, not " + loadId.length());
     }
     if (loadId != null && !loadId.matches("[^\\p{Cc}\\p{Cs}]*")) {
-      throw createError("load_id must not contain control characters or unpaired surrogates");
+      throw Arguments.createError(
+          "load_id must not contain control characters or unpaired surrogates");
     }
     long annotationLength = source.length();
     for (Map.Entry<String, String> note : notes.entrySet()) {
       annotationLength += (long) note.getKey().length() + note.getValue().length();
     }
     if (annotationLength > MAX_ANNOTATION_LENGTH) {
-      throw createError(
+      throw Arguments.createError(
           "source and notes have %d characters; the limit is %d"
               .formatted(annotationLength, MAX_ANNOTATION_LENGTH));
     }
@@ -78,9 +78,5 @@ public record LoadOptions(
 
   public LoadOptions withOverridePolicy(boolean value) {
     return new LoadOptions(baseVersion, loadId, source, notes, allowEmpty, value);
-  }
-
-  private static RoostException createError(String message) {
-    return new RoostException(ErrorCode.INVALID_ARGUMENT, message);
   }
 }

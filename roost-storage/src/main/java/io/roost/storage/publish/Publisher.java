@@ -74,18 +74,14 @@ public final class Publisher implements AutoCloseable {
     Load load =
         beginLoad(
             segment, options.withAllowEmpty(true).withNote("rollback_of", Long.toString(version)));
-    SegmentVersion data = metadata.readRecord(readPointer(segment), version).data();
+    SegmentVersion data =
+        metadata.readRecord(metadata.readExistingPointer(segment).pointer(), version).data();
     if (data == null) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
           "version " + version + " of " + segment + " is a tombstone and has no content");
     }
     return load.publishIds(loader.loadObject(data));
-  }
-
-  /** Reads the pointer of a segment that has at least one version, which may be a tombstone. */
-  public Pointer readPointer(String segment) {
-    return readExistingPointer(segment).pointer();
   }
 
   /**
@@ -97,7 +93,7 @@ public final class Publisher implements AutoCloseable {
     return Backoff.retryConditionalWrite(
         environment,
         () -> {
-          StoredPointer stored = readExistingPointer(segment);
+          StoredPointer stored = metadata.readExistingPointer(segment);
           SegmentPolicy policy = change.apply(stored.pointer().policy());
           if (!policy.equals(stored.pointer().policy())) {
             store.put(
@@ -113,15 +109,5 @@ public final class Publisher implements AutoCloseable {
   @Override
   public void close() {
     announcer.close();
-  }
-
-  private StoredPointer readExistingPointer(String segment) {
-    SegmentNames.checkName(segment);
-    StoredPointer stored = metadata.readPointer(segment);
-    if (stored.pointer().getVersion() == 0) {
-      throw new RoostException(
-          ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
-    }
-    return stored;
   }
 }

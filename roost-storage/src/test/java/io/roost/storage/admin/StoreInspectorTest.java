@@ -1,0 +1,117 @@
+package io.roost.storage.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.StorageFixture;
+import io.roost.storage.admin.StoreInspector.HistoryEntry;
+import io.roost.storage.admin.StoreInspector.VersionState;
+import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.WriteCondition;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StoreInspectorTest extends StorageFixture {
+  private final StoreInspector inspector = new StoreInspector(store, environment);
+
+  @Test
+  void detectsAFlipOfAnyByteOfAnyStoredObject() {
+    publishPastShortHistory();
+    assertThat(listKeys(""))
+        .extracting(key -> key.substring(0, key.indexOf('/')))
+        .contains("catalog", "data", "history", "pointers");
+
+    for (ObjectSummary object : store.list("")) {
+      for (int index = 0; index < object.length(); index++) {
+        flipByte(object.key(), index);
+        assertThat(findErrors())
+            .as("byte %d", index)
+            .singleElement()
+            .asString()
+            .contains(object.key());
+        flipByte(object.key(), index);
+      }
+    }
+    assertThat(findErrors()).isEmpty();
+  }
+
+  @Test
+  void detectsATruncationOfAnyStoredObject() {
+    publishPastShortHistory();
+
+    for (String key : listKeys("")) {
+      byte[] content = store.get(key).orElseThrow().content();
+      for (int length = 0; length <= content.length; length++) {
+        store.put(key, Arrays.copyOf(content, length), WriteCondition.NONE);
+        assertThat(findErrors())
+            .as("%s at length %d", key, length)
+            .hasSize(length < content.length ? 1 : 0);
+      }
+    }
+  }
+
+  @Test
+  void detectsValidBytesFromAnotherKey() {
+    publisher.publishSegment("other", IdSet.of(1));
+    publishPastShortHistory();
+    String oldSnapshotKey = readHead().snapshot().getKey();
+    new CatalogWriter(store, environment).rebuildCatalog();
+
+    copyObject(oldSnapshotKey, readHead().snapshot().getKey());
+    copyObject(Pointer.getKey("vip"), Pointer.getKey("other"));
+    copyObject(VersionRecord.getKey("vip", 1), VersionRecord.getKey("vip", 2));
+
+    assertThat(findErrors()).hasSize(3).allMatch(error -> error.contains("is corrupt"));
+  }
+
+  @Test
+  void listsFromThePointersWithoutACatalog() {
+    publisher.publishSegment("b", IdSet.of(1));
+    publisher.publishSegment("a", IdSet.of(1));
+    List<CatalogEntry> expected = inspector.listSegments();
+    store.delete(CatalogHead.KEY);
+
+    assertThat(inspector.listSegments())
+        .isEqualTo(expected)
+        .extracting(CatalogEntry::segment)
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void historyOutlivesTheData() {
+    publishPastShortHistory();
+    publisher.deleteSegment("vip", LoadOptions.DEFAULT);
+    publisher.publishSegment("vip", IdSet.of(1));
+
+    assertThat(inspector.readHistory("vip", 100))
+        .hasSize(12)
+        .extracting(HistoryEntry::state)
+        .startsWith(
+            VersionState.CURRENT,
+            VersionState.DELETED,
+            VersionState.RETAINED,
+            VersionState.EXPIRED);
+  }
+
+  private void publishPastShortHistory() {
+    for (int id = 0; id < Pointer.MAX_HISTORY_LENGTH + 2; id++) {
+      publisher.publishSegment("vip", IdSet.of(id));
+    }
+    runCollections(3);
+  }
+
+  private void copyObject(String sourceKey, String destinationKey) {
+    store.put(destinationKey, store.get(sourceKey).orElseThrow().content(), WriteCondition.NONE);
+  }
+
+  private List<String> findErrors() {
+    return inspector.verifySegments(List.of()).errors();
+  }
+}

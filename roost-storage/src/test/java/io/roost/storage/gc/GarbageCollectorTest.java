@@ -1,0 +1,150 @@
+package io.roost.storage.gc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageFixture;
+import io.roost.storage.gc.CollectorAction.Kind;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.publish.Load;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GarbageCollectorTest extends StorageFixture {
+  private final SegmentVersion first = publisher.publishSegment("vip", IdSet.of(1)).data();
+  private final ObjectLoader loader = new ObjectLoader(store, environment);
+
+  @Test
+  void monthOldVersionIsRetainedFromItsReplacement() {
+    time.sleep(Duration.ofDays(30));
+    publisher.publishSegment("vip", IdSet.of(2));
+    assertActions(Kind.START_RETENTION);
+    time.sleep(Duration.ofMinutes(15));
+    assertActions();
+    assertThat(loader.loadObject(first).contains(1)).isTrue();
+
+    time.sleep(Duration.ofMinutes(1));
+    assertActions(Kind.DELETE_EXPIRED_VERSION);
+    assertActions(Kind.DELETE_MARK);
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> loader.loadObject(first));
+    assertContent("vip", 2);
+  }
+
+  @Test
+  void retentionStartsOnlyAfterTheRepairOfAnUnannouncedVersion() {
+    Publisher failing =
+        new Publisher(
+            interceptAll(Operation.PUT, CatalogHead.KEY, _ -> throwTimeout()), environment);
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> failing.deleteSegment("vip", LoadOptions.DEFAULT));
+    time.sleep(Duration.ofDays(1));
+
+    assertActions(Kind.ANNOUNCE_POINTER);
+    assertActions(Kind.START_RETENTION);
+    assertThat(readCatalog()).isEqualTo(Map.of("vip", 2L));
+  }
+
+  @Test
+  void policyExtendsRetention() {
+    publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
+    publisher.publishSegment("vip", IdSet.of(2));
+    runCollections(3);
+    time.sleep(Duration.ofDays(7));
+
+    assertActions(Kind.DELETE_EXPIRED_VERSION);
+  }
+
+  @Test
+  void dryRunReportsTheActionsAndWritesNothing() {
+    Load loser = publisher.beginLoad("vip", LoadOptions.DEFAULT);
+    publisher.publishSegment("vip", IdSet.of(2));
+    assertFails(ErrorCode.CONFLICT, () -> loser.publishIds(IdSet.of(3)));
+    List<ObjectSummary> before = store.list("");
+
+    CollectionReport plan = collector.planCollection();
+
+    assertThat(store.list("")).isEqualTo(before);
+    assertThat(plan.actions())
+        .extracting(CollectorAction::kind)
+        .containsExactly(Kind.START_RETENTION, Kind.DELETE_LOSING_UPLOAD);
+    assertThat(collector.collectGarbage()).isEqualTo(plan);
+  }
+
+  @Test
+  void keepsTheObjectsOfAnUnreadableOrLostPointer() {
+    flipByte(Pointer.getKey("vip"), 20);
+    time.sleep(Duration.ofDays(1));
+    assertThat(collector.collectGarbage().problems())
+        .singleElement()
+        .asString()
+        .contains("pointers/vip is corrupt");
+
+    store.delete(Pointer.getKey("vip"));
+    CollectionReport report = collector.collectGarbage();
+
+    assertThat(report.problems()).singleElement().asString().contains("behind the catalog");
+    assertThat(report.actions()).isEmpty();
+    assertThat(listKeys(ObjectKey.PREFIX)).containsExactly(first.getObjectKey());
+  }
+
+  @Test
+  void leavesForeignKeysAlone() {
+    List<String> keys =
+        List.of(
+            "data/export.csv",
+            "data/zz/vip/1-0-0000000000000000",
+            "gc/logs/1",
+            "catalog/snapshots/notes");
+    keys.forEach(key -> store.put(key, new byte[1], WriteCondition.NONE));
+    store.createUpload("data/large.parquet");
+
+    runCollections(3);
+
+    assertThat(listKeys("")).containsAll(keys);
+    assertThat(store.listUploads("")).hasSize(1);
+  }
+
+  @Test
+  void readsNoPointerOfASettledSegment() {
+    ObjectStore withoutPointers = interceptAll(Operation.GET, Pointer.PREFIX, _ -> throwTimeout());
+
+    assertThat(createCollector(withoutPointers).collectGarbage())
+        .isEqualTo(new CollectionReport(List.of(), List.of()));
+  }
+
+  @Test
+  void rebuildsACatalogWhoseSnapshotWasDamagedSinceTheLastCollection() {
+    assertActions();
+    flipByte(readHead().snapshot().getKey(), 20);
+
+    assertActions(Kind.REBUILD_CATALOG);
+    assertThat(readCatalog()).isEqualTo(Map.of("vip", 1L));
+  }
+
+  @Test
+  void refusesARetentionBelowTenMinutes() {
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        () -> new CollectorOptions(Duration.ofSeconds(599), Duration.ZERO));
+  }
+
+  private void assertActions(Kind... expected) {
+    CollectionReport report = collector.collectGarbage();
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.actions()).extracting(CollectorAction::kind).containsExactly(expected);
+  }
+}

@@ -1,0 +1,92 @@
+package io.roost.storage.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Inputs get a valid header and checksum, so that they reach the field parsers. */
+class MetadataFuzzTest {
+  @FuzzTest(maxDuration = "60s")
+  void decodersReturnARoundTrippingValueOrCorruptData(byte[] fields) {
+    checkRoundTrip(
+        sealRecord(Format.POINTER, 1, fields),
+        bytes -> Pointer.decode("a", bytes),
+        Pointer::encode);
+    checkRoundTrip(sealRecord(Format.HEAD, 1, fields), CatalogHead::decode, CatalogHead::encode);
+    checkRoundTrip(
+        sealRecord(Format.HISTORY, 1, fields),
+        bytes -> VersionRecord.decode(VersionRecord.getKey("a", 1), bytes),
+        VersionRecord::encode);
+    byte[] block = sealRecord(Format.SNAPSHOT_BLOCK, 1, fields);
+    byte[] snapshot =
+        ByteBuffer.allocate(Integer.BYTES + block.length)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(block.length)
+            .put(block)
+            .array();
+    checkRoundTrip(snapshot, MetadataFuzzTest::decodeSnapshot, MetadataFuzzTest::encodeSnapshot);
+  }
+
+  @Test
+  void newerFormatVersionIsNotReportedAsCorruption() {
+    assertThatThrownBy(() -> CatalogHead.decode(sealRecord(Format.HEAD, 2, new byte[0])))
+        .hasMessageContaining("format version 2")
+        .isInstanceOfSatisfying(
+            RoostException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INTERNAL));
+  }
+
+  private static <T> void checkRoundTrip(
+      byte[] bytes, Function<byte[], T> decoder, Function<T, byte[]> encoder) {
+    T value;
+    try {
+      value = decoder.apply(bytes);
+    } catch (RoostException error) {
+      assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA);
+      return;
+    }
+    assertThat(decoder.apply(encoder.apply(value))).isEqualTo(value);
+  }
+
+  private static List<CatalogEntry> decodeSnapshot(byte[] bytes) {
+    List<CatalogEntry> entries = new ArrayList<>();
+    try {
+      new SnapshotDecoder(new SnapshotReference(0, 0, 0, 0, 2), entries::add)
+          .decode(new ByteArrayInputStream(bytes));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return entries;
+  }
+
+  private static byte[] encodeSnapshot(List<CatalogEntry> entries) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    SnapshotEncoder encoder = new SnapshotEncoder(0, output::writeBytes);
+    entries.forEach(encoder::addEntry);
+    encoder.finish();
+    return output.toByteArray();
+  }
+
+  private static byte[] sealRecord(Format format, int formatVersion, byte[] fields) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(fields.length + 9)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putInt(format.getMagic())
+            .put((byte) formatVersion)
+            .put(fields);
+    return buffer.putInt(RecordEncoder.computeChecksum(buffer.array(), buffer.position())).array();
+  }
+}
