@@ -1,0 +1,97 @@
+package io.roost.query.fetch;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.storage.store.StoreException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One requested range and its attempts. Mutable fields are guarded by the scheduler's lock. */
+final class Fetch {
+  /** Corruption in transit does not repeat this often, so the stored bytes are corrupt. */
+  private static final int MAX_CORRUPT_READ_COUNT = 4;
+
+  /** One GET in flight. */
+  record Attempt(Thread thread, long startNanos) {}
+
+  final String objectKey;
+  final long offset;
+  final int length;
+  final FetchQueue queue;
+  final Consumer<MemorySegment> verifier;
+  final long submitNanos = System.nanoTime();
+  final CompletableFuture<FetchedRange> result = new CompletableFuture<>();
+  final List<Attempt> attempts = new ArrayList<>(2);
+  boolean hasStarted;
+  int failureCount;
+
+  /** When the backoff after the last failure ends. */
+  long retryNanos = submitNanos;
+
+  private int corruptReadCount;
+  private @Nullable Throwable lastFailure;
+
+  Fetch(
+      String objectKey,
+      long offset,
+      int length,
+      FetchQueue queue,
+      Consumer<MemorySegment> verifier) {
+    this.objectKey = objectKey;
+    this.offset = offset;
+    this.length = length;
+    this.queue = queue;
+    this.verifier = verifier;
+  }
+
+  /** Returns the error that ends this fetch, or null if it should be retried. */
+  @Nullable RoostException recordFailure(Throwable failure) {
+    failureCount++;
+    lastFailure = failure;
+    ErrorCode code;
+    if (failure instanceof StoreException storeFailure) {
+      code =
+          switch (storeFailure.getKind()) {
+            case NOT_FOUND -> ErrorCode.VERSION_EXPIRED;
+            case INVALID_RANGE -> ErrorCode.CORRUPT_DATA;
+            default -> storeFailure.isTransient() ? null : ErrorCode.STORE_UNAVAILABLE;
+          };
+    } else {
+      code = ErrorCode.INTERNAL;
+    }
+    return code == null ? null : createError(code, "failed");
+  }
+
+  /** Like {@link #recordFailure}, for a failure of the verifier. */
+  @Nullable RoostException recordCorruptRead(Throwable failure) {
+    failureCount++;
+    lastFailure = failure;
+    return ++corruptReadCount < MAX_CORRUPT_READ_COUNT
+        ? null
+        : createError(ErrorCode.CORRUPT_DATA, "failed verification " + corruptReadCount + " times");
+  }
+
+  /** Returns the error that ends this fetch, or null if it has not timed out. */
+  @Nullable RoostException checkTimeout(long now) {
+    long timeoutNanos = hasStarted ? queue.totalTimeoutNanos : queue.queueTimeoutNanos;
+    if (now - submitNanos < timeoutNanos) {
+      return null;
+    }
+    long millis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+    return hasStarted
+        ? createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms")
+        : createError(ErrorCode.OVERLOADED, "got no buffer or connection in " + millis + " ms");
+  }
+
+  RoostException createError(ErrorCode code, String outcome) {
+    String cause = lastFailure == null ? "" : ": " + lastFailure.getMessage();
+    String range = length + " bytes at offset " + offset + " of " + objectKey;
+    return new RoostException(code, "the read of " + range + " " + outcome + cause, lastFailure);
+  }
+}

@@ -1,0 +1,45 @@
+package io.roost.query.fetch;
+
+import io.roost.query.fetch.RangeFetcher.Priority;
+import java.util.Map;
+
+/**
+ * A snapshot of a {@link FetchScheduler}.
+ *
+ * @param backgroundConcurrencyLimit the limit that prefetches and scans share
+ */
+public record FetchStatistics(
+    Map<Priority, Map<Counter, Long>> counts,
+    int inFlightCount,
+    int queuedCount,
+    long usedBufferBytes,
+    int checkConcurrencyLimit,
+    int backgroundConcurrencyLimit) {
+  /** What is counted for each priority. */
+  public enum Counter {
+    /** Calls of {@code fetch}. */
+    FETCHES,
+    /** GETs sent, retries and hedges included. */
+    REQUESTS,
+    /** Bytes received and verified. */
+    BYTES,
+    HEDGES,
+    RETRIES,
+    THROTTLED_REQUESTS,
+    /** Responses that failed verification. */
+    CORRUPT_READS,
+    /** Fetches that ended as {@code overloaded}. */
+    REFUSALS,
+    /** Fetches that ended with another error. */
+    FAILURES
+  }
+
+  public long getCount(Priority priority, Counter counter) {
+    return counts.getOrDefault(priority, Map.of()).getOrDefault(counter, 0L);
+  }
+
+  /** Returns the sum over all priorities. */
+  public long getCount(Counter counter) {
+    return counts.keySet().stream().mapToLong(priority -> getCount(priority, counter)).sum();
+  }
+}
