@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.roost</groupId>
+      <artifactId>roost-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

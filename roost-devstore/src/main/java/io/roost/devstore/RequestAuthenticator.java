@@ -1,0 +1,89 @@
+package io.roost.devstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.roost.server.AccessToken;
+import java.net.URLEncoder;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requires the token, if one is set: as a bearer token, or as the secret key of an AWS Signature
+ * Version 4 with any access key id. The signature's date and the body's hash are not checked.
+ */
+final class RequestAuthenticator {
+  private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+  private static final Pattern AUTHORIZATION =
+      Pattern.compile(
+          ALGORITHM
+              + " Credential=[^/]*/([^,]+), ?SignedHeaders=([^,]+), ?Signature=([0-9a-f]{64})");
+
+  private final @Nullable String token;
+  private final AccessToken bearerToken;
+
+  RequestAuthenticator(@Nullable String token) {
+    this.token = token;
+    this.bearerToken = new AccessToken(token);
+  }
+
+  void authenticate(HttpRequest request) {
+    if (token == null) {
+      return;
+    }
+    Matcher authorization = AUTHORIZATION.matcher(request.headers().get("Authorization", ""));
+    if (!authorization.matches()) {
+      bearerToken.authenticate(request);
+      return;
+    }
+    String scope = authorization.group(1);
+    byte[] signingKey = ("AWS4" + token).getBytes(UTF_8);
+    for (String component : scope.split("/", 4)) {
+      signingKey = Digests.computeHmac(signingKey, component);
+    }
+    String requestHash =
+        Digests.computeHexDigest("SHA-256", canonicalizeRequest(request, authorization.group(2)));
+    String date = request.headers().get("x-amz-date", "");
+    byte[] expected =
+        Digests.computeHmac(signingKey, String.join("\n", ALGORITHM, date, scope, requestHash));
+    if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(authorization.group(3)))) {
+      throw new S3Exception(
+          403, "SignatureDoesNotMatch", "The secret access key must be the store's token.");
+    }
+  }
+
+  private static String canonicalizeRequest(HttpRequest request, String signedHeaders) {
+    QueryStringDecoder target = new QueryStringDecoder(request.uri());
+    StringJoiner query = new StringJoiner("&");
+    new TreeMap<>(target.parameters())
+        .forEach((name, values) ->
+            query.add(encodeComponent(name) + "=" + encodeComponent(values.getFirst())));
+    StringBuilder headers = new StringBuilder();
+    for (String name : signedHeaders.split(";", -1)) {
+      String value = String.join(",", request.headers().getAll(name));
+      headers.append(name).append(':').append(value).append('\n');
+    }
+    String bodyHash = request.headers().get("x-amz-content-sha256", "");
+    return String.join(
+        "\n",
+        request.method().name(),
+        target.rawPath(),
+        query.toString(),
+        headers,
+        signedHeaders,
+        bodyHash);
+  }
+
+  private static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8)
+        .replace("+", "%20")
+        .replace("*", "%2A")
+        .replace("%7E", "~");
+  }
+}

@@ -1,0 +1,57 @@
+package io.roost.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ShardedObjectStoreTest extends ObjectStoreContract {
+  private final List<ObjectStore> shards =
+      Stream.<ObjectStore>generate(InMemoryObjectStore::new).limit(3).toList();
+
+  @Override
+  ObjectStore createStore() {
+    return new ShardedObjectStore(shards);
+  }
+
+  @Override
+  int getListedKeyCount() {
+    return 7000;
+  }
+
+  @Test
+  void largeObjectOccupiesEveryShardUntilDeleted() {
+    try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
+      upload.write(createContent(3 * UploadStream.PART_LENGTH));
+      upload.complete();
+    }
+    assertThat(shards)
+        .extracting(shard -> shard.list("").stream().mapToLong(ObjectSummary::length).sum())
+        .containsOnly((long) UploadStream.PART_LENGTH);
+
+    store.delete("data/large");
+    assertThat(shards).allSatisfy(shard -> assertThat(shard.list("")).isEmpty());
+  }
+
+  @Test
+  void abortAfterCompletionKeepsTheStripes() {
+    byte[] content = createContent(UploadStream.PART_LENGTH + 1);
+    try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
+      upload.write(content);
+      String uploadId = store.listUploads("").getFirst().uploadId();
+      upload.complete();
+      store.abortUpload("data/large", uploadId);
+    }
+
+    assertThat(readRange(store, "data/large", 0, content.length)).isEqualTo(content);
+  }
+
+  @Test
+  void readsRangesOfALargeSinglePut() {
+    byte[] content = createContent(UploadStream.PART_LENGTH + 100);
+    store.put("data/large", content, WriteCondition.NONE);
+
+    assertThat(readRange(store, "data/large", 0, content.length)).isEqualTo(content);
+  }
+}

@@ -1,0 +1,42 @@
+package io.roost.storage.store;
+
+import io.roost.devstore.StoreSettings;
+import io.roost.devstore.TestStore;
+import io.roost.protocol.HostPort;
+import io.roost.storage.store.StoreException.Kind;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the contract through the S3 client against a test store that verifies signatures. */
+class TestStoreContractTest extends ObjectStoreContract {
+  private static final String TOKEN = "contract-token";
+
+  @TempDir Path directory;
+  @AutoClose TestStore server;
+  private StoreLocation location;
+
+  @Override
+  ObjectStore createStore() {
+    server =
+        TestStore.start(directory, StoreSettings.UNLIMITED, new HostPort("127.0.0.1", 0), TOKEN);
+    location = StoreLocation.parse("s3://bucket/some/prefix", server.getEndpoint().toString());
+    return location.withCredentials("client", TOKEN).open(64, Duration.ofSeconds(60));
+  }
+
+  @Test
+  void ifMatchDoesNotCreateAMissingObject() {
+    assertFails(
+        Kind.PRECONDITION_FAILED, () -> store.put("key", FIRST, WriteCondition.ifMatch("\"0\"")));
+  }
+
+  @Test
+  void wrongSecretIsRejected() {
+    try (ObjectStore client = location.withCredentials("client", "wrong").open()) {
+      assertFails(Kind.REJECTED, () -> client.get("key"));
+      assertFails(Kind.REJECTED, () -> client.put("key", FIRST, WriteCondition.NONE));
+    }
+  }
+}
