@@ -17,12 +17,15 @@ get_build_directory() {
 }
 
 update_build() {
-  local directory old_builds
+  local build_output directory old_builds
   if command -v flock >/dev/null; then flock 9; fi
   if is_build_stale; then
     echo "Building Roost..." >&2
     rm -rf "$ROOST_HOME/roost-cli/target/lib" "$cli_jar"
-    "$ROOST_HOME/bin/mvn" -B -q -T1C -Dquick package >&2
+    if ! build_output=$("$ROOST_HOME/bin/mvn" -B -q -T1C -Dquick package 2>&1); then
+      echo "$build_output" >&2
+      exit 1
+    fi
   fi
   directory=$(get_build_directory)
   [[ ! -d $directory ]] || return 0

@@ -1,0 +1,82 @@
+package io.roost.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+  private static final String FIRST_CHUNK =
+      "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n7\n\r\n";
+
+  private final StringWriter errors = new StringWriter();
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          contians a 1                | Did you mean: roost contains
+          contains a                  | Missing required parameter
+          contains a 4294967296       | ID must be an integer from 0 to 4294967295
+          contains a -1               | ID must be an integer from 0 to 4294967295
+          count a/b                   | segment name must match
+          count a --from 9 --to 3     | to must be an integer from 9
+          count a --reader nowhere    | address must be HOST:PORT
+          export a --output .         | --output must be a regular file
+          dev --readers 0             | --readers must be an integer from 1
+          """)
+  void rejectsInvalidUsageBeforeConnecting(String arguments, String expectedMessage) {
+    assertThat(runCommand(arguments.split(" "))).isEqualTo(2);
+    assertThat(errors.toString()).contains(expectedMessage);
+  }
+
+  @Test
+  void exportsCompleteStream() throws IOException {
+    Path file = directory.resolve("ids.txt");
+    assertThat(runExport(file, FIRST_CHUNK + "0\r\n\r\n")).isZero();
+    assertThat(file).hasContent("7");
+  }
+
+  @Test
+  void keepsOutputFileWhenExportIsTruncated() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids.txt"), "previous");
+    assertThat(runExport(file, FIRST_CHUNK)).isOne();
+    assertThat(errors.toString()).contains("the export is incomplete");
+    assertThat(file).hasContent("previous");
+    assertThat(directory.toFile().list()).containsExactly("ids.txt");
+  }
+
+  private int runExport(Path file, String response) throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      server.setSoTimeout(60_000);
+      String reader = "127.0.0.1:" + server.getLocalPort();
+      var exitCode =
+          CompletableFuture.supplyAsync(
+              () -> runCommand("export", "a", "-o", file.toString(), "--reader", reader));
+      try (Socket socket = server.accept()) {
+        socket.getOutputStream().write(response.getBytes(US_ASCII));
+        socket.shutdownOutput();
+        return exitCode.join();
+      }
+    }
+  }
+
+  private int runCommand(String... arguments) {
+    return Main.createCommandLine(arguments).setErr(new PrintWriter(errors)).execute(arguments);
+  }
+}
