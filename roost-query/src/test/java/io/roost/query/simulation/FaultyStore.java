@@ -1,0 +1,92 @@
+package io.roost.query.simulation;
+
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreException.Kind;
+import io.roost.storage.store.StoredObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One process's connection to the store: latency, stalls, lost and late requests, and crashes. */
+final class FaultyStore extends InterceptingObjectStore {
+  /** Unwinds a process that has crashed. None of its later requests reaches the store. */
+  static final class ProcessCrash extends Error {
+    ProcessCrash() {
+      super("simulated crash", null, false, false);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final double faultProbability;
+  private final boolean mayCrash;
+  private boolean hasCrashed;
+
+  FaultyStore(
+      ObjectStore store,
+      Scheduler scheduler,
+      RandomGenerator random,
+      double faultProbability,
+      boolean mayCrash) {
+    super(store);
+    this.scheduler = scheduler;
+    this.random = random;
+    this.faultProbability = faultProbability;
+    this.mayCrash = mayCrash;
+  }
+
+  @Override
+  protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+    hasCrashed |= mayCrash && drawFault(0.2);
+    if (hasCrashed) {
+      throw new ProcessCrash();
+    }
+    simulateTransit();
+    if (drawFault(1)) {
+      throw new StoreException(
+          List.of(Kind.THROTTLED, Kind.CONFLICT, Kind.UNAVAILABLE).get(random.nextInt(3)),
+          "injected rejection");
+    }
+    if (drawFault(1)) {
+      scheduler.startTask(() -> applyLate(request));
+      throw new StoreException(Kind.UNAVAILABLE, "injected timeout");
+    }
+    T response = request.get();
+    simulateTransit();
+    if (drawFault(1)) {
+      throw new StoreException(Kind.UNAVAILABLE, "injected lost response");
+    }
+    if (response instanceof Optional<?> body
+        && body.orElse(null) instanceof StoredObject object
+        && drawFault(1)) {
+      object.content()[random.nextInt(object.content().length)] ^= 1;
+    }
+    return response;
+  }
+
+  private void applyLate(Supplier<?> request) {
+    scheduler.sleep(drawStall());
+    try {
+      var _ = request.get();
+    } catch (StoreException _) {
+      // The sender has timed out and receives no response.
+    }
+  }
+
+  private void simulateTransit() {
+    scheduler.sleep(drawFault(0.3) ? drawStall() : Duration.ofMillis(random.nextInt(10, 41)));
+  }
+
+  /** Returns a log-uniform duration from 20 ms to about 6 hours. */
+  private Duration drawStall() {
+    return Duration.ofMillis(random.nextLong(20, 40) << random.nextInt(20));
+  }
+
+  private boolean drawFault(double weight) {
+    return random.nextDouble() < faultProbability * weight;
+  }
+}

@@ -1,0 +1,311 @@
+package io.roost.query.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.RoostException;
+import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.VersionResolver;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.SnapshotReference;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.OutcomeUnknownException;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One seeded run of the real publisher, catalog, collector and version resolver under faults.
+ *
+ * <p>Processes work in short bursts at the start of each round, so that they race, and rounds are
+ * minutes apart, so that retention times and grace periods expire.
+ */
+final class Simulation {
+  private static final long ROUND_MILLIS = 240_000;
+
+  private final Scheduler scheduler = new Scheduler();
+  private final ObjectStore store =
+      new InMemoryObjectStore(
+          () -> Instant.ofEpochMilli(scheduler.currentTimeMillis() / 1000 * 1000));
+  private final PromiseChecker checker = new PromiseChecker(store, scheduler);
+  private final Map<String, Long> eventCounts = new TreeMap<>();
+  private final RandomGenerator random;
+  private final List<String> segments;
+  private final double faultProbability;
+  private final long endMillis;
+  private int loadCount;
+
+  Simulation(long seed) {
+    random = new SplittableRandom(seed);
+    // A wide run announces enough changes for the head to be trimmed and compacted.
+    boolean isWide = random.nextInt(10) == 0;
+    segments =
+        IntStream.range(0, isWide ? 12 : random.nextInt(1, 4))
+            .mapToObj(index -> "s" + index)
+            .toList();
+    faultProbability = List.of(0.002, 0.01, 0.04, 0.12).get(random.nextInt(isWide ? 2 : 4));
+    endMillis = scheduler.currentTimeMillis() + (isWide ? 40 : 10) * ROUND_MILLIS;
+  }
+
+  /** Runs to the end and returns how often each kind of event occurred. */
+  Map<String, Long> runToCompletion() {
+    startProcesses(random.nextInt(1, 5), () -> () -> repeatAction(2, this::runLoad));
+    startProcesses(random.nextInt(1, 4), this::createCollectorProcess);
+    startProcesses(2, this::createReaderProcess);
+    startProcesses(2, () -> this::runOperatorAction);
+    scheduler.runTasks();
+    scheduler.startTask(this::checkConvergence);
+    scheduler.runTasks();
+    return eventCounts;
+  }
+
+  List<ObjectSummary> listObjects() {
+    return store.list("");
+  }
+
+  /** Runs a process's step once a round. A crashed process is created again without its state. */
+  private void startProcesses(int count, Supplier<Runnable> factory) {
+    repeatAction(
+        count,
+        () ->
+            scheduler.startTask(() -> {
+              Runnable step = factory.get();
+              while (scheduler.currentTimeMillis() < endMillis) {
+                try {
+                  step.run();
+                } catch (FaultyStore.ProcessCrash _) {
+                  countEvent("crash");
+                  step = factory.get();
+                }
+                scheduler.sleep(
+                    Duration.ofMillis(
+                        ROUND_MILLIS
+                            - scheduler.currentTimeMillis() % ROUND_MILLIS
+                            + random.nextInt(800)));
+              }
+            }));
+  }
+
+  private void runLoad() {
+    String segment = drawSegment();
+    String loadId = "load-" + ++loadCount;
+    List<VersionRecord> commits = checker.getCommits(segment);
+    VersionRecord old = commits.isEmpty() ? null : commits.get(random.nextInt(commits.size()));
+    boolean isRollback = old != null && !old.isDeleted() && random.nextInt(10) == 0;
+    int[] ids =
+        isRollback
+            ? checker.getIds(old)
+            : random.nextInt(8) == 0 ? new int[0] : new int[] {loadCount, -loadCount};
+    checker.registerLoad(loadId, ids);
+    Publisher publisher = new Publisher(connectStore(true), createEnvironment());
+    LoadOptions options =
+        LoadOptions.DEFAULT.withLoadId(loadId).withOverridePolicy(random.nextBoolean());
+    long baseVersion = commits.size();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      try {
+        VersionRecord record =
+            isRollback
+                ? publisher.rollBackSegment(segment, old.version(), options)
+                : ids.length == 0
+                    ? publisher.deleteSegment(segment, options)
+                    : publisher.publishSegment(segment, IdSet.of(ids), options);
+        checker.checkAcknowledgement(loadId, record);
+        countEvent("load_won");
+        return;
+      } catch (OutcomeUnknownException unknown) {
+        countEvent("load_outcome_unknown");
+        options = options.withBaseVersion(unknown.getBaseVersion());
+      } catch (RoostException failure) {
+        countEvent("load_" + failure.getCode().getWireName());
+        boolean isConflict = failure.getCode() == ErrorCode.CONFLICT;
+        checker.check(
+            !isConflict || commits.size() > baseVersion,
+            "P3",
+            loadId + " got a conflict without a rival");
+        checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
+        // Only a conflict resolves the unknown outcome of an earlier attempt.
+        if (isConflict || attempt == 0) {
+          checker.checkFailure(loadId);
+          return;
+        }
+      }
+    }
+  }
+
+  private Runnable createCollectorProcess() {
+    Duration gracePeriod = Duration.ofSeconds(List.of(0, 60, 600).get(random.nextInt(3)));
+    GarbageCollector collector =
+        new GarbageCollector(
+            connectStore(true),
+            new CollectorOptions(CollectorOptions.MIN_RETENTION, gracePeriod),
+            createEnvironment());
+    return () ->
+        runFallibleStep(() ->
+            collector
+                .collectGarbage()
+                .actions()
+                .forEach(action -> countEvent(action.kind().name().toLowerCase(Locale.ROOT))));
+  }
+
+  private void runOperatorAction() {
+    ObjectStore connection = connectStore(true);
+    CatalogWriter catalog = new CatalogWriter(connection, createEnvironment());
+    SegmentPolicy policy = new SegmentPolicy(random.nextInt(2), Duration.ZERO);
+    runFallibleStep(() -> {
+      switch (random.nextInt(segments.size() > 3 ? 200 : 16)) {
+        case 0 -> store.delete(CatalogHead.KEY);
+        case 1 ->
+            store.put(CatalogHead.KEY, "not a catalog head".getBytes(UTF_8), WriteCondition.NONE);
+        case 2, 3 -> catalog.rebuildCatalog();
+        case 4, 5 ->
+            new Publisher(connection, createEnvironment()).updatePolicy(drawSegment(), _ -> policy);
+        default -> new MetadataReader(connection).readHead().ifPresent(catalog::writeSnapshot);
+      }
+    });
+  }
+
+  private Runnable createReaderProcess() {
+    ObjectStore connection = connectStore(false);
+    VersionResolver resolver =
+        new VersionResolver(
+            connection,
+            new MetadataReader(connection),
+            _ -> {},
+            createEnvironment().time(),
+            scheduler::startTask);
+    return () -> {
+      if (random.nextInt(20) == 0) {
+        throw new FaultyStore.ProcessCrash();
+      }
+      if (random.nextInt(20) == 0) {
+        scheduler.sleep(Duration.ofMillis(random.nextInt(30) * ROUND_MILLIS));
+      }
+      repeatAction(
+          6,
+          () -> {
+            scheduler.startTask(resolver::pollCatalog);
+            scheduler.sleep(Duration.ofMillis(random.nextInt(1500)));
+            sendQuery(resolver);
+          });
+    };
+  }
+
+  private void sendQuery(VersionResolver resolver) {
+    String segment = drawSegment();
+    List<VersionRecord> commits = checker.getCommits(segment);
+    int kind = commits.isEmpty() ? 0 : random.nextInt(4);
+    int minimum = kind == 1 ? commits.size() : 0;
+    VersionRecord pinned = kind == 2 ? commits.get(random.nextInt(commits.size())) : null;
+    String query =
+        segment + (minimum > 0 ? "@>=" + minimum : pinned != null ? "@" + pinned.version() : "");
+    long arrivalMillis = scheduler.currentTimeMillis();
+    var _ =
+        resolver
+            .resolve(Expression.parse(query), RequestedVersions.NONE)
+            .whenComplete((versions, failure) -> {
+              ErrorCode code = failure == null ? null : RoostException.from(failure).getCode();
+              SegmentVersion resolved = failure == null ? versions.getVersion(0) : null;
+              countEvent(code == null ? "query_resolved" : "query_" + code.getWireName());
+              if (code != null && code != ErrorCode.SEGMENT_NOT_FOUND) {
+                checker.check(
+                    code.isRetryable() || code == ErrorCode.CORRUPT_DATA,
+                    "errors",
+                    query + " failed with " + failure);
+              } else if (pinned != null) {
+                checker.check(
+                    Objects.equals(resolved, pinned.data()), "P4", query + " gave " + resolved);
+              } else {
+                boolean isRecent =
+                    minimum == 0
+                        || commits.stream()
+                            .skip(minimum - 1L)
+                            .anyMatch(record -> Objects.equals(record.data(), resolved));
+                checker.check(isRecent, "P7", query + " gave " + resolved);
+                checker.checkResolution(segment, arrivalMillis, resolved);
+              }
+            });
+  }
+
+  /** Once the faults have stopped, a few collections must leave only what is in use. */
+  private void checkConvergence() {
+    GarbageCollector collector =
+        new GarbageCollector(checker, CollectorOptions.DEFAULT, createEnvironment());
+    repeatAction(
+        4,
+        () -> {
+          scheduler.sleep(Duration.ofHours(2));
+          assertThat(collector.collectGarbage().problems()).isEmpty();
+        });
+    StoreInspector inspector = new StoreInspector(store, createEnvironment());
+    StoreInspector.VerificationReport report = inspector.verifySegments(List.of());
+    assertThat(report.errors()).isEmpty();
+    assertThat(report.warnings()).isEmpty();
+    assertThat(store.list(ObjectKey.PREFIX))
+        .hasSize(
+            (int) inspector.listSegments().stream().filter(entry -> entry.data() != null).count());
+    assertThat(store.list(SnapshotReference.PREFIX)).hasSize(1);
+    assertThat(store.list("gc/")).isEmpty();
+    if (new MetadataReader(store).readHead().orElseThrow().log().baseSequence() > 0) {
+      countEvent("trimmed_log");
+    }
+  }
+
+  private void runFallibleStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RoostException _) {
+      countEvent("failed_maintenance");
+    }
+  }
+
+  private ObjectStore connectStore(boolean mayCrash) {
+    return new FaultyStore(checker, scheduler, random, faultProbability, mayCrash);
+  }
+
+  private StorageEnvironment createEnvironment() {
+    long skewMillis = random.nextInt(4) == 0 ? random.nextLong(-86_400_000, 86_400_000) : 0;
+    return new StorageEnvironment(
+        scheduler.createSkewedClock(skewMillis),
+        random,
+        Runnable::run,
+        Duration.ofSeconds(30L * random.nextInt(2)));
+  }
+
+  private String drawSegment() {
+    return segments.get(random.nextInt(segments.size()));
+  }
+
+  private void countEvent(String name) {
+    eventCounts.merge(name, 1L, Long::sum);
+  }
+
+  private static void repeatAction(int count, Runnable action) {
+    IntStream.range(0, count).forEach(_ -> action.run());
+  }
+}
