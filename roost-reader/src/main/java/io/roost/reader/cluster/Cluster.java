@@ -73,6 +73,7 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
     handover = created;
     startThread("roost-member-listing", discovery::runListings);
     startThread("roost-member-probe", discovery::runProbes);
+    startThread("roost-standby-hints", created::runStandbyUpdates);
     startThread("roost-join", () -> joinFleet(created, resolver));
   }
 
@@ -133,9 +134,12 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
     return CompletableFuture.completedFuture(payload)
         .thenApply(PeerMessage::decode)
         .thenCompose(this::verifySender)
-        .thenCompose(this::dispatchMessage)
+        .thenCompose(message -> {
+          membership.recordSender(message);
+          return Objects.requireNonNull(handover).handleMessage(message, payload);
+        })
         .whenComplete((_, _) -> messageBytes.release(reservedBytes))
-        .thenApply(hints -> membership.encodeMessage(PeerMessage.Type.STATUS, hints));
+        .thenApply(hints -> membership.createMessage(PeerMessage.Type.STATUS, hints).encode());
   }
 
   /**
@@ -164,6 +168,11 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
   public void close() {
     membership.advanceState(MemberState.LEFT);
     threads.forEach(Thread::interrupt);
+  }
+
+  /** Sends standby hints ahead of schedule, and waits for their receivers. */
+  void sendStandbyHints() throws InterruptedException {
+    awaitAll(Objects.requireNonNull(handover).sendStandbyHints());
   }
 
   private void joinFleet(Handover started, VersionResolver resolver) throws InterruptedException {
@@ -205,31 +214,10 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
         });
   }
 
-  /** Returns the hints of the reply. */
-  private CompletableFuture<List<WarmHint>> dispatchMessage(PeerMessage message) {
-    membership.recordSender(message);
-    Handover started = Objects.requireNonNull(handover);
-    return switch (message.type()) {
-      case STATUS -> CompletableFuture.completedFuture(List.of());
-      case READ_AHEAD -> {
-        message.hints().stream().findFirst().ifPresent(this::applyReadAhead);
-        yield CompletableFuture.completedFuture(List.of());
-      }
-      case PULL_HINTS ->
-          CompletableFuture.supplyAsync(
-              () -> started.exportHints(new Member(message.senderId(), message.sender().address())),
-              Thread::startVirtualThread);
-      case HAND_OVER ->
-          CompletableFuture.runAsync(
-                  () -> started.applyHints(message.hints()), Thread::startVirtualThread)
-              .thenApply(_ -> List.of());
-    };
-  }
-
   private void applyReadAhead(WarmHint hint) {
     Handover started = handover;
     if (started != null) {
-      var _ = started.applyHint(hint);
+      started.applyReadAhead(hint);
     }
   }
 

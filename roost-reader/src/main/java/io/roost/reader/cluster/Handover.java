@@ -2,6 +2,7 @@ package io.roost.reader.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
 import io.roost.query.cache.SegmentCache;
@@ -12,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,11 +29,13 @@ final class Handover {
   private static final Duration WARM_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(5);
+  private static final long STANDBY_INTERVAL_MILLIS = 30_000;
   private static final int MAX_HINTS_IN_FLIGHT = 128;
 
   private final Membership membership;
   private final SegmentCache cache;
   private final VersionResolver resolver;
+  private final StandbyHints standbyHints = new StandbyHints();
   private final Semaphore hintPermits = new Semaphore(MAX_HINTS_IN_FLIGHT, true);
 
   Handover(Membership membership, SegmentCache cache, VersionResolver resolver) {
@@ -55,22 +60,91 @@ final class Handover {
 
   /** Starts to warm the next owners of this draining reader's slots. */
   List<CompletableFuture<?>> pushHints() {
-    FleetView view = membership.refreshView();
-    Placement next = view.getNextPlacement();
     List<CompletableFuture<?>> transfers = new ArrayList<>();
-    if (next.getMemberCount() > 0) {
-      cache.exportHints(view::ownsSlotNow).stream()
-          .collect(groupingBy(hint -> next.getMember(next.getOwnerIndex(hint.slot())).address()))
-          .forEach((address, hints) ->
-              transfers.add(
-                  membership.sendMessage(
-                      address, PeerMessage.Type.HAND_OVER, hints, WARM_TIMEOUT)));
+    exportHintsBySuccessor()
+        .forEach((address, hints) ->
+            transfers.add(
+                membership.sendMessage(address, PeerMessage.Type.HAND_OVER, hints, WARM_TIMEOUT)));
+    return transfers;
+  }
+
+  /** Keeps this reader's successors prepared for its failure, until the thread is interrupted. */
+  void runStandbyUpdates() throws InterruptedException {
+    while (true) {
+      Thread.sleep(
+          ThreadLocalRandom.current()
+              .nextLong(STANDBY_INTERVAL_MILLIS / 2, STANDBY_INTERVAL_MILLIS));
+      sendStandbyHints();
+    }
+  }
+
+  List<CompletableFuture<?>> sendStandbyHints() {
+    List<CompletableFuture<?>> transfers = new ArrayList<>();
+    int peerCount = membership.getView().getPlacement().getMemberCount() - 1;
+    if (membership.getState() == MemberState.ACTIVE && peerCount > 0) {
+      exportHintsBySuccessor()
+          .forEach((address, hints) -> {
+            byte[] payload =
+                membership
+                    .createMessage(PeerMessage.Type.STANDBY, hints)
+                    .encode(StandbyHints.MAX_TOTAL_BYTES / peerCount);
+            transfers.add(membership.sendPayload(address, payload, PULL_TIMEOUT));
+          });
     }
     return transfers;
   }
 
+  /** Handles {@code message}, which was decoded from {@code payload}. Returns the reply's hints. */
+  CompletableFuture<List<WarmHint>> handleMessage(PeerMessage message, byte[] payload) {
+    Member sender = message.getSenderMember();
+    switch (message.type()) {
+      case STATUS -> {}
+      case STANDBY -> standbyHints.putMessage(sender, payload);
+      case READ_AHEAD -> message.hints().stream().findFirst().ifPresent(this::applyReadAhead);
+      case PULL_HINTS -> {
+        return CompletableFuture.supplyAsync(() -> exportHints(sender), Thread::startVirtualThread);
+      }
+      case HAND_OVER -> {
+        standbyHints.removeMessage(sender);
+        return CompletableFuture.runAsync(
+                () -> applyHints(message.hints()), Thread::startVirtualThread)
+            .thenApply(_ -> List.of());
+      }
+    }
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  void applyReadAhead(WarmHint hint) {
+    var _ = applyHint(hint);
+  }
+
+  void onPlacementChange() {
+    cache.onPlacementChange();
+    for (byte[] payload :
+        standbyHints.takeMessagesOfDeparted(membership.getView().getPlacement().getMembers())) {
+      Thread.startVirtualThread(() -> applyHints(PeerMessage.decode(payload).hints()));
+    }
+  }
+
+  /** Describes what is cached in this reader's slots, by the reader that would inherit them. */
+  private Map<HostPort, List<WarmHint>> exportHintsBySuccessor() {
+    FleetView view = membership.refreshView();
+    HostPort selfAddress = membership.getRegistration().address();
+    Placement successors =
+        new Placement(
+            view.getNextPlacement().getMembers().stream()
+                .filter(member -> !member.address().equals(selfAddress))
+                .toList());
+    return successors.getMemberCount() == 0
+        ? Map.of()
+        : cache.exportHints(view::ownsSlotNow).stream()
+            .collect(
+                groupingBy(
+                    hint -> successors.getMember(successors.getOwnerIndex(hint.slot())).address()));
+  }
+
   /** Describes what is cached in the slots that {@code joiner} will take from this reader. */
-  List<WarmHint> exportHints(Member joiner) {
+  private List<WarmHint> exportHints(Member joiner) {
     FleetView view = membership.refreshView();
     Set<Member> members = new HashSet<>(view.getNextPlacement().getMembers());
     members.add(joiner);
@@ -81,7 +155,7 @@ final class Handover {
   }
 
   /** Applies {@code hints} in order, and blocks until they are loaded or the timeout expires. */
-  void applyHints(List<WarmHint> hints) {
+  private void applyHints(List<WarmHint> hints) {
     membership.refreshView();
     long deadlineNanos = System.nanoTime() + WARM_TIMEOUT.toNanos();
     Semaphore completions = new Semaphore(0);
@@ -103,13 +177,9 @@ final class Handover {
     }
   }
 
-  CompletableFuture<?> applyHint(WarmHint hint) {
+  private CompletableFuture<?> applyHint(WarmHint hint) {
     SegmentVersion version = resolver.findLatestVersion(hint.segment());
     return version == null ? CompletableFuture.completedFuture(false) : cache.warm(version, hint);
-  }
-
-  void onPlacementChange() {
-    cache.onPlacementChange();
   }
 
   private boolean isWarmingUseful() {

@@ -44,9 +44,8 @@ final class MemberRegistry {
    * of two readers that start together finds the other. Expiry uses only the store's clock.
    */
   synchronized Set<Registration> listPeers() {
-    if (!isDeregistered && nanoClock.getAsLong() - nextRenewalNanos >= 0) {
-      store.put(self.getKey(), new byte[0], WriteCondition.NONE);
-      nextRenewalNanos = nanoClock.getAsLong() + RENEWAL_INTERVAL.toNanos();
+    if (nanoClock.getAsLong() - nextRenewalNanos >= 0) {
+      renewRegistration();
     }
     List<ObjectSummary> objects = store.list(Registration.PREFIX);
     Optional<Instant> registeredAt =
@@ -55,7 +54,7 @@ final class MemberRegistry {
             .map(ObjectSummary::lastModified)
             .findAny();
     if (registeredAt.isEmpty()) {
-      nextRenewalNanos = nanoClock.getAsLong();
+      renewRegistration();
     }
     return selectPeers(objects, registeredAt.map(time -> time.minus(EXPIRY)).orElse(Instant.MIN));
   }
@@ -63,6 +62,13 @@ final class MemberRegistry {
   synchronized void deregister() {
     isDeregistered = true;
     deleteRegistration(self);
+  }
+
+  private void renewRegistration() {
+    if (!isDeregistered) {
+      store.put(self.getKey(), new byte[0], WriteCondition.NONE);
+      nextRenewalNanos = nanoClock.getAsLong() + RENEWAL_INTERVAL.toNanos();
+    }
   }
 
   private Set<Registration> selectPeers(List<ObjectSummary> objects, Instant expiredBefore) {

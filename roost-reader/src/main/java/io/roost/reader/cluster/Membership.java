@@ -128,13 +128,10 @@ final class Membership {
   /** Ages unresponsive peers and publishes the changes since the last tick as one view. */
   synchronized void runTick() {
     for (PeerStatus peer : peers.values()) {
-      if (peer.state != MemberState.LEFT) {
-        boolean wasLost = peer.isLost();
-        peer.unresponsiveTickCount =
-            pool.getEndpoint(peer.registration.address()).isResponsive()
-                ? 0
-                : Math.min(peer.unresponsiveTickCount + 1, REMOVAL_TICK_COUNT);
-        isViewStale |= wasLost != peer.isLost();
+      if (peer.state != MemberState.LEFT && !peer.isLost()) {
+        boolean isResponsive = pool.getEndpoint(peer.registration.address()).isResponsive();
+        peer.unresponsiveTickCount = isResponsive ? 0 : peer.unresponsiveTickCount + 1;
+        isViewStale |= peer.isLost();
       }
     }
     refreshView();
@@ -166,15 +163,19 @@ final class Membership {
     return view;
   }
 
-  byte[] encodeMessage(PeerMessage.Type type, List<WarmHint> hints) {
-    return new PeerMessage(type, registration, self.id(), state, hints).encode();
+  PeerMessage createMessage(PeerMessage.Type type, List<WarmHint> hints) {
+    return new PeerMessage(type, registration, self.id(), state, hints);
   }
 
   /** Sends a message, and records the state that the reply carries. */
   CompletableFuture<PeerMessage> sendMessage(
       HostPort address, PeerMessage.Type type, List<WarmHint> hints, Duration timeout) {
+    return sendPayload(address, createMessage(type, hints).encode(), timeout);
+  }
+
+  CompletableFuture<PeerMessage> sendPayload(HostPort address, byte[] payload, Duration timeout) {
     return pool.getEndpoint(address)
-        .send(Requests.createPeerMessage(encodeMessage(type, hints)), timeout)
+        .send(Requests.createPeerMessage(payload), timeout)
         .thenApply(bytes -> {
           PeerMessage reply = PeerMessage.decode(bytes);
           recordSender(reply);
@@ -185,16 +186,19 @@ final class Membership {
   /** Exchanges states with {@code peer}. It has ended if another process answers in its place. */
   CompletableFuture<Void> exchangeStatus(Registration peer, Duration timeout) {
     return sendMessage(peer.address(), PeerMessage.Type.STATUS, List.of(), timeout)
-        .thenAccept(reply -> {
-          if (!reply.sender().equals(peer)) {
-            recordDeparture(peer);
-          }
-        });
+        .thenAccept(reply -> recordResponder(peer, reply.sender()));
   }
 
-  private synchronized void recordDeparture(Registration departed) {
-    PeerStatus peer = peers.get(departed);
-    if (peer != null) {
+  /** A lost peer returns only on its own reply, because any process may answer a ping. */
+  private synchronized void recordResponder(Registration expected, Registration responder) {
+    PeerStatus peer = peers.get(expected);
+    if (peer == null) {
+      return;
+    }
+    if (responder.equals(expected)) {
+      isViewStale |= peer.isLost();
+      peer.unresponsiveTickCount = 0;
+    } else {
       advancePeer(peer, MemberState.LEFT);
     }
   }

@@ -2,6 +2,7 @@ package io.roost.reader.cluster;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.wire.Frames;
 import io.roost.query.cache.WarmHint;
@@ -23,8 +24,7 @@ record PeerMessage(
     List<WarmHint> hints) {
   private static final int FORMAT_VERSION = 1;
 
-  /** Leaves room for one more hint with the longest name. */
-  private static final int MAX_LENGTH = Frames.MAX_REQUEST_PAYLOAD_LENGTH - 256;
+  private static final int MAX_HINT_LENGTH = SegmentNames.MAX_LENGTH + 12;
 
   /** The ordinal is the wire encoding. */
   enum Type {
@@ -35,12 +35,24 @@ record PeerMessage(
     /** Hands slots over. The reply follows when the hints have been applied. */
     HAND_OVER,
     /** Carries one hint: a campaign is about to reach a slot of the receiver. */
-    READ_AHEAD
+    READ_AHEAD,
+    /** Carries hints that the receiver applies only if the sender fails. */
+    STANDBY
+  }
+
+  Member getSenderMember() {
+    return new Member(senderId, sender.address());
   }
 
   /** Encodes the message with as many of its first hints as fit one frame. */
-  @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
+    return encode(Frames.MAX_REQUEST_PAYLOAD_LENGTH);
+  }
+
+  /** Encodes the message with as many of its first hints as fit {@code maxLength} and one frame. */
+  @SuppressWarnings("EnumOrdinal")
+  byte[] encode(int maxLength) {
+    int lastHintOffset = Math.min(maxLength, Frames.MAX_REQUEST_PAYLOAD_LENGTH) - MAX_HINT_LENGTH;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream output = new DataOutputStream(bytes)) {
       output.writeByte(FORMAT_VERSION);
@@ -49,7 +61,7 @@ record PeerMessage(
       output.writeLong(sender.incarnation());
       output.writeUTF(senderId);
       output.writeByte(senderState.ordinal());
-      for (int i = 0; i < hints.size() && output.size() < MAX_LENGTH; i++) {
+      for (int i = 0; i < hints.size() && output.size() <= lastHintOffset; i++) {
         writeHint(output, hints.get(i));
       }
     } catch (IOException failure) {
