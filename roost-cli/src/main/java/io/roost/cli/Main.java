@@ -48,6 +48,7 @@ public final class Main {
           "rebuild-catalog",
           "check-store",
           "bench",
+          "bench-catalog",
           "bench-scan",
           "simulate-cache",
           "faults");
