@@ -1,0 +1,320 @@
+package io.roost.query.check;
+
+import static io.roost.query.version.ResolverFixture.assertFailsWith;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.RoostException;
+import io.roost.query.cache.CacheEnvironment;
+import io.roost.query.cache.CacheSettings;
+import io.roost.query.cache.SegmentCache;
+import io.roost.query.cache.WarmHint;
+import io.roost.query.check.PeerRouter.Peer;
+import io.roost.query.fetch.FetchScheduler;
+import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.ResolverFixture;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.InterceptingObjectStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class CheckEngineTest {
+  private record GeneratedExpression(String text, RoaringBitmap members) {}
+
+  private final class TestFleet implements PeerRouter, CacheEnvironment {
+    @Override
+    public Peer findPeer(int slot) {
+      return peerBySlot.get(slot);
+    }
+
+    @Override
+    public Peer findOtherPeer(int slot, Peer failedPeer) {
+      return nextChoice;
+    }
+
+    @Override
+    public boolean ownsSlot(int slot) {
+      return true;
+    }
+
+    @Override
+    public void sendHint(WarmHint hint) {}
+  }
+
+  private final ResolverFixture fixture = new ResolverFixture();
+  private final Map<Integer, Peer> peerBySlot = new HashMap<>();
+  private Peer nextChoice;
+  private volatile CompletableFuture<Boolean> storeAvailability =
+      CompletableFuture.completedFuture(true);
+  private final FetchScheduler fetcher =
+      new FetchScheduler(
+          new InterceptingObjectStore(fixture.store) {
+            @Override
+            protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+              storeAvailability.join();
+              return request.get();
+            }
+          },
+          32 << 20);
+  private final TestFleet fleet = new TestFleet();
+  private final SegmentCache cache =
+      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), fetcher, fleet, System::nanoTime);
+  private final CheckEngine engine = new CheckEngine(fixture.resolver, cache, fleet, 8 << 20);
+  private final Checker checker = engine.createChecker();
+
+  @BeforeEach
+  void publishSegments() {
+    fixture.publishIds("a", 1, 2, 3, -1);
+    fixture.publishIds("b", 2, 3, 4);
+    fixture.resolver.pollCatalog();
+  }
+
+  @AfterEach
+  void assertNoReservationRemains() {
+    storeAvailability.complete(true);
+    fetcher.close();
+    assertThat(engine.getStatistics().pendingBytes()).isZero();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void agreesWithRoaringBitmapAcrossLocalRemoteAndFailingOwners(long seed) {
+    Random random = new Random(seed);
+    int[] universe = random.ints(300).toArray();
+    List<GeneratedExpression> segments = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      RoaringBitmap members =
+          RoaringBitmap.bitmapOf(
+              IntStream.of(universe).filter(_ -> random.nextBoolean()).toArray());
+      segments.add(new GeneratedExpression("s" + i, members));
+      fixture.publishIds("s" + i, members.toArray());
+      if (i % 2 == 0) {
+        assignOwner(
+            "s" + i, (_, ids) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
+      } else if (i % 4 == 1) {
+        assignOwner("s" + i, createFailingPeer(ErrorCode.STORE_UNAVAILABLE));
+      }
+    }
+    fixture.resolver.pollCatalog();
+    for (int i = 0; i < 100; i++) {
+      GeneratedExpression expression = generateExpression(random, segments, random.nextInt(5));
+      int[] ids =
+          random
+              .ints(1L << random.nextInt(11), 0, universe.length)
+              .map(index -> universe[index])
+              .toArray();
+      assertThat(checkIds(expression.text, ids))
+          .as("seed %d: %s", seed, expression.text)
+          .isEqualTo(testIds(expression.members, ids));
+    }
+  }
+
+  @Test
+  void answersTheLargestBatchOfTheWidestExpressionFromAColdCache() {
+    for (int i = 0; i < Expression.MAX_OPERANDS; i++) {
+      fixture.publishIds("s" + i, 3 * i);
+    }
+    fixture.resolver.pollCatalog();
+    String text =
+        IntStream.range(0, Expression.MAX_OPERANDS).mapToObj(i -> "s" + i).collect(joining(" OR "));
+    int[] ids = IntStream.range(0, 10_000).toArray();
+    RoaringBitmap expected =
+        RoaringBitmap.bitmapOf(
+            IntStream.range(0, Expression.MAX_OPERANDS).map(i -> 3 * i).toArray());
+    assertThat(checkIds(text, ids)).isEqualTo(testIds(expected, ids));
+  }
+
+  @Test
+  void answersCachedChecksSynchronously() {
+    checkIds("a XOR b", 1, 2);
+    PreparedExpression prepared = engine.prepare("a EXCLUDING b");
+    RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1);
+    int[] ids = {1, 2};
+    assertThat(checker.check(prepared, lastSeen, ids, 2, true)).isNull();
+    assertThat(checker.getMembers()).startsWith(true, false);
+    assertThat(checker.getVersions().toMap()).isEqualTo(Map.of("a", 1L, "b", 1L));
+  }
+
+  @Test
+  void leavesMissesAndRefusalsOfAPipelineUnknown() {
+    fixture.publishIds("cold", 1);
+    fixture.resolver.pollCatalog();
+    checkIds("a XOR b", 1, 4);
+    String[] texts = {"a", "a", "a AND b", "cold", "misspelt", "b"};
+    int[] idCycle = {1, 4, 2, 1, 1, 4};
+    byte[] expected = {
+      Expression.TRUE,
+      Expression.FALSE,
+      Expression.TRUE,
+      Expression.UNKNOWN,
+      Expression.UNKNOWN,
+      Expression.TRUE
+    };
+    int count = 600;
+    var expressions =
+        IntStream.range(0, count)
+            .mapToObj(i -> engine.prepare(texts[i % 6]))
+            .toArray(PreparedExpression[]::new);
+    int[] ids = IntStream.range(0, count).map(i -> idCycle[i % 6]).toArray();
+    byte[] results = new byte[count];
+
+    checker.checkAll(expressions, ids, count, results);
+    IntStream.range(0, count).forEach(i -> assertThat(results[i]).isEqualTo(expected[i % 6]));
+
+    fixture.advanceMillis(2000);
+    checker.checkAll(expressions, ids, count, results);
+    assertThat(results).containsOnly(Expression.UNKNOWN);
+  }
+
+  @Test
+  void cachedOperandSparesThePeerRequestButNotTheNameCheck() {
+    checkIds("a", 4);
+    assignOwner("b", createFailingPeer(ErrorCode.INTERNAL));
+    assertThat(checkIds("b AND a", 4)).containsExactly(false);
+    assertThat(engine.getStatistics().peerRequestCount()).isZero();
+    assertFailsWith(ErrorCode.SEGMENT_NOT_FOUND, () -> checkIds("a EXCLUDING misspelt", 4));
+  }
+
+  @Test
+  void answersAsSoonAsAPeerDecidesWhileTheStoreIsSlow() {
+    storeAvailability = new CompletableFuture<>();
+    assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assertThat(checkIds("a AND b", 1)).containsExactly(false);
+  }
+
+  @Test
+  void failsOverToTheNextChoiceAndThenToTheStoreOnTheSameVersion() {
+    CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
+    assignOwner("a", (_, _) -> ownerReply);
+    nextChoice = createFailingPeer(ErrorCode.STORE_UNAVAILABLE);
+    CompletableFuture<CheckResult> check = engine.check(engine.prepare("a"), 1);
+    fixture.publishIds("a", 9);
+    fixture.resolver.pollCatalog();
+    ownerReply.completeExceptionally(new RoostException(ErrorCode.READER_UNAVAILABLE, "closed"));
+
+    assertThat(check.join().members()).containsExactly(true);
+    assertThat(check.join().versions().toMap()).isEqualTo(Map.of("a", 1L));
+    assertThat(engine.getStatistics().peerFailureCount()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsABusyOwnerInsteadOfReadingItsData() {
+    assignOwner("a", createFailingPeer(ErrorCode.OVERLOADED));
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
+    assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(checkIds("a OR b", 4)).containsExactly(true);
+  }
+
+  @Test
+  void reportsAMissingObjectInsteadOfAnEmptySet() {
+    fixture.store.delete(fixture.resolver.findLatestVersion("b").getObjectKey());
+    assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> checkIds("a EXCLUDING b", 2));
+  }
+
+  @Test
+  void cancellingTheFirstWaiterOfASharedFetchLeavesTheOthers() throws InterruptedException {
+    storeAvailability = new CompletableFuture<>();
+    CompletableFuture<CheckResult> first = engine.check(engine.prepare("a"), 1);
+    CompletableFuture<CheckResult> second = engine.check(engine.prepare("a"), 2);
+    first.cancel(true);
+    storeAvailability.complete(true);
+    assertThat(second.join().members()).containsExactly(true);
+    for (int i = 0; i < 1000 && engine.getStatistics().pendingBytes() > 0; i++) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void refusesWaitingChecksBeyondTheBudgetButStillAnswersHits() {
+    checkIds("a", 1);
+    CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
+    assignOwner("b", (_, _) -> ownerReply);
+    for (int i = 0; i < 20_000; i++) {
+      var _ = engine.check(engine.prepare("b"), 1);
+    }
+    assertThat(assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("b", 1)).getRetryAfterMillis())
+        .isPositive();
+    assertThat(checkIds("a", 1)).containsExactly(true);
+    ownerReply.complete(new boolean[1]);
+  }
+
+  @Test
+  void servesNewContentWhenASegmentIsDeletedAndCreatedAgainUnderAWarmCache() {
+    assertThat(checkIds("a", 1, 7)).containsExactly(true, false);
+    fixture.publisher.deleteSegment("a", LoadOptions.DEFAULT);
+    fixture.resolver.pollCatalog();
+    assertFailsWith(ErrorCode.SEGMENT_NOT_FOUND, () -> checkIds("a", 1));
+    fixture.publishIds("a", 7);
+    fixture.resolver.pollCatalog();
+    assertThat(checkIds("a", 1, 7)).containsExactly(false, true);
+  }
+
+  @Test
+  void explainsEveryOperandEvenIfTheFirstDecides() {
+    Explanation explanation =
+        engine.explain(engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
+    assertThat(explanation.member()).isFalse();
+    assertThat(explanation.segmentMembers()).containsExactly(false, true);
+  }
+
+  private boolean[] checkIds(String text, int... ids) {
+    var pending =
+        checker.check(engine.prepare(text), RequestedVersions.NONE, ids, ids.length, true);
+    return pending == null
+        ? Arrays.copyOf(checker.getMembers(), ids.length)
+        : pending.orTimeout(2, TimeUnit.MINUTES).join().members();
+  }
+
+  private void assignOwner(String segment, Peer peer) {
+    peerBySlot.put(Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0), peer);
+  }
+
+  private static Peer createFailingPeer(ErrorCode code) {
+    return (_, _) -> CompletableFuture.failedFuture(new RoostException(code, "injected failure"));
+  }
+
+  private static boolean[] testIds(RoaringBitmap members, int[] ids) {
+    boolean[] answers = new boolean[ids.length];
+    for (int i = 0; i < ids.length; i++) {
+      answers[i] = members.contains(ids[i]);
+    }
+    return answers;
+  }
+
+  private static GeneratedExpression generateExpression(
+      Random random, List<GeneratedExpression> segments, int depth) {
+    if (depth == 0) {
+      return segments.get(random.nextInt(segments.size()));
+    }
+    GeneratedExpression left = generateExpression(random, segments, depth - 1);
+    GeneratedExpression right = generateExpression(random, segments, depth - 1);
+    String operator = List.of("AND", "OR", "XOR", "EXCLUDING").get(random.nextInt(4));
+    RoaringBitmap members =
+        switch (operator) {
+          case "AND" -> RoaringBitmap.and(left.members, right.members);
+          case "OR" -> RoaringBitmap.or(left.members, right.members);
+          case "XOR" -> RoaringBitmap.xor(left.members, right.members);
+          default -> RoaringBitmap.andNot(left.members, right.members);
+        };
+    return new GeneratedExpression(
+        "(" + left.text + " " + operator + " " + right.text + ")", members);
+  }
+}

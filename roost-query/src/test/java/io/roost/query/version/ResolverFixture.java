@@ -1,0 +1,116 @@
+package io.roost.query.version;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
+import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** A publisher and a resolver on one in-memory store. The test drives the clock and every read. */
+public final class ResolverFixture implements TimeSource {
+  public final ObjectStore store = new InMemoryObjectStore();
+  public final Publisher publisher;
+  public final VersionResolver resolver;
+  public VersionListener listener = _ -> {};
+
+  final CatalogWriter catalog;
+  final Queue<Runnable> pendingReads = new ArrayDeque<>();
+  long nanos = -1_000_000_000;
+  long millis = 1_700_000_000_000L;
+  boolean isStoreDown;
+
+  /** Runs once, between the store's next answer and its arrival at the resolver. */
+  Runnable responseDelay = () -> {};
+
+  private final List<String> requestedKeys = new ArrayList<>();
+
+  public ResolverFixture() {
+    var environment =
+        new StorageEnvironment(this, new Random(1), Runnable::run, Duration.ofSeconds(1));
+    publisher = new Publisher(store, environment);
+    catalog = new CatalogWriter(store, environment);
+    ObjectStore readerStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            requestedKeys.add(key);
+            if (isStoreDown) {
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+            }
+            T response = request.get();
+            Runnable delay = responseDelay;
+            responseDelay = () -> {};
+            delay.run();
+            return response;
+          }
+        };
+    resolver =
+        new VersionResolver(
+            readerStore,
+            new MetadataReader(readerStore),
+            entry -> listener.onSegmentChange(entry),
+            this,
+            pendingReads::add);
+  }
+
+  public static RoostException assertFailsWith(ErrorCode expectedCode, ThrowingCallable action) {
+    Throwable thrown = catchThrowable(action);
+    assertThat(thrown).as("a failure with code %s", expectedCode).isNotNull();
+    RoostException error = RoostException.from(thrown);
+    assertThat(error.getCode()).as(error.getMessage()).isEqualTo(expectedCode);
+    return error;
+  }
+
+  public void publishIds(String segment, int... ids) {
+    publisher.publishSegment(segment, IdSet.of(ids), LoadOptions.DEFAULT.withAllowEmpty(true));
+  }
+
+  public void runPendingReads() {
+    while (!pendingReads.isEmpty()) {
+      pendingReads.remove().run();
+    }
+  }
+
+  public void advanceMillis(long elapsedMillis) {
+    sleep(Duration.ofMillis(elapsedMillis));
+  }
+
+  long countRequests(String keyPrefix) {
+    return requestedKeys.stream().filter(key -> key.startsWith(keyPrefix)).count();
+  }
+
+  @Override
+  public long nanoTime() {
+    return nanos;
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return millis;
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    nanos += duration.toNanos();
+    millis += duration.toMillis();
+  }
+}

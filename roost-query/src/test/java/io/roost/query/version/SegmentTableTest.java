@@ -1,0 +1,66 @@
+package io.roost.query.version;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogEntry;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentTableTest {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void agreesWithASortedMap(long seed) {
+    Random random = new Random(seed);
+    SegmentTable table = new SegmentTable();
+    TreeMap<String, CatalogEntry> expected = new TreeMap<>();
+    for (int i = 0; i < 2000; i++) {
+      CatalogEntry entry = createEntry(random);
+      table.putEntry(entry);
+      expected.put(entry.segment(), entry);
+    }
+    List<SegmentVersion> live =
+        expected.values().stream().map(CatalogEntry::data).filter(Objects::nonNull).toList();
+    assertThat(table.getLiveSegmentCount()).isEqualTo(live.size());
+    assertThat(table.listSegments("", "", Integer.MAX_VALUE)).isEqualTo(live);
+    for (int i = 0; i < 200; i++) {
+      String name = createName(random);
+      assertThat(table.getEntry(name))
+          .isEqualTo(expected.getOrDefault(name, new CatalogEntry(name, 0, null, 0)));
+      String startAfter = createName(random);
+      assertThat(table.listSegments(name, startAfter, 7))
+          .isEqualTo(
+              live.stream()
+                  .filter(data ->
+                      data.segment().startsWith(name) && data.segment().compareTo(startAfter) > 0)
+                  .limit(7)
+                  .toList());
+    }
+  }
+
+  private static String createName(Random random) {
+    String digits = Integer.toString(random.nextInt(1 << random.nextInt(1, 14)), 4);
+    return random.nextInt(10) == 0 ? digits + "x".repeat(128 - digits.length()) : digits;
+  }
+
+  private static CatalogEntry createEntry(Random random) {
+    String name = createName(random);
+    long version = random.nextLong(1, Long.MAX_VALUE);
+    var object =
+        new ObjectDescriptor(
+            random.nextInt(1 << 30),
+            random.nextInt(1 << 30),
+            random.nextInt(1 << 20),
+            random.nextInt(),
+            random.nextLong((1L << 32) + 1),
+            random.nextInt(1 << 16),
+            random.nextInt(1 << 16));
+    var data = new SegmentVersion(name, version, random.nextLong(100), random.nextLong(), object);
+    return new CatalogEntry(name, version, random.nextInt(5) == 0 ? null : data, 0);
+  }
+}

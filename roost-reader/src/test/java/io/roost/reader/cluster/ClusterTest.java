@@ -1,0 +1,135 @@
+package io.roost.reader.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ClusterTest {
+  private static final int SEGMENT_COUNT = 60;
+
+  private final ObjectStore store = new InMemoryObjectStore();
+  private final List<TestNode> nodes = new ArrayList<>();
+  private TestNode first;
+  private TestNode second;
+  private TestNode third;
+
+  @BeforeEach
+  @Timeout(60)
+  void startFleet() throws InterruptedException {
+    try (Publisher publisher = new Publisher(store)) {
+      for (int i = 0; i < SEGMENT_COUNT; i++) {
+        publisher.publishSegment("s" + i, IdSet.of(i));
+      }
+    }
+    first = startNode("a", 0, store);
+    second = startNode("b", 0, store);
+    third = startNode("c", 0, store);
+    for (TestNode node : nodes) {
+      waitForMembers(node, "a", "b", "c");
+    }
+  }
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  @Test
+  void answersThroughACrashAndRestoresThePlacementAfterTheRestart() throws InterruptedException {
+    int memberListHash = first.cluster.getPlacement().getMemberListHash();
+    assertAllAnswers(first);
+    assertThat(third.cache.getStatistics().missCount()).as("forwarded checks").isPositive();
+    third.crash();
+    assertAllAnswers(first);
+    waitForMembers(first, "a", "b");
+
+    startNode("c", third.getPort(), store);
+    waitForMembers(first, "a", "b", "c");
+    assertThat(first.cluster.getPlacement().getMemberListHash()).isEqualTo(memberListHash);
+    assertAllAnswers(first);
+  }
+
+  @Test
+  void answersWhilePeersHoldDifferentMemberLists() throws InterruptedException {
+    third.replyGate = new CompletableFuture<>();
+    assertAllAnswers(first);
+    waitForMembers(first, "a", "b");
+    waitForMembers(third, "a", "b", "c");
+    nodes.forEach(ClusterTest::assertAllAnswers);
+
+    third.replyGate.complete(true);
+    waitForMembers(first, "a", "b", "c");
+  }
+
+  @Test
+  void servesAloneButKeepsItsMemberListWhenMostPeersAreUnreachable() throws InterruptedException {
+    second.crash();
+    waitForMembers(first, "a", "c");
+    third.crash();
+    waitForMembers(first, "a", "b", "c");
+    assertAllAnswers(first);
+  }
+
+  @Test
+  void bypassesAnOwnerThatCannotReachTheStore() throws InterruptedException {
+    third.isStoreDown = true;
+    waitUntil(() -> !third.resolver.isReady());
+    assertAllAnswers(first);
+    assertThat(first.engine.getStatistics().peerFailureCount()).isPositive();
+  }
+
+  @Test
+  void excludesAReaderOfAnotherBucketThatTakesAMembersAddress() throws InterruptedException {
+    third.crash();
+    waitForMembers(first, "a", "b");
+    TestNode foreign = startNode("c", third.getPort(), new InMemoryObjectStore());
+    for (int i = 0; i < 150; i++) {
+      assertThat(first.getMemberIds()).doesNotContain("c");
+      Thread.sleep(10);
+    }
+    assertThat(foreign.getMemberIds()).containsExactly("c");
+  }
+
+  @Test
+  void drainingLeavesThePlacementAndTheStore() throws InterruptedException {
+    third.cluster.drain();
+    assertThat(third.getMemberIds()).containsExactly("a", "b");
+    assertThat(store.list(Registration.PREFIX)).hasSize(2);
+    waitForMembers(first, "a", "b");
+    assertAllAnswers(third);
+  }
+
+  private TestNode startNode(String id, int port, ObjectStore nodeStore) {
+    nodes.add(new TestNode(id, port, nodeStore));
+    return nodes.getLast();
+  }
+
+  private static void assertAllAnswers(TestNode node) {
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      assertThat(node.engine.check(node.engine.prepare("s" + i), i, i + 1).join().members())
+          .containsExactly(true, false);
+    }
+  }
+
+  private static void waitForMembers(TestNode node, String... ids) throws InterruptedException {
+    waitUntil(() -> node.getMemberIds().equals(List.of(ids)));
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+}
