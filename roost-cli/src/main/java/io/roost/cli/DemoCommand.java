@@ -4,6 +4,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.client.QueryResult;
 import io.roost.client.RoostClient;
 import io.roost.devstore.cluster.LocalCluster;
+import io.roost.devstore.cluster.TemporaryCluster;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.roost.cli;
 
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.devstore.cluster.TemporaryCluster;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package io.roost.bench.workload;
 
+import io.roost.protocol.Arguments;
+
 /**
  * Everything that determines a {@link Dataset}.
  *

@@ -1,5 +1,7 @@
 package io.roost.bench.workload;
 
+import io.roost.protocol.Arguments;
+
 /** The {@code idCount} consecutive ids from {@code firstId} that a dataset uses. */
 public record IdSpace(long firstId, long idCount) {
   private static final long ID_LIMIT = 1L << 32;

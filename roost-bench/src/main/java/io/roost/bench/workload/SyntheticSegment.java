@@ -4,6 +4,7 @@ import static io.roost.bench.workload.ChunkVisitor.IDS_PER_CHUNK;
 import static io.roost.bench.workload.ChunkVisitor.WORDS_PER_CHUNK;
 
 import io.roost.bench.workload.Pattern.WordPattern;
+import io.roost.protocol.Arguments;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;

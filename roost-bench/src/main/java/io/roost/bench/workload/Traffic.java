@@ -1,5 +1,6 @@
 package io.roost.bench.workload;
 
+import io.roost.protocol.Arguments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ public final class Traffic {
             .filter(segment -> segment.getCardinality() >= min && segment.getCardinality() <= max)
             .toList();
     if (audiences.isEmpty() && hasCampaigns()) {
-      throw new IllegalArgumentException(
+      throw Arguments.createError(
           "minAudienceCardinality is %d, but no segment has %d..%d members"
               .formatted(min, min, max));
     }

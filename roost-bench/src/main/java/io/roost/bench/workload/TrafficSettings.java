@@ -1,5 +1,7 @@
 package io.roost.bench.workload;
 
+import io.roost.protocol.Arguments;
+
 /**
  * Everything that determines the {@link Traffic} on a dataset.
  *
@@ -20,8 +22,10 @@ public record TrafficSettings(
     int countsPerHour,
     int burstStartSeconds) {
   public TrafficSettings {
-    Arguments.checkRange("checksPerSecond", checksPerSecond, 1, 100_000_000);
-    Arguments.checkRange("zipfExponent", zipfExponent, 0, 10);
+    Arguments.checkRange("checksPerSecond", (long) checksPerSecond, 1, 100_000_000);
+    if (!Double.isFinite(zipfExponent) || zipfExponent < 0) {
+      throw Arguments.createError("zipfExponent must be at least 0, got " + zipfExponent);
+    }
     Arguments.checkRange("campaignCount", campaignCount, 1, 100_000);
     Arguments.checkRange("minAudienceCardinality", minAudienceCardinality, 1, 1L << 32);
     Arguments.checkRange("publishesPerHour", publishesPerHour, 0, 1_000_000);

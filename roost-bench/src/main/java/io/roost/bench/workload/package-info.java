@@ -1,4 +1,4 @@
-/** Seeded benchmark data and traffic, and their oracle. Uses no sockets and no product code. */
+/** Seeded benchmark data and traffic, and their oracle. Shares no set logic with the product. */
 @NullMarked
 package io.roost.bench.workload;
 

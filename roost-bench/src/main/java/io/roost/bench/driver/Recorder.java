@@ -1,0 +1,111 @@
+package io.roost.bench.driver;
+
+import io.roost.bench.report.Formats;
+import io.roost.bench.report.Interval;
+import io.roost.bench.report.Metric;
+import io.roost.bench.report.Outcome;
+import io.roost.bench.report.RunResult;
+import io.roost.bench.report.RunSettings;
+import io.roost.bench.report.Timing;
+import io.roost.bench.report.Window;
+import io.roost.bench.workload.CheckKind;
+import io.roost.protocol.RoostException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Collects the result of one driver. Thread-safe. */
+final class Recorder {
+  /** Of each outcome, once for the warm-up and once for the measured period. */
+  private static final int MAX_DESCRIPTION_COUNT = 2;
+
+  private final RunSettings settings;
+  private final List<Interval> seconds;
+  private final Map<Timing, Histogram> timings = new ConcurrentHashMap<>();
+  private final Map<Outcome, Long> outcomes = new ConcurrentHashMap<>();
+  private final Map<Outcome, Long> measuredOutcomes = new ConcurrentHashMap<>();
+  private final List<Window> windows = new CopyOnWriteArrayList<>();
+  private final List<String> problems = new CopyOnWriteArrayList<>();
+
+  Recorder(RunSettings settings) {
+    this.settings = settings;
+    seconds = Stream.generate(Interval::createEmpty).limit(settings.countSeconds()).toList();
+  }
+
+  boolean isMeasured(long timeNanos) {
+    return RunClock.toSecond(timeNanos) >= settings.warmUpSeconds();
+  }
+
+  void recordCheck(CheckKind kind, long scheduledNanos, long answeredNanos) {
+    recordLatency(kind, scheduledNanos, Math.ceilDiv(answeredNanos - scheduledNanos, 1_000));
+  }
+
+  void recordFailedCheck(CheckKind kind, long scheduledNanos, Throwable failure) {
+    recordLatency(kind, scheduledNanos, Interval.FAILED_MICROS);
+    recordMetric(RunClock.toSecond(scheduledNanos), Metric.FAILED_CHECKS, 1);
+    recordFailure(Outcome.FAILED_CHECK, scheduledNanos, failure);
+  }
+
+  private void recordLatency(CheckKind kind, long scheduledNanos, long micros) {
+    Interval interval = seconds.get(RunClock.toSecond(scheduledNanos));
+    interval.latencies().recordValue(Math.min(micros, Interval.FAILED_MICROS));
+    if (micros > Interval.SLOW_MICROS) {
+      interval.recordMetric(Metric.getSlowCheckMetric(kind), 1);
+    }
+  }
+
+  /** Ignores a {@code second} outside the run. */
+  void recordMetric(int second, Metric metric, long value) {
+    if (second >= 0 && second < seconds.size()) {
+      seconds.get(second).recordMetric(metric, value);
+    }
+  }
+
+  /** Ignores an operation that started during the warm-up. */
+  void recordTiming(Timing timing, long startNanos, long endNanos) {
+    if (isMeasured(startNanos)) {
+      timings
+          .computeIfAbsent(timing, _ -> Interval.createHistogram())
+          .recordValue(Math.min((endNanos - startNanos) / 1_000, Interval.FAILED_MICROS));
+    }
+  }
+
+  void recordWindow(Window window) {
+    windows.add(window);
+  }
+
+  /** Returns how often {@code outcome} has now occurred. */
+  long recordOutcome(Outcome outcome) {
+    return outcomes.merge(outcome, 1L, Long::sum);
+  }
+
+  void recordFailure(Outcome outcome, long timeNanos, Throwable failure) {
+    RoostException error = RoostException.from(failure);
+    recordProblem(outcome, timeNanos, error.getCode().getWireName() + ": " + error.getMessage());
+  }
+
+  void recordProblem(Outcome outcome, long timeNanos, String description) {
+    long count = recordOutcome(outcome);
+    if (isMeasured(timeNanos)) {
+      count = measuredOutcomes.merge(outcome, 1L, Long::sum);
+    }
+    if (count <= MAX_DESCRIPTION_COUNT) {
+      problems.add(
+          Formats.formatName(outcome)
+              + " at "
+              + RunClock.toSecond(timeNanos)
+              + " s: "
+              + description);
+    }
+  }
+
+  /** Returns a view that is complete once every task has ended. */
+  RunResult getResult(Instant start, List<Integer> checkShards) {
+    return new RunResult(
+        settings, start.toEpochMilli(), checkShards, seconds, timings, outcomes, windows, problems);
+  }
+}

@@ -1,0 +1,95 @@
+package io.roost.bench.driver;
+
+import io.roost.bench.report.Outcome;
+import io.roost.bench.workload.CountOracle;
+import io.roost.bench.workload.Query;
+import io.roost.bench.workload.SyntheticSegment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares every answer with the oracle's, on the versions that the answer names, and those
+ * versions with the publishes that this driver saw acknowledged. Thread-safe.
+ */
+final class Verifier {
+  /** Readers must serve a version this long after its acknowledgement. */
+  static final long FRESHNESS_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record Deadline(long version, long timeNanos, @Nullable Deadline previous) {}
+
+  private final Recorder recorder;
+  private final Map<SyntheticSegment, Deadline> deadlines = new ConcurrentHashMap<>();
+  private final CountOracle countOracle = new CountOracle();
+  private final Queue<Runnable> deferredComparisons = new ConcurrentLinkedQueue<>();
+
+  Verifier(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  void registerPublish(SyntheticSegment segment, long version, long acknowledgedNanos) {
+    deadlines.compute(
+        segment,
+        (_, previous) -> new Deadline(version, acknowledgedNanos + FRESHNESS_NANOS, previous));
+  }
+
+  void verifyCheck(Query query, long id, long sentNanos, CheckAnswer answer) {
+    long[] versions = verifyVersions(query, sentNanos, answer.versions());
+    if (answer.member() != query.contains(versions, id)) {
+      recorder.recordProblem(
+          Outcome.WRONG_ANSWER, sentNanos, query.expression() + " for id " + id + ": " + answer);
+    }
+  }
+
+  /** The oracle needs up to seconds of CPU time, so it runs in {@link #finishCounts}. */
+  void verifyCount(Query query, long sentNanos, long count, Map<String, Long> versionsByName) {
+    long[] versions = verifyVersions(query, sentNanos, versionsByName);
+    deferredComparisons.add(() -> {
+      long expected = countOracle.computeCount(query, versions);
+      if (count != expected) {
+        recorder.recordProblem(
+            Outcome.WRONG_ANSWER,
+            sentNanos,
+            "count of %s on %s is %s, expected %s"
+                .formatted(query.expression(), versionsByName, count, expected));
+      }
+    });
+  }
+
+  void finishCounts() {
+    deferredComparisons.parallelStream().forEach(Runnable::run);
+  }
+
+  private long[] verifyVersions(Query query, long sentNanos, Map<String, Long> versionsByName) {
+    long[] versions = new long[query.operands().size()];
+    for (int index = 0; index < versions.length; index++) {
+      SyntheticSegment segment = query.operands().get(index);
+      versions[index] = versionsByName.getOrDefault(segment.getName(), 0L);
+      long required = getRequiredVersion(segment, sentNanos);
+      if (versions[index] < required) {
+        recorder.recordProblem(
+            Outcome.STALE_ANSWER,
+            sentNanos,
+            "versions are "
+                + versionsByName
+                + ", expected "
+                + segment
+                + " at "
+                + required
+                + " or newer");
+      }
+    }
+    return versions;
+  }
+
+  private long getRequiredVersion(SyntheticSegment segment, long sentNanos) {
+    Deadline deadline = deadlines.get(segment);
+    while (deadline != null && deadline.timeNanos() > sentNanos) {
+      deadline = deadline.previous();
+    }
+    return deadline == null ? 1 : deadline.version();
+  }
+}

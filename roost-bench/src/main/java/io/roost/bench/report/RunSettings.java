@@ -1,0 +1,40 @@
+package io.roost.bench.report;
+
+import io.roost.bench.workload.Dataset;
+import io.roost.bench.workload.DatasetSettings;
+import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.TrafficSettings;
+import io.roost.protocol.Arguments;
+
+/** The settings on which all shards of a run must agree. */
+public record RunSettings(
+    DatasetSettings dataset,
+    TrafficSettings traffic,
+    ClientKind client,
+    int warmUpSeconds,
+    int measuredSeconds,
+    int shardCount) {
+  private static final int MAX_SECONDS = 4 * 3_600;
+
+  /** How checks reach the readers. */
+  public enum ClientKind {
+    /** The Java client, which sends each check to its owner. */
+    JAVA,
+    /** HTTP/1.1 to a random reader. */
+    HTTP
+  }
+
+  public RunSettings {
+    Arguments.checkRange("warmUpSeconds", warmUpSeconds, 0, MAX_SECONDS);
+    Arguments.checkRange("measuredSeconds", measuredSeconds, 1, MAX_SECONDS);
+    Arguments.checkRange("shardCount", shardCount, 1, 10_000);
+  }
+
+  public int countSeconds() {
+    return warmUpSeconds + measuredSeconds;
+  }
+
+  public Traffic createTraffic() {
+    return new Traffic(new Dataset(dataset), traffic);
+  }
+}

@@ -1,0 +1,20 @@
+package io.roost.bench.report;
+
+/** A duration whose distribution is recorded over the measured period. */
+public enum Timing {
+  SCHEDULING_LAG("Driver's scheduling lag"),
+  COUNT("Counts"),
+  COLD_COUNT("Cold counts"),
+  PUBLISH("Publishes"),
+  ACKNOWLEDGEMENT("Last chunk to acknowledgement");
+
+  private final String label;
+
+  Timing(String label) {
+    this.label = label;
+  }
+
+  String getLabel() {
+    return label;
+  }
+}

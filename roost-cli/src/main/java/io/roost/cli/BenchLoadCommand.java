@@ -1,0 +1,26 @@
+package io.roost.cli;
+
+import io.roost.bench.driver.DatasetLoader;
+import io.roost.bench.workload.Dataset;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "load",
+    description = "Publishes one shard of a generated dataset to a running test store.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+final class BenchLoadCommand implements Runnable {
+  @Mixin private StoreOptions store = new StoreOptions();
+  @Mixin private BenchShardOptions shard = new BenchShardOptions();
+  @Mixin private BenchDataOptions data = new BenchDataOptions();
+
+  @Override
+  public void run() {
+    DatasetLoader.loadShard(
+        new Dataset(data.createSettings()),
+        shard.getShard(),
+        store.getLocation(),
+        System.err::println);
+  }
+}
