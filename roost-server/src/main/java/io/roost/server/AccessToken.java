@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.net.InetSocketAddress;
@@ -20,8 +21,7 @@ public final class AccessToken {
   /** Creates a token. A null {@code secret} accepts every request. */
   public AccessToken(@Nullable String secret) {
     if (secret != null && !secret.matches("[!-~]{1," + MAX_LENGTH + "}")) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Arguments.createError(
           "The token must be 1 to " + MAX_LENGTH + " printable ASCII characters without spaces");
     }
     this.secret = secret == null ? null : secret.getBytes(UTF_8);
@@ -53,13 +53,11 @@ public final class AccessToken {
   /** Throws {@code invalid_argument} if {@code address} is beyond loopback and no token is set. */
   public void validateListenAddress(InetSocketAddress address) {
     if (address.isUnresolved()) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Arguments.createError(
           "The --listen host '" + address.getHostString() + "' cannot be resolved");
     }
     if (secret == null && !address.getAddress().isLoopbackAddress()) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
+      throw Arguments.createError(
           "The --listen host '%s' is not a loopback address, so a token is required (--token)"
               .formatted(address.getHostString()));
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -73,10 +74,14 @@ public final class HttpResponses {
     json.writeEndObject();
   }
 
+  public static JsonGenerator createGenerator(OutputStream output) {
+    return JSON.createGenerator(ObjectWriteContext.empty(), output);
+  }
+
   /** Returns one JSON object and a line feed as UTF-8. */
   public static byte[] encodeObject(Consumer<JsonGenerator> writer) {
     var body = new ByteArrayOutputStream(128);
-    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
+    try (JsonGenerator json = createGenerator(body)) {
       json.writeStartObject();
       writer.accept(json);
       json.writeEndObject();

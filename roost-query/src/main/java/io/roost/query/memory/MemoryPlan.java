@@ -56,4 +56,24 @@ public record MemoryPlan(
   public long getCacheMetadataBytes() {
     return 8 * MIB + cacheBytes / 100;
   }
+
+  /** Returns the share of the heap for prepared expressions and for checks that wait. */
+  public long getCheckHeapBytes() {
+    return heapBytes / 6;
+  }
+
+  /** Returns the share of the heap for the plans and results of scans. */
+  public long getScanHeapBytes() {
+    return heapBytes / 7;
+  }
+
+  /** Returns the share of the heap for the state of open connections. */
+  public long getConnectionHeapBytes() {
+    return heapBytes / 6;
+  }
+
+  /** Returns how many event loops can each buffer the largest request or reply. */
+  public long getMaxEventLoopCount() {
+    return networkBytes / (3 * MIB);
+  }
 }

@@ -1,0 +1,370 @@
+openapi: 3.1.0
+info:
+  title: Roost
+  version: 0.1.0
+  description: Exact set queries over segments of unsigned 32-bit ids.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: []
+  - {}
+paths:
+  /v1/contains:
+    get:
+      tags: [reader]
+      operationId: checkId
+      summary: Check one id
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - {$ref: "#/components/parameters/id"}
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [member, versions]
+                properties:
+                  member: {type: boolean}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [reader]
+      operationId: checkIds
+      summary: Check a batch of ids
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [q, ids]
+              properties:
+                q: {type: string}
+                ids: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: One answer per id, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [members, versions]
+                properties:
+                  members: {type: array, items: {type: boolean}}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    get:
+      tags: [reader]
+      operationId: explainId
+      summary: Check one id against every operand
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - {$ref: "#/components/parameters/id"}
+      responses:
+        "200":
+          description: The answer, and each segment's own.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [member, operands, versions]
+                properties:
+                  member: {type: boolean}
+                  operands: {type: object, additionalProperties: {type: boolean}}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/count:
+    get:
+      tags: [reader]
+      operationId: countMembers
+      summary: Count the members
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: The exact count.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [count, versions]
+                properties:
+                  count: {$ref: "#/components/schemas/Count"}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/members:
+    get:
+      tags: [reader]
+      operationId: listMembers
+      summary: Read a page of members
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - name: limit
+          in: query
+          description: The page size.
+          schema: {type: integer, minimum: 1, maximum: 1000000, default: 1000}
+        - name: cursor
+          in: query
+          description: The previous page's next_cursor. It holds the versions and the remaining range.
+          schema: {type: string}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: Ascending ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ids, next_cursor, versions]
+                properties:
+                  ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+                  next_cursor: {type: [string, "null"]}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      tags: [reader]
+      operationId: exportMembers
+      summary: Stream the whole result
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - name: format
+          in: query
+          description: One id a line, or portable Roaring.
+          schema: {enum: [text, roaring], default: text}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: A chunked stream. A failure closes the connection without the last chunk.
+          headers:
+            Roost-Versions:
+              description: The versions as a JSON object.
+              required: true
+              schema: {type: string}
+          content:
+            text/plain:
+              schema: {type: string}
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/split:
+    get:
+      tags: [reader]
+      operationId: splitMembers
+      summary: Split the result into id ranges of nearly equal count
+      parameters:
+        - {$ref: "#/components/parameters/q"}
+        - name: parts
+          in: query
+          required: true
+          description: The number of ranges.
+          schema: {type: integer, minimum: 1}
+        - {$ref: "#/components/parameters/from"}
+        - {$ref: "#/components/parameters/to"}
+      responses:
+        "200":
+          description: Ascending ranges.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [parts, versions]
+                properties:
+                  parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+                  versions: {$ref: "#/components/schemas/Versions"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments:
+    get:
+      tags: [reader]
+      operationId: listSegments
+      summary: List segments
+      parameters:
+        - name: prefix
+          in: query
+          description: Only names that start with this text.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: The page size.
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - name: cursor
+          in: query
+          description: The previous page's next_cursor.
+          schema: {type: string}
+      responses:
+        "200":
+          description: Segments in name order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [segments, next_cursor]
+                properties:
+                  segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}:
+    get:
+      tags: [reader]
+      operationId: getSegment
+      summary: Describe a segment's current version
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+      responses:
+        "200":
+          description: The segment.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Segment"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      tags: [reader]
+      operationId: getLiveness
+      summary: Report that the process is alive
+      security: []
+      responses:
+        "200":
+          description: Alive.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: {const: alive}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      tags: [reader]
+      operationId: getReadiness
+      summary: Report whether the reader should receive traffic
+      security: []
+      responses:
+        "200":
+          description: Ready. A joining, stale or draining reader answers 503.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: {const: ready}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      tags: [reader]
+      operationId: getMetrics
+      summary: Report metrics
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    q:
+      name: q
+      in: query
+      required: true
+      description: An expression, such as `vip AND eu-residents EXCLUDING opted-out`.
+      schema: {type: string, maxLength: 65535}
+    id:
+      name: id
+      in: query
+      required: true
+      description: The id to check.
+      schema: {$ref: "#/components/schemas/Id"}
+    from:
+      name: from
+      in: query
+      description: The lowest id, inclusive.
+      schema: {$ref: "#/components/schemas/Id"}
+    to:
+      name: to
+      in: query
+      description: The highest id, inclusive.
+      schema: {$ref: "#/components/schemas/Id"}
+    name:
+      name: name
+      in: path
+      required: true
+      description: A segment name.
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+  responses:
+    Error:
+      description: A refusal or failure. docs/http-api.md maps codes to statuses.
+      headers:
+        Retry-After:
+          description: Seconds to wait. Only retryable errors have it.
+          schema: {type: integer}
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [code, message]
+            properties:
+              code: {$ref: "#/components/schemas/ErrorCode"}
+              message: {type: string}
+              retry_after_ms: {type: integer, minimum: 1}
+              versions: {$ref: "#/components/schemas/Versions"}
+  schemas:
+    Id: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    Count: {type: integer, format: int64, minimum: 0, maximum: 4294967296}
+    Version: {type: integer, format: int64, minimum: 1}
+    Versions:
+      type: object
+      additionalProperties: {$ref: "#/components/schemas/Version"}
+    Part:
+      type: object
+      additionalProperties: false
+      required: [from, to, count]
+      properties:
+        from: {$ref: "#/components/schemas/Id"}
+        to: {$ref: "#/components/schemas/Id"}
+        count: {$ref: "#/components/schemas/Count"}
+    Segment:
+      type: object
+      additionalProperties: false
+      required: [segment, version, cardinality, size_bytes]
+      properties:
+        segment: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        cardinality: {$ref: "#/components/schemas/Count"}
+        size_bytes: {type: integer}
+    ErrorCode:
+      enum:
+        - invalid_argument
+        - unauthenticated
+        - segment_not_found
+        - version_not_found
+        - conflict
+        - version_expired
+        - guard_refused
+        - overloaded
+        - corrupt_data
+        - internal
+        - store_unavailable
+        - outcome_unknown

@@ -1,0 +1,34 @@
+package io.roost.reader;
+
+import io.roost.protocol.wire.Frames;
+import io.roost.query.check.Checker;
+import io.roost.reader.http.HttpApi;
+import io.roost.reader.http.HttpFrontEnd;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+import io.roost.reader.resp.RespFrontEnd;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.wire.NativeFrontEnd;
+
+/** Chooses a connection's protocol from its first byte. One event loop owns an instance. */
+final class ProtocolSelector implements Session.Factory {
+  private final NativeFrontEnd nativeFrontEnd;
+  private final RespFrontEnd respFrontEnd;
+  private final HttpFrontEnd httpFrontEnd;
+
+  ProtocolSelector(ReaderServices services, HttpApi httpApi) {
+    Checker checker = services.checks().createChecker();
+    nativeFrontEnd = new NativeFrontEnd(services, checker);
+    respFrontEnd = new RespFrontEnd(services, checker);
+    httpFrontEnd = new HttpFrontEnd(services, httpApi);
+  }
+
+  @Override
+  public Session createSession(Connection connection, byte firstByte) {
+    return switch (firstByte) {
+      case Frames.MAGIC -> nativeFrontEnd.createSession(connection);
+      case '*' -> respFrontEnd.createSession(connection);
+      default -> httpFrontEnd.createSession(connection);
+    };
+  }
+}

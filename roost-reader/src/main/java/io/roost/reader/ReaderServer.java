@@ -1,0 +1,230 @@
+package io.roost.reader;
+
+import io.netty.channel.EventLoopGroup;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.RoostException;
+import io.roost.query.cache.CacheSettings;
+import io.roost.query.cache.SegmentCache;
+import io.roost.query.check.CheckEngine;
+import io.roost.query.fetch.FetchScheduler;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.query.scan.ScanService;
+import io.roost.query.scan.ScanSettings;
+import io.roost.query.version.VersionResolver;
+import io.roost.reader.cluster.Cluster;
+import io.roost.reader.http.HttpApi;
+import io.roost.reader.net.Listener;
+import io.roost.reader.scan.ClusterScanFleet;
+import io.roost.reader.service.ReaderMonitor;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.ReaderStatistics;
+import io.roost.reader.service.RequestMetrics;
+import io.roost.reader.service.ScanRunner;
+import io.roost.storage.store.ObjectStore;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running reader: assembles its components and owns their lifetimes. */
+public final class ReaderServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
+  private static final int CATALOG_CONNECTIONS = 16;
+  private static final int POINTER_CONNECTIONS = 64;
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POINTER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAINTENANCE_INTERVAL_MILLIS = 100;
+  private static final int BACKGROUND_QUEUE_SIZE = 32;
+
+  /** Opens a store client with a connection pool of its own. The reader closes it. */
+  public interface StoreOpener {
+    ObjectStore open(int maxConnections, Duration requestTimeout);
+  }
+
+  private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
+  private final ReaderServices services;
+  private final HttpApi httpApi;
+
+  /** Binds the port and starts to serve. The reader joins the fleet in the background. */
+  public ReaderServer(ReaderSettings settings, StoreOpener stores) {
+    try {
+      InetSocketAddress address = settings.resolveListenAddress();
+      EventLoopGroup eventLoops =
+          Transports.createEventLoopGroup("roost-io", settings.eventLoopCount());
+      closeActions.push(
+          () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+      var listener = new Listener(address, eventLoops, settings.getListenerSettings());
+      closeActions.push(listener::close);
+      services = startServices(settings, stores, eventLoops, listener);
+      httpApi = new HttpApi(services);
+      listener.startAccepting(() -> new ProtocolSelector(services, httpApi));
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  private ReaderServices startServices(
+      ReaderSettings settings, StoreOpener stores, EventLoopGroup eventLoops, Listener listener) {
+    MemoryPlan memory = settings.memory();
+    ObjectStore pointerStore = openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT);
+    var fetcher =
+        new FetchScheduler(
+            openStore(stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT), memory.fetchBytes());
+    closeActions.push(fetcher::close);
+    var peerConnections = new ConnectionPool(eventLoops, settings.peerOptions());
+    closeActions.push(peerConnections::close);
+    var cluster =
+        new Cluster(settings.createMember(listener.getPort()), pointerStore, peerConnections);
+    closeActions.push(cluster::close);
+
+    var cache =
+        new SegmentCache(
+            CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
+            fetcher,
+            cluster,
+            System::nanoTime);
+    scheduleMaintenance(cache);
+    var resolver =
+        new VersionResolver(
+            openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT),
+            pointerStore,
+            entry -> {
+              if (entry.data() == null) {
+                cache.onDelete(entry.segment());
+              } else {
+                cache.onNewVersion(entry.data());
+              }
+            });
+    closeActions.push(resolver::close);
+    var checks = new CheckEngine(resolver, cache, cluster, memory.getCheckHeapBytes());
+    int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    var scans =
+        new ScanService(
+            new ScanSettings(
+                scanThreadCount, fetcher.getScanBudgetBytes(), memory.getScanHeapBytes()),
+            cache,
+            fetcher,
+            new ClusterScanFleet(cluster, peerConnections));
+    closeActions.push(scans::close);
+
+    var requestMetrics = new RequestMetrics();
+    var monitor =
+        new ReaderMonitor(
+            memory,
+            resolver,
+            cluster,
+            requestMetrics,
+            () ->
+                new ReaderStatistics(
+                    cache.getStatistics(),
+                    resolver.getStatistics(),
+                    checks.getStatistics(),
+                    fetcher.getStatistics(),
+                    scans.getStatistics(),
+                    listener.getConnectionCount()));
+    resolver.start();
+    cluster.start(cache, resolver);
+    return new ReaderServices(
+        resolver,
+        checks,
+        new ScanRunner(resolver, scans),
+        cluster,
+        settings.createToken(),
+        requestMetrics,
+        monitor,
+        startBackgroundThread());
+  }
+
+  private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {
+    ObjectStore store = stores.open(maxConnections, timeout);
+    closeActions.push(store::close);
+    return store;
+  }
+
+  private void scheduleMaintenance(SegmentCache cache) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("roost-maintenance").daemon().factory());
+    closeActions.push(timer::shutdownNow);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              try {
+                cache.runMaintenance();
+              } catch (RuntimeException failure) {
+                LOGGER.error("Cache maintenance failed", failure);
+              }
+            },
+            MAINTENANCE_INTERVAL_MILLIS,
+            MAINTENANCE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private Executor startBackgroundThread() {
+    var executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(BACKGROUND_QUEUE_SIZE),
+            Thread.ofPlatform().name("roost-background").daemon().factory(),
+            (_, _) -> {
+              throw new RoostException(
+                  ErrorCode.OVERLOADED,
+                  "More than " + BACKGROUND_QUEUE_SIZE + " listing and status requests are queued");
+            });
+    closeActions.push(executor::shutdownNow);
+    return executor;
+  }
+
+  /** Returns the address that peers and clients use. */
+  public HostPort getAddress() {
+    return services.cluster().getSelf().address();
+  }
+
+  /** Returns what {@code /readyz} reports. */
+  public boolean isReady() {
+    return services.monitor().isReady();
+  }
+
+  HttpApi getHttpApi() {
+    return httpApi;
+  }
+
+  /** Hands over to the peers and waits for requests in flight. The reader serves until closed. */
+  public void drain() throws InterruptedException {
+    services.monitor().markDraining();
+    services.cluster().drain();
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    boolean isBusy = true;
+    while (isBusy && System.nanoTime() - deadlineNanos < 0) {
+      isBusy =
+          services.scans().hasPendingScans()
+              || services.checks().getStatistics().pendingBytes() > 0;
+      // Sleeping after the last test gives the final replies time to be written.
+      Thread.sleep(MAINTENANCE_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Stops at once. Without {@link #drain}, peers and clients see this as a crash. */
+  @Override
+  public void close() {
+    for (Runnable action; (action = closeActions.poll()) != null; ) {
+      action.run();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.roost.reader;
+
+import io.netty.handler.ssl.SslContext;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.reader.net.Listener;
+import io.roost.server.AccessToken;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a {@link ReaderServer}.
+ *
+ * @param advertisedAddress where peers and clients connect, or null for the bound address
+ * @param memberId the identity that decides the reader's partitions, or null for its address
+ * @param peerOptions the token, which this reader also requires, and the TLS trust for its peers
+ * @param tlsContext the reader's TLS identity, or null for plain TCP
+ */
+public record ReaderSettings(
+    HostPort listenAddress,
+    @Nullable HostPort advertisedAddress,
+    @Nullable String memberId,
+    MemoryPlan memory,
+    int eventLoopCount,
+    ConnectionOptions peerOptions,
+    @Nullable SslContext tlsContext) {
+  private static final int CONNECTION_HEAP_BYTES = 1200;
+  private static final int TLS_CONNECTION_HEAP_BYTES = 12_000;
+
+  AccessToken createToken() {
+    return new AccessToken(peerOptions.token().isEmpty() ? null : peerOptions.token());
+  }
+
+  /**
+   * Resolves the address to bind, or throws {@code invalid_argument} if it is unsafe or unusable.
+   */
+  InetSocketAddress resolveListenAddress() {
+    InetSocketAddress address = listenAddress.toSocketAddress();
+    createToken().validateListenAddress(address);
+    if (advertisedAddress == null && address.getAddress().isAnyLocalAddress()) {
+      throw Arguments.createError(
+          "--listen " + listenAddress + " needs --advertise HOST:PORT, the address for peers");
+    }
+    return address;
+  }
+
+  Member createMember(int boundPort) {
+    HostPort address =
+        advertisedAddress != null
+            ? advertisedAddress
+            : new HostPort(listenAddress.host(), boundPort);
+    return new Member(memberId != null ? memberId : address.toString(), address);
+  }
+
+  /** Connections may retain half of the network memory. Peers and the allocator need the rest. */
+  Listener.Settings getListenerSettings() {
+    int connectionBytes = tlsContext == null ? CONNECTION_HEAP_BYTES : TLS_CONNECTION_HEAP_BYTES;
+    return new Listener.Settings(
+        (int) (memory.getConnectionHeapBytes() / connectionBytes),
+        memory.networkBytes() / 2 / eventLoopCount,
+        tlsContext);
+  }
+}

@@ -1,0 +1,67 @@
+package io.roost.reader.http;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** The body of {@code POST /v1/contains}. */
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+record ContainsBody(String expression, int[] ids) {
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+
+  /** Parses {@code {"q": EXPR, "ids": [...]}}, or throws {@code invalid_argument}. */
+  static ContainsBody parse(byte[] body) {
+    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), body)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw createError("it is not a JSON object");
+      }
+      String expression = null;
+      int[] ids = null;
+      for (String name; (name = json.nextName()) != null; ) {
+        JsonToken value = json.nextToken();
+        if (name.equals("q") && expression == null && value == JsonToken.VALUE_STRING) {
+          expression = json.getString();
+        } else if (name.equals("ids") && ids == null && value == JsonToken.START_ARRAY) {
+          ids = parseIds(json);
+        } else {
+          throw createError(
+              Arguments.quoteValue(name) + " is unknown, repeated or of the wrong type");
+        }
+      }
+      if (expression == null || ids == null) {
+        throw createError(expression == null ? "'q' is missing" : "'ids' is missing");
+      }
+      if (json.nextToken() != null) {
+        throw createError("more JSON follows the object");
+      }
+      return new ContainsBody(expression, ids);
+    } catch (JacksonException failure) {
+      throw createError("it is malformed: " + failure.getOriginalMessage());
+    }
+  }
+
+  private static int[] parseIds(JsonParser json) {
+    IntStream.Builder ids = IntStream.builder();
+    for (int idCount = 1; json.nextToken() != JsonToken.END_ARRAY; idCount++) {
+      Ids.checkBatchSize(idCount);
+      boolean fitsLong = json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getStringLength() < 19;
+      ids.add(
+          fitsLong
+              ? Ids.checkId("an element of ids", json.getLongValue())
+              : Ids.parseId("an element of ids", json.getString()));
+    }
+    return ids.build().toArray();
+  }
+
+  private static RoostException createError(String reason) {
+    return Arguments.createError(
+        "The body must be {\"q\": EXPRESSION, \"ids\": [ID, ...]}, but " + reason);
+  }
+}

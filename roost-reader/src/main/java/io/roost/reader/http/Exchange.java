@@ -1,0 +1,191 @@
+package io.roost.reader.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.RoostException;
+import io.roost.reader.net.Connection;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.RequestMetrics;
+import io.roost.reader.service.RequestMetrics.Operation;
+import io.roost.server.HttpResponses;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The response side of one request.
+ *
+ * <p>Invariant: a stream that ends early never looks complete. Streams use chunked encoding, and a
+ * failure after the first chunk closes the connection without the last one. Only {@link
+ * #writeChunk} may be called off the event loop.
+ */
+final class Exchange {
+  /**
+   * A stream holds scan memory, so a client that accepts no chunk for this long is disconnected.
+   */
+  private static final int WRITE_TIMEOUT_SECONDS = 60;
+
+  private final Connection connection;
+  private final RequestMetrics metrics;
+  private final HttpVersion version;
+  private final boolean isKeepAlive;
+  private final boolean isHead;
+  private final long startNanos = System.nanoTime();
+  private final List<Runnable> cleanups = new ArrayList<>(2);
+  private Operation operation = Operation.OTHER;
+  private boolean isStreaming;
+
+  Exchange(Connection connection, ReaderServices services, HttpRequest request, Runnable onEnd) {
+    this.connection = connection;
+    this.metrics = services.requestMetrics();
+    this.version = request.protocolVersion();
+    this.isKeepAlive = HttpUtil.isKeepAlive(request) && !services.monitor().isDraining();
+    this.isHead = request.method().equals(HttpMethod.HEAD);
+    cleanups.add(onEnd);
+  }
+
+  /** Runs {@code cleanup} when the response has ended or the client has left. */
+  void addCleanup(Runnable cleanup) {
+    cleanups.add(cleanup);
+  }
+
+  /** Passes the result of {@code work} to {@code responder}, or responds with its failure. */
+  <T> void awaitResult(Operation operation, CompletableFuture<T> work, Consumer<T> responder) {
+    this.operation = operation;
+    addCleanup(() -> work.cancel(false));
+    connection.whenComplete(work, responder, this::sendError);
+  }
+
+  /** Responds with a JSON object whose properties {@code writer} derives from the result. */
+  <T> void sendJson(
+      Operation operation, CompletableFuture<T> work, BiConsumer<T, JsonGenerator> writer) {
+    awaitResult(
+        operation,
+        work,
+        result -> sendResponse(HttpResponses.createJson(json -> writer.accept(result, json))));
+  }
+
+  void sendResponse(FullHttpResponse response) {
+    metrics.recordLatency(operation, startNanos, 1);
+    writeFullResponse(response);
+  }
+
+  void sendError(RoostException error) {
+    metrics.recordError(error);
+    if (isStreaming) {
+      var _ = connection.getChannel().close();
+    } else {
+      writeFullResponse(HttpResponses.createError(error));
+    }
+  }
+
+  /** Returns the head of a chunked response, or throws if the client could not detect a cut. */
+  HttpResponse createStreamHead(CharSequence contentType) {
+    if (isHead || !version.equals(HttpVersion.HTTP_1_1)) {
+      throw Arguments.createError("A streamed result needs a GET request over HTTP/1.1");
+    }
+    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    head.headers().add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    HttpUtil.setTransferEncodingChunked(head, true);
+    HttpUtil.setKeepAlive(head, isKeepAlive);
+    return head;
+  }
+
+  /** Sends a copy of {@code bytes}. The future completes when the socket has accepted it. */
+  CompletableFuture<Void> writeChunk(HttpResponse head, ByteBuffer bytes) {
+    Channel channel = connection.getChannel();
+    ByteBuf chunk = channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);
+    var written = new CompletableFuture<Void>();
+
+    connection.execute(
+        () -> {
+          startStream(head);
+          Future<?> timeout =
+              channel
+                  .eventLoop()
+                  .schedule(
+                      () -> channel.close().isDone(), WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          connection.write(new DefaultHttpContent(chunk));
+          var _ =
+              channel
+                  .write(Unpooled.EMPTY_BUFFER)
+                  .addListener(outcome -> {
+                    timeout.cancel(false);
+                    var _ = outcome.isSuccess() ? written.complete(null) : written.cancel(false);
+                  });
+        },
+        () -> {
+          chunk.release();
+          written.cancel(false);
+        });
+    return written;
+  }
+
+  /** Sends each of {@code chunks} once the previous one has been accepted, and ends the stream. */
+  void sendChunks(HttpResponse head, Iterator<ByteBuffer> chunks) {
+    if (chunks.hasNext()) {
+      connection.whenComplete(
+          writeChunk(head, chunks.next()), _ -> sendChunks(head, chunks), _ -> {});
+    } else {
+      endStream(head);
+    }
+  }
+
+  void endStream(HttpResponse head) {
+    metrics.recordLatency(operation, startNanos, 1);
+    startStream(head);
+    writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  boolean isStreaming() {
+    return isStreaming;
+  }
+
+  void releaseResources() {
+    cleanups.forEach(Runnable::run);
+    cleanups.clear();
+  }
+
+  private void startStream(HttpResponse head) {
+    if (!isStreaming) {
+      isStreaming = true;
+      connection.write(head);
+    }
+  }
+
+  private void writeFullResponse(FullHttpResponse response) {
+    HttpUtil.setKeepAlive(response.headers(), version, isKeepAlive);
+    if (isHead) {
+      response.content().clear();
+    }
+    writeLastMessage(response);
+  }
+
+  private void writeLastMessage(LastHttpContent message) {
+    connection.write(message);
+    releaseResources();
+    if (!isKeepAlive) {
+      connection.closeAfterFlush();
+    }
+  }
+}

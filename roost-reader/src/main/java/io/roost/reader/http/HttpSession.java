@@ -1,0 +1,86 @@
+package io.roost.reader.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.roost.protocol.RoostException;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+import io.roost.server.HttpResponses;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection. It serves one request at a time, so responses are in order. */
+final class HttpSession implements Session {
+  private final HttpFrontEnd frontEnd;
+  private final Connection connection;
+  private @Nullable RequestDecoder decoder;
+  private @Nullable Exchange exchange;
+
+  HttpSession(HttpFrontEnd frontEnd, Connection connection) {
+    this.frontEnd = frontEnd;
+    this.connection = connection;
+    ChannelPipeline pipeline = connection.getChannel().pipeline();
+    pipeline.addBefore(pipeline.lastContext().name(), "http-encoder", new HttpResponseEncoder());
+  }
+
+  @Override
+  public void decode(ByteBuf input) {
+    while (!isBlocked() && input.isReadable() && connection.isWritable()) {
+      if (decoder == null) {
+        decoder = frontEnd.borrowDecoder();
+      }
+      ReceivedRequest request =
+          decoder.decodeRequest(
+              connection.getChannel().pipeline().lastContext(), input, this::sendContinue);
+      if (request == null) {
+        return;
+      }
+      frontEnd.returnDecoder(decoder, request);
+      decoder = null;
+      exchange = new Exchange(connection, frontEnd.services, request.head(), () -> exchange = null);
+      frontEnd.api.handleRequest(request, exchange);
+    }
+  }
+
+  private void sendContinue(HttpRequest head) {
+    if (HttpUtil.is100ContinueExpected(head)) {
+      connection.write(
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+    }
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return exchange != null;
+  }
+
+  @Override
+  public int getRetainedBytes() {
+    return decoder == null ? 0 : decoder.getRetainedBytes();
+  }
+
+  @Override
+  public void writeFatalError(RoostException error) {
+    frontEnd.services.requestMetrics().recordError(error);
+    if (exchange == null || !exchange.isStreaming()) {
+      FullHttpResponse response = HttpResponses.createError(error);
+      HttpUtil.setKeepAlive(response, false);
+      connection.write(response);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (exchange != null) {
+      exchange.releaseResources();
+    }
+  }
+}

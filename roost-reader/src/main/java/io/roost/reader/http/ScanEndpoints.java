@@ -1,0 +1,158 @@
+package io.roost.reader.http;
+
+import static io.roost.server.HttpResponses.writeVersions;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import io.roost.protocol.ResultPart;
+import io.roost.protocol.RoostException;
+import io.roost.query.scan.ExportFormat;
+import io.roost.query.scan.ResultCursor;
+import io.roost.query.version.RequestedVersions;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.RequestMetrics.Operation;
+import io.roost.server.HttpResponses;
+import io.roost.server.QueryParameters;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+
+/** The HTTP endpoints that evaluate an expression over an id range. */
+final class ScanEndpoints {
+  private static final int DEFAULT_PAGE_SIZE = 1000;
+  private static final int MAX_PAGE_SIZE = 1_000_000;
+
+  /** A page stays on the heap, at up to about two bytes an id, until its client has read it. */
+  private static final int MAX_BUFFERED_ID_COUNT = 3 * MAX_PAGE_SIZE;
+
+  private final ReaderServices services;
+  private final Semaphore bufferedIds = new Semaphore(MAX_BUFFERED_ID_COUNT);
+
+  ScanEndpoints(ReaderServices services) {
+    this.services = services;
+  }
+
+  void countMembers(QueryParameters parameters, Exchange exchange) {
+    var count = services.scans().countMembers(getExpression(parameters), getRange(parameters));
+    exchange.sendJson(
+        Operation.SCAN,
+        count,
+        (result, json) -> {
+          json.writeNumberProperty("count", result.value());
+          writeVersions(json, result.versions().toMap());
+        });
+  }
+
+  void splitMembers(QueryParameters parameters, Exchange exchange) {
+    IdRange range = getRange(parameters);
+    int partCount =
+        (int)
+            Arguments.parseDecimal("parts", parameters.getRequired("parts"), 1, Integer.MAX_VALUE);
+    var parts =
+        services
+            .scans()
+            .runScan(
+                getExpression(parameters),
+                RequestedVersions.NONE,
+                (scans, query) -> scans.split(query, range, partCount));
+    exchange.sendJson(
+        Operation.SCAN,
+        parts,
+        (result, json) -> {
+          json.writeArrayPropertyStart("parts");
+          for (ResultPart part : result.value()) {
+            json.writeStartObject();
+            json.writeNumberProperty("from", part.range().from());
+            json.writeNumberProperty("to", part.range().to());
+            json.writeNumberProperty("count", part.count());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          writeVersions(json, result.versions().toMap());
+        });
+  }
+
+  void listMembers(QueryParameters parameters, Exchange exchange) {
+    Expression expression = getExpression(parameters);
+    int limit = (int) parameters.getLong("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
+    IdRange requestedRange = getRange(parameters);
+    String cursorText = parameters.getOptional("cursor");
+    ResultCursor cursor = cursorText == null ? null : ResultCursor.decode(cursorText, expression);
+    IdRange range = cursor == null ? requestedRange : cursor.range();
+    RequestedVersions versions =
+        cursor == null
+            ? RequestedVersions.NONE
+            : RequestedVersions.exactly(
+                cursor.versions().stream().mapToLong(Long::longValue).toArray());
+    HttpResponse head = exchange.createStreamHead(HttpHeaderValues.APPLICATION_JSON);
+    if (!bufferedIds.tryAcquire(limit)) {
+      throw new RoostException(
+          ErrorCode.OVERLOADED,
+          "Pages in flight would exceed " + MAX_BUFFERED_ID_COUNT + " ids with limit=" + limit);
+    }
+    exchange.addCleanup(() -> bufferedIds.release(limit));
+    var page =
+        services
+            .scans()
+            .runScan(
+                expression, versions, (scans, query) -> scans.readMembers(query, range, limit));
+    exchange.awaitResult(
+        Operation.SCAN,
+        page,
+        result -> {
+          String nextCursor = ResultCursor.encodeNext(result.query(), range, result.value());
+          exchange.sendChunks(
+              head,
+              new MemberPageEncoder(
+                  result.value().iterator(), nextCursor, result.versions().toMap()));
+        });
+  }
+
+  void exportMembers(QueryParameters parameters, Exchange exchange) {
+    IdRange range = getRange(parameters);
+    String formatName = Objects.requireNonNullElse(parameters.getOptional("format"), "text");
+    ExportFormat format =
+        switch (formatName) {
+          case "text" -> ExportFormat.TEXT;
+          case "roaring" -> ExportFormat.ROARING;
+          default ->
+              throw Arguments.createError(
+                  "format must be text or roaring, got " + Arguments.quoteValue(formatName));
+        };
+    HttpResponse head =
+        exchange.createStreamHead(
+            format == ExportFormat.TEXT
+                ? HttpHeaderValues.TEXT_PLAIN
+                : HttpHeaderValues.APPLICATION_OCTET_STREAM);
+    var export =
+        services
+            .scans()
+            .runScan(
+                getExpression(parameters),
+                RequestedVersions.NONE,
+                (scans, query) -> {
+                  byte[] versions =
+                      HttpResponses.encodeObject(
+                          json -> query.getVersionsBySegment().forEach(json::writeNumberProperty));
+                  head.headers().add("Roost-Versions", new String(versions, UTF_8).strip());
+                  return scans.export(
+                      query, range, format, bytes -> exchange.writeChunk(head, bytes));
+                });
+    exchange.awaitResult(Operation.SCAN, export, _ -> exchange.endStream(head));
+  }
+
+  private Expression getExpression(QueryParameters parameters) {
+    return services.checks().prepare(parameters.getRequired("q")).getExpression();
+  }
+
+  private static IdRange getRange(QueryParameters parameters) {
+    return new IdRange(
+        parameters.getLong("from", 0, Ids.MAX_ID, 0),
+        parameters.getLong("to", 0, Ids.MAX_ID, Ids.MAX_ID));
+  }
+}

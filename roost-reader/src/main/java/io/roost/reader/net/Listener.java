@@ -1,0 +1,135 @@
+package io.roost.reader.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts connections on one port and bounds their number. */
+public final class Listener implements AutoCloseable {
+  /** This many connections over the limit live long enough to get a refusal with a retry hint. */
+  private static final int MAX_REFUSED_CONNECTIONS = 256;
+
+  private static final int REFUSED_CONNECTION_MILLIS = 1000;
+  private static final int MAX_READ_BYTES = 32 << 10;
+
+  /**
+   * The limits and the TLS identity of all connections.
+   *
+   * @param bufferBytesPerEventLoop see {@link BufferBudget}
+   */
+  public record Settings(
+      int maxConnections, long bufferBytesPerEventLoop, @Nullable SslContext tlsContext) {}
+
+  private record EventLoopState(BufferBudget budget, Session.Factory sessions) {}
+
+  private final Settings settings;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, EventLoopState> eventLoopStates = new ConcurrentHashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Channel serverChannel;
+
+  /** Binds {@code address}. Connections wait in the backlog until {@link #startAccepting}. */
+  public Listener(InetSocketAddress address, EventLoopGroup eventLoops, Settings settings) {
+    this.settings = settings;
+    this.eventLoops = eventLoops;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(Transports.getServerChannelClass())
+            .option(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES).maxMessagesPerRead(1))
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(
+                    Connection.MAX_UNSENT_BYTES / 2, Connection.MAX_UNSENT_BYTES))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    initializeConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "Cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+    serverChannel = binding.channel();
+  }
+
+  /** Starts serving, with one result of {@code sessionFactories} for each event loop. */
+  public void startAccepting(Supplier<Session.Factory> sessionFactories) {
+    for (EventExecutor eventLoop : eventLoops) {
+      var budget = new BufferBudget(settings.bufferBytesPerEventLoop());
+      eventLoopStates.put(eventLoop, new EventLoopState(budget, sessionFactories.get()));
+    }
+    serverChannel.config().setAutoRead(true);
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Stops accepting. Open connections close with their event loops. */
+  @Override
+  public void close() {
+    serverChannel.close().awaitUninterruptibly();
+  }
+
+  private void initializeConnection(SocketChannel channel) {
+    int excessCount = connectionCount.incrementAndGet() - settings.maxConnections();
+    var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (excessCount > MAX_REFUSED_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    if (settings.tlsContext() != null) {
+      channel.pipeline().addLast(settings.tlsContext().newHandler(channel.alloc()));
+    }
+    RoostException refusal =
+        excessCount <= 0
+            ? null
+            : new RoostException(
+                ErrorCode.OVERLOADED,
+                "The reader has reached its limit of " + settings.maxConnections() + " connections",
+                REFUSED_CONNECTION_MILLIS,
+                Map.of(),
+                null);
+    EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
+    var connection = new Connection(channel, state.budget(), state.sessions(), refusal);
+    channel.pipeline().addLast(connection);
+    if (refusal != null) {
+      connection.closeAfter(REFUSED_CONNECTION_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.roost.reader.net;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.RoostException;
+
+/** The protocol state of one connection. Only the connection's event loop calls it. */
+public interface Session {
+  /** Chooses the protocol of a new connection. */
+  interface Factory {
+    Session createSession(Connection connection, byte firstByte);
+  }
+
+  /**
+   * Consumes requests while {@link Connection#isWritable}. The connection offers the remaining
+   * bytes again after more input, a completed request or drained output.
+   *
+   * @throws RoostException if the framing is broken, which ends the connection
+   */
+  void decode(ByteBuf input);
+
+  /** Returns whether decoding must wait for a request in flight. */
+  boolean isBlocked();
+
+  /** Returns an estimate of the heap that partial requests and queued replies occupy. */
+  int getRetainedBytes();
+
+  /** Reports why the connection is about to close, if the protocol's state allows it. */
+  void writeFatalError(RoostException error);
+
+  /** Cancels the work in flight after the connection has closed. */
+  void close();
+}

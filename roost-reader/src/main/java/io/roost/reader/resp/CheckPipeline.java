@@ -1,0 +1,103 @@
+package io.roost.reader.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.Expression;
+import io.roost.protocol.Ids;
+import io.roost.query.check.CheckEngine;
+import io.roost.query.check.Checker;
+import io.roost.query.version.PreparedExpression;
+import io.roost.reader.net.Connection;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.RequestMetrics;
+import io.roost.reader.service.RequestMetrics.Operation;
+
+/**
+ * Collects the consecutive single-id checks of a pipeline and answers them together, so that their
+ * DRAM accesses overlap. Hits allocate nothing. One event loop owns an instance.
+ */
+final class CheckPipeline {
+  private static final int CAPACITY = 256;
+  private static final int MAX_ID_DIGITS = 10;
+  private static final String REPLY_TEMPLATE = ":0\r\n";
+
+  private final CheckEngine engine;
+  private final Checker checker;
+  private final RequestMetrics metrics;
+  private final PreparedExpression[] expressions = new PreparedExpression[CAPACITY];
+  private final int[] ids = new int[CAPACITY];
+  private final byte[] results = new byte[CAPACITY];
+  private final byte[] replyBytes = REPLY_TEMPLATE.repeat(CAPACITY).getBytes(UTF_8);
+  private int count;
+
+  CheckPipeline(ReaderServices services, Checker checker) {
+    this.engine = services.checks();
+    this.metrics = services.requestMetrics();
+    this.checker = checker;
+  }
+
+  /** Adds a command of the form {@code NAME expression id}, or throws {@code invalid_argument}. */
+  void addCheck(RespCommand command, Connection connection, ReplyQueue replies) {
+    expressions[count] =
+        engine.prepare(command.getBytes(), command.getOffset(1), command.getLength(1));
+    ids[count] = parseId(command, 2);
+    if (++count == CAPACITY) {
+      answerChecks(connection, replies);
+    }
+  }
+
+  /** Answers the checks added so far. Call it before any other reply is added. */
+  void answerChecks(Connection connection, ReplyQueue replies) {
+    int checkCount = count;
+    if (checkCount == 0) {
+      return;
+    }
+    count = 0;
+    long startNanos = System.nanoTime();
+    checker.checkAll(expressions, ids, checkCount, results);
+    int hitCount = replies.getSize() == 0 ? writeLeadingHits(connection, checkCount) : 0;
+    for (int index = hitCount; index < checkCount; index++) {
+      if (results[index] == Expression.UNKNOWN) {
+        replies.addPendingReply(
+            Operation.CHECK,
+            engine.check(expressions[index], ids[index]),
+            result -> RespEncoding.encodeInteger(result.members()[0] ? 1 : 0));
+      } else {
+        replies.addMember(results[index] == Expression.TRUE);
+        hitCount++;
+      }
+    }
+    metrics.recordLatency(Operation.CHECK, startNanos, hitCount);
+  }
+
+  private int writeLeadingHits(Connection connection, int checkCount) {
+    int index = 0;
+    for (; index < checkCount && results[index] != Expression.UNKNOWN; index++) {
+      replyBytes[REPLY_TEMPLATE.length() * index + 1] = (byte) ('0' + results[index]);
+    }
+    if (index > 0) {
+      connection.getOutput().writeBytes(replyBytes, 0, REPLY_TEMPLATE.length() * index);
+    }
+    return index;
+  }
+
+  /** Parses an id without allocating. Unusual text goes to {@link Ids}, which reports errors. */
+  static int parseId(RespCommand command, int argumentIndex) {
+    byte[] bytes = command.getBytes();
+    int offset = command.getOffset(argumentIndex);
+    int end = offset + command.getLength(argumentIndex);
+    while (end - offset > MAX_ID_DIGITS && bytes[offset] == '0') {
+      offset++;
+    }
+    long id = 0;
+    boolean isValid = end > offset && end - offset <= MAX_ID_DIGITS;
+    for (; isValid && offset < end; offset++) {
+      int digit = bytes[offset] - '0';
+      isValid = digit >= 0 && digit <= 9;
+      id = id * 10 + digit;
+    }
+    return isValid && id <= Ids.MAX_ID
+        ? (int) id
+        : Ids.parseId("id", command.getString(argumentIndex));
+  }
+}

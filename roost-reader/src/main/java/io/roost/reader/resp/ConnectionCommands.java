@@ -1,0 +1,132 @@
+package io.roost.reader.resp;
+
+import static io.roost.reader.resp.RespEncoding.encodeArray;
+import static io.roost.reader.resp.RespEncoding.encodeInteger;
+import static io.roost.reader.resp.RespEncoding.encodeLine;
+import static io.roost.reader.resp.RespEncoding.encodeMap;
+import static io.roost.reader.resp.RespEncoding.encodeString;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.server.AccessToken;
+import java.util.List;
+
+/** The commands that clients send on connecting, and the connection state that they set. */
+final class ConnectionCommands {
+  /** Clients select features by this version. It is the first that has {@code SINTERCARD}. */
+  private static final String REDIS_VERSION = "7.0.0";
+
+  private final AccessToken token;
+  private boolean isAuthenticated;
+  private int protocolVersion = 2;
+
+  ConnectionCommands(AccessToken token) {
+    this.token = token;
+    this.isAuthenticated = !token.isRequired();
+  }
+
+  boolean isAuthenticated() {
+    return isAuthenticated;
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
+  }
+
+  /** Returns the encoded reply to any command that is not a query. */
+  byte[] executeCommand(RespCommand command) {
+    String name = command.getKeyword(0);
+    if (!name.equals("AUTH") && !name.equals("HELLO")) {
+      requireAuthentication();
+    }
+    return switch (name) {
+      case "AUTH" -> {
+        command.checkArgumentCount(1, 2);
+        authenticate(command.getString(command.getArgumentCount() - 1));
+        yield encodeLine("+OK");
+      }
+      case "HELLO" -> executeHello(command);
+      case "PING", "ECHO" -> {
+        command.checkArgumentCount(name.equals("PING") ? 0 : 1, 1);
+        yield command.getArgumentCount() == 1
+            ? encodeLine("+PONG")
+            : encodeString(command.copyArgument(1));
+      }
+      case "SELECT" -> {
+        command.checkArgumentCount(1, 1);
+        Arguments.parseDecimal("the database index", command.getString(1), 0, 0);
+        yield encodeLine("+OK");
+      }
+      case "CLIENT" -> executeClient(command);
+      case "COMMAND" -> encodeArray();
+      case "READONLY" -> encodeLine("+OK");
+      case "INFO" ->
+          encodeString(
+              "# Server\r\nserver_name:roost\r\nredis_version:"
+                  + REDIS_VERSION
+                  + "\r\nredis_mode:standalone\r\nloading:0\r\n");
+      // Clients match the words "unknown command" to fall back from optional commands.
+      default ->
+          encodeLine(
+              "-ERR unknown command "
+                  + Arguments.quoteValue(name)
+                  + "; Roost is read-only and answers GETBIT, SISMEMBER, SMISMEMBER, SCARD, BITCOUNT, SINTERCARD, EXISTS, ROOST.CONTAINS and ROOST.COUNT");
+    };
+  }
+
+  private byte[] executeHello(RespCommand command) {
+    int argumentCount = command.getArgumentCount();
+    String version = argumentCount > 1 ? command.getString(1) : Integer.toString(protocolVersion);
+    if (!version.equals("2") && !version.equals("3")) {
+      return encodeLine("-NOPROTO unsupported protocol version " + Arguments.quoteValue(version));
+    }
+    for (int index = 2; index < argumentCount; ) {
+      String option = command.getKeyword(index);
+      if (option.equals("AUTH") && index + 2 < argumentCount) {
+        authenticate(command.getString(index + 2));
+        index += 3;
+      } else if (option.equals("SETNAME") && index + 1 < argumentCount) {
+        index += 2;
+      } else {
+        throw Arguments.createError(
+            "HELLO argument " + index + " must start 'AUTH user token' or 'SETNAME name'");
+      }
+    }
+    requireAuthentication();
+    protocolVersion = Integer.parseInt(version);
+    return encodeMap(
+        List.of(
+            encodeString("server"), encodeString("roost"),
+            encodeString("version"), encodeString(REDIS_VERSION),
+            encodeString("proto"), encodeInteger(protocolVersion),
+            encodeString("id"), encodeInteger(System.identityHashCode(this)),
+            encodeString("mode"), encodeString("standalone"),
+            encodeString("role"), encodeString("master"),
+            encodeString("modules"), encodeArray()),
+        protocolVersion);
+  }
+
+  private static byte[] executeClient(RespCommand command) {
+    command.checkArgumentCount(1, RespCommand.MAX_ARGUMENT_COUNT);
+    String subcommand = command.getKeyword(1);
+    return switch (subcommand) {
+      case "SETINFO", "SETNAME", "NO-EVICT", "NO-TOUCH", "CAPA" -> encodeLine("+OK");
+      default -> encodeLine("-ERR unknown subcommand " + Arguments.quoteValue(subcommand));
+    };
+  }
+
+  private void authenticate(String presented) {
+    if (!token.accepts(presented)) {
+      throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is wrong");
+    }
+    isAuthenticated = true;
+  }
+
+  private void requireAuthentication() {
+    if (!isAuthenticated) {
+      throw new RoostException(
+          ErrorCode.UNAUTHENTICATED, "Authentication required: send AUTH with the token");
+    }
+  }
+}

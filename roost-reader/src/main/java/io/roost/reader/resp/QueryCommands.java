@@ -1,0 +1,178 @@
+package io.roost.reader.resp;
+
+import static io.roost.reader.resp.RespEncoding.encodeInteger;
+import static io.roost.reader.resp.RespEncoding.encodeMembers;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
+import io.roost.query.check.CheckResult;
+import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.ResolvedVersions;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.RequestMetrics.Operation;
+import io.roost.reader.service.ScanRunner;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+
+/** The RESP queries that {@link CheckPipeline} does not answer. */
+final class QueryCommands {
+  private final ReaderServices services;
+
+  QueryCommands(ReaderServices services) {
+    this.services = services;
+  }
+
+  /** Starts a membership command, or returns false for any other command. */
+  boolean startCheck(RespCommand command, ReplyQueue replies, int protocolVersion) {
+    switch (command.getKeyword(0)) {
+      // CheckPipeline answers these unless the argument count is wrong.
+      case "GETBIT", "SISMEMBER" -> command.checkArgumentCount(2, 2);
+      case "SMISMEMBER" ->
+          replies.addPendingReply(
+              Operation.CHECK, checkIds(command), result -> encodeMembers(result.members()));
+      case "ROOST.CONTAINS" ->
+          replies.addPendingReply(
+              Operation.CHECK,
+              checkIds(command),
+              result ->
+                  appendVersions(
+                      encodeMembers(result.members()), result.versions(), protocolVersion));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Starts a counting command, or returns false for any other command. */
+  boolean startScan(RespCommand command, ReplyQueue replies, int protocolVersion) {
+    switch (command.getKeyword(0)) {
+      case "SCARD" ->
+          replies.addPendingReply(
+              Operation.SCAN, countMembers(command, 1), count -> encodeInteger(count.value()));
+      case "BITCOUNT" ->
+          replies.addPendingReply(
+              Operation.SCAN, countMembers(command, 4), count -> encodeInteger(count.value()));
+      case "ROOST.COUNT" ->
+          replies.addPendingReply(
+              Operation.SCAN,
+              countMembers(command, 1),
+              count ->
+                  appendVersions(encodeInteger(count.value()), count.versions(), protocolVersion));
+      case "SINTERCARD" -> startIntersection(command, replies);
+      case "EXISTS" ->
+          replies.addPendingReply(
+              Operation.OTHER, countExistingKeys(command), RespEncoding::encodeInteger);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private PreparedExpression prepareKey(RespCommand command, int index) {
+    return services
+        .checks()
+        .prepare(command.getBytes(), command.getOffset(index), command.getLength(index));
+  }
+
+  private CompletableFuture<CheckResult> checkIds(RespCommand command) {
+    command.checkArgumentCount(2, 1 + Ids.MAX_BATCH_SIZE);
+    int[] ids = new int[command.getArgumentCount() - 2];
+    Arrays.setAll(ids, index -> CheckPipeline.parseId(command, index + 2));
+    return services.checks().check(prepareKey(command, 1), ids);
+  }
+
+  private CompletableFuture<ScanRunner.Result<Long>> countMembers(
+      RespCommand command, int maxArgumentCount) {
+    command.checkArgumentCount(1, maxArgumentCount);
+    IdRange range = command.getArgumentCount() == 2 ? IdRange.ALL : parseBitRange(command);
+    return services.scans().countMembers(prepareKey(command, 1).getExpression(), range);
+  }
+
+  /** Parses {@code start end [BYTE|BIT]}. A set has no length, so the only negative index is -1. */
+  private static IdRange parseBitRange(RespCommand command) {
+    command.checkArgumentCount(3, 4);
+    String unit = command.getArgumentCount() == 5 ? command.getKeyword(4) : "BYTE";
+    int idsPerUnit =
+        switch (unit) {
+          case "BYTE" -> Byte.SIZE;
+          case "BIT" -> 1;
+          default ->
+              throw Arguments.createError(
+                  "the unit must be BYTE or BIT, got " + Arguments.quoteValue(unit));
+        };
+    long maxIndex = Ids.MAX_ID / idsPerUnit;
+    long start = Arguments.parseDecimal("start", command.getString(2), 0, maxIndex);
+    String endText = command.getString(3);
+    long end =
+        endText.equals("-1") ? maxIndex : Arguments.parseDecimal("end", endText, start, maxIndex);
+    return new IdRange(start * idsPerUnit, (end + 1) * idsPerUnit - 1);
+  }
+
+  private void startIntersection(RespCommand command, ReplyQueue replies) {
+    command.checkArgumentCount(2, Expression.MAX_OPERANDS + 3);
+    int keysEnd =
+        2
+            + (int)
+                Arguments.parseDecimal(
+                    "numkeys", command.getString(1), 1, command.getArgumentCount() - 2);
+    boolean hasLimit =
+        keysEnd + 2 == command.getArgumentCount() && command.getKeyword(keysEnd).equals("LIMIT");
+    if (!hasLimit && keysEnd != command.getArgumentCount()) {
+      throw Arguments.createError("only 'LIMIT count' may follow the keys of SINTERCARD");
+    }
+    long limit =
+        hasLimit
+            ? Arguments.parseDecimal("LIMIT", command.getString(keysEnd + 1), 0, Long.MAX_VALUE)
+            : 0;
+    var text = new StringJoiner(") AND (", "(", ")");
+    for (int index = 2; index < keysEnd; index++) {
+      // Parsing each key alone keeps an unbalanced parenthesis from spanning two keys.
+      text.add(prepareKey(command, index).getExpression().getText());
+    }
+    replies.addPendingReply(
+        Operation.SCAN,
+        services.scans().countMembers(Expression.parse(text.toString()), IdRange.ALL),
+        count -> encodeInteger(limit == 0 ? count.value() : Math.min(limit, count.value())));
+  }
+
+  /** A key exists if all its segments do. A check of no ids resolves them without reading data. */
+  private CompletableFuture<Long> countExistingKeys(RespCommand command) {
+    command.checkArgumentCount(1, Expression.MAX_OPERANDS);
+    CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
+    for (int index = 1; index < command.getArgumentCount(); index++) {
+      CompletableFuture<Long> existing =
+          services
+              .checks()
+              .check(prepareKey(command, index))
+              .handle((_, failure) -> {
+                if (failure != null
+                    && RoostException.from(failure).getCode() != ErrorCode.SEGMENT_NOT_FOUND) {
+                  throw RoostException.from(failure);
+                }
+                return failure == null ? 1L : 0L;
+              });
+      total = total.thenCombine(existing, Long::sum);
+    }
+    return total;
+  }
+
+  private static byte[] appendVersions(
+      byte[] answer, ResolvedVersions versions, int protocolVersion) {
+    List<byte[]> entries = new ArrayList<>();
+    for (SegmentVersion version : versions.toList()) {
+      entries.add(RespEncoding.encodeString(version.segment()));
+      entries.add(encodeInteger(version.version()));
+    }
+    return RespEncoding.encodeArray(answer, RespEncoding.encodeMap(entries, protocolVersion));
+  }
+}

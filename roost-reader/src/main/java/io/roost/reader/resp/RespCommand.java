@@ -1,0 +1,152 @@
+package io.roost.reader.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** A reusable view of one RESP command, an array of bulk strings, over the bytes that hold it. */
+final class RespCommand {
+  static final int MAX_ARGUMENT_COUNT = 16_384;
+  static final int MAX_COMMAND_BYTES = 384 << 10;
+
+  private static final int INCOMPLETE = -1;
+  private static final int MAX_LENGTH_DIGITS = 9;
+
+  private byte[] bytes = new byte[0];
+  private int[] offsets = new int[8];
+  private int[] lengths = new int[8];
+  private int argumentCount;
+  private int position;
+
+  /**
+   * Parses the command at {@code start}, and returns false if it does not end before {@code limit}.
+   *
+   * @throws RoostException {@code invalid_argument} for malformed or oversized input
+   */
+  boolean parse(byte[] source, int start, int limit) {
+    bytes = source;
+    position = start;
+    // `redis-cli --pipe` sends an empty line before its last command.
+    if (position < limit && source[position] == '\r') {
+      position += 2;
+    }
+    int count = parseLength('*', limit);
+    if (count == INCOMPLETE) {
+      return false;
+    }
+    if (count == 0 || count > MAX_ARGUMENT_COUNT) {
+      throw createError("a command needs 1 to " + MAX_ARGUMENT_COUNT + " arguments, not " + count);
+    }
+    if (count > offsets.length) {
+      offsets = new int[count];
+      lengths = new int[count];
+    }
+    for (int index = 0; index < count; index++) {
+      int length = parseLength('$', limit);
+      if (length == INCOMPLETE) {
+        return false;
+      }
+      int end = position + length;
+      if (end - start > MAX_COMMAND_BYTES) {
+        throw createError("the command exceeds " + MAX_COMMAND_BYTES + " bytes");
+      }
+      if (end + 2 > limit) {
+        return false;
+      }
+      if (source[end] != '\r' || source[end + 1] != '\n') {
+        throw createError("argument " + index + " does not end after " + length + " bytes");
+      }
+      offsets[index] = position;
+      lengths[index] = length;
+      position = end + 2;
+    }
+    argumentCount = count;
+    return true;
+  }
+
+  private int parseLength(char marker, int limit) {
+    byte[] source = bytes;
+    int start = position;
+    if (start >= limit) {
+      return INCOMPLETE;
+    }
+    if (source[start] != marker) {
+      throw createError("expected '" + marker + "', but found byte " + (source[start] & 0xFF));
+    }
+    int value = 0;
+    for (int index = start + 1; index + 1 < limit; index++) {
+      int digit = source[index] - '0';
+      if (digit >= 0 && digit <= 9 && index - start <= MAX_LENGTH_DIGITS) {
+        value = value * 10 + digit;
+      } else if (source[index] == '\r' && source[index + 1] == '\n' && index > start + 1) {
+        position = index + 2;
+        return value;
+      } else {
+        throw createError("the length after '" + marker + "' is malformed");
+      }
+    }
+    return INCOMPLETE;
+  }
+
+  private static RoostException createError(String reason) {
+    return new RoostException(ErrorCode.INVALID_ARGUMENT, "Protocol error: " + reason);
+  }
+
+  /** Returns the offset after the command. */
+  int getEnd() {
+    return position;
+  }
+
+  /** Returns the number of arguments. Argument 0 is the command's name. */
+  int getArgumentCount() {
+    return argumentCount;
+  }
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getOffset(int index) {
+    return offsets[index];
+  }
+
+  int getLength(int index) {
+    return lengths[index];
+  }
+
+  byte[] copyArgument(int index) {
+    return Arrays.copyOfRange(bytes, offsets[index], offsets[index] + lengths[index]);
+  }
+
+  String getString(int index) {
+    return new String(bytes, offsets[index], lengths[index], UTF_8);
+  }
+
+  /** Returns an argument in upper case. */
+  String getKeyword(int index) {
+    return getString(index).toUpperCase(Locale.ROOT);
+  }
+
+  /** Throws {@code invalid_argument} unless {@code minimum..maximum} arguments follow the name. */
+  void checkArgumentCount(int minimum, int maximum) {
+    Arguments.checkRange(
+        "the number of arguments of " + getKeyword(0), argumentCount - 1, minimum, maximum);
+  }
+
+  /** Returns whether the name equals {@code lowerCaseLetters} in any letter case. */
+  boolean hasName(byte[] lowerCaseLetters) {
+    if (lengths[0] != lowerCaseLetters.length) {
+      return false;
+    }
+    int offset = offsets[0];
+    int difference = 0;
+    for (int index = 0; index < lowerCaseLetters.length; index++) {
+      difference |= (bytes[offset + index] | 0x20) ^ lowerCaseLetters[index];
+    }
+    return difference == 0;
+  }
+}

@@ -1,0 +1,66 @@
+package io.roost.reader.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+
+/** Encodes RESP values. */
+final class RespEncoding {
+  private RespEncoding() {}
+
+  static byte[] encodeLine(String line) {
+    return (line + "\r\n").getBytes(UTF_8);
+  }
+
+  static byte[] encodeInteger(long value) {
+    return encodeLine(":" + value);
+  }
+
+  static byte[] encodeString(String text) {
+    return encodeString(text.getBytes(UTF_8));
+  }
+
+  static byte[] encodeString(byte[] bytes) {
+    return concatenate("$" + bytes.length, List.of(bytes, encodeLine("")));
+  }
+
+  static byte[] encodeArray(byte[]... elements) {
+    return concatenate("*" + elements.length, List.of(elements));
+  }
+
+  /** Encodes alternating keys and values: as a map in RESP3, and as a flat array in RESP2. */
+  static byte[] encodeMap(List<byte[]> keysAndValues, int protocolVersion) {
+    int size = keysAndValues.size();
+    return concatenate(protocolVersion == 3 ? "%" + (size / 2) : "*" + size, keysAndValues);
+  }
+
+  static byte[] encodeMembers(boolean[] members) {
+    var lines = new StringBuilder(4 * members.length + 8).append('*').append(members.length);
+    for (boolean member : members) {
+      lines.append(member ? "\r\n:1" : "\r\n:0");
+    }
+    return encodeLine(lines.toString());
+  }
+
+  /** Encodes an error under the prefix that makes clients raise their matching exception type. */
+  static byte[] encodeError(RoostException error) {
+    ErrorCode code = error.getCode();
+    String prefix =
+        code.isRetryable()
+            ? "-TRYAGAIN "
+            : code == ErrorCode.UNAUTHENTICATED ? "-NOAUTH " : "-ERR ";
+    String hint = code.isRetryable() ? " retry_after_ms=" + error.getRetryAfterMillis() : "";
+    String message = error.getMessage().replace('\r', ' ').replace('\n', ' ');
+    return encodeLine(prefix + code.getWireName() + hint + ": " + message);
+  }
+
+  private static byte[] concatenate(String header, List<byte[]> elements) {
+    var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(encodeLine(header));
+    elements.forEach(bytes::writeBytes);
+    return bytes.toByteArray();
+  }
+}

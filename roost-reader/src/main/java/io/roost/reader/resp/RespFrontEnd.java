@@ -1,0 +1,35 @@
+package io.roost.reader.resp;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.query.check.Checker;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+import io.roost.reader.service.ReaderServices;
+
+/** The scratch state that the RESP connections of one event loop share. */
+public final class RespFrontEnd {
+  final ReaderServices services;
+  final RespCommand command = new RespCommand();
+  final CheckPipeline pipeline;
+  final QueryCommands queries;
+  private byte[] inputCopy = new byte[0];
+
+  public RespFrontEnd(ReaderServices services, Checker checker) {
+    this.services = services;
+    this.pipeline = new CheckPipeline(services, checker);
+    this.queries = new QueryCommands(services);
+  }
+
+  public Session createSession(Connection connection) {
+    return new RespSession(this, connection);
+  }
+
+  /** Returns an array that starts with the readable bytes of {@code input}, until the next call. */
+  byte[] copyInput(ByteBuf input) {
+    if (inputCopy.length < input.readableBytes()) {
+      inputCopy = new byte[2 * Integer.highestOneBit(input.readableBytes())];
+    }
+    input.getBytes(input.readerIndex(), inputCopy, 0, input.readableBytes());
+    return inputCopy;
+  }
+}

@@ -1,0 +1,117 @@
+package io.roost.reader.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.RoostException;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+
+/** Decodes and dispatches the commands of one RESP connection. */
+final class RespSession implements Session {
+  private static final int MAX_QUEUED_REPLIES = 1024;
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+  private static final byte[] GETBIT = "getbit".getBytes(UTF_8);
+  private static final byte[] SISMEMBER = "sismember".getBytes(UTF_8);
+
+  private final RespFrontEnd frontEnd;
+  private final Connection connection;
+  private final ReplyQueue replies;
+  private final ConnectionCommands connectionCommands;
+
+  /** Misses of one pipeline overlap. Its scans run one at a time, or most would be refused. */
+  private boolean hasQueuedScan;
+
+  RespSession(RespFrontEnd frontEnd, Connection connection) {
+    this.frontEnd = frontEnd;
+    this.connection = connection;
+    this.replies = new ReplyQueue(connection, frontEnd.services.requestMetrics());
+    this.connectionCommands = new ConnectionCommands(frontEnd.services.token());
+  }
+
+  @Override
+  public void decode(ByteBuf input) {
+    if (isBlocked()) {
+      return;
+    }
+    hasQueuedScan = false;
+    RespCommand command = frontEnd.command;
+    byte[] bytes = frontEnd.copyInput(input);
+    int length = input.readableBytes();
+    int position = 0;
+    try {
+      while (command.parse(bytes, position, length) && executeCommand(command)) {
+        position = command.getEnd();
+        if (isBlocked() || !connection.isWritable()) {
+          break;
+        }
+      }
+    } finally {
+      input.skipBytes(position);
+      frontEnd.pipeline.answerChecks(connection, replies);
+    }
+  }
+
+  /** Returns false if the command must be offered again after the queued replies are written. */
+  private boolean executeCommand(RespCommand command) {
+    try {
+      if (command.getArgumentCount() == 3
+          && connectionCommands.isAuthenticated()
+          && (command.hasName(GETBIT) || command.hasName(SISMEMBER))) {
+        frontEnd.pipeline.addCheck(command, connection, replies);
+        return true;
+      }
+      return executeOtherCommand(command);
+    } catch (RoostException error) {
+      frontEnd.pipeline.answerChecks(connection, replies);
+      replies.addError(error);
+      return true;
+    }
+  }
+
+  private boolean executeOtherCommand(RespCommand command) {
+    frontEnd.pipeline.answerChecks(connection, replies);
+    if (command.getKeyword(0).equals("QUIT")) {
+      if (replies.getSize() == 0) {
+        replies.addReply(RespEncoding.encodeLine("+OK"));
+        connection.closeAfterFlush();
+      }
+      return false;
+    }
+    boolean isAuthenticated = connectionCommands.isAuthenticated();
+    int protocolVersion = connectionCommands.getProtocolVersion();
+    if (isAuthenticated && frontEnd.queries.startScan(command, replies, protocolVersion)) {
+      hasQueuedScan = true;
+    } else if (!isAuthenticated
+        || !frontEnd.queries.startCheck(command, replies, protocolVersion)) {
+      replies.addReply(connectionCommands.executeCommand(command));
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isBlocked() {
+    int size = replies.getSize();
+    return size > 0
+        && (hasQueuedScan
+            || size >= MAX_QUEUED_REPLIES
+            || replies.getRetainedBytes() >= MAX_QUEUED_BYTES);
+  }
+
+  @Override
+  public int getRetainedBytes() {
+    return replies.getRetainedBytes();
+  }
+
+  /** The client reads the error as the reply to its oldest unanswered command. */
+  @Override
+  public void writeFatalError(RoostException error) {
+    frontEnd.services.requestMetrics().recordError(error);
+    connection.getOutput().writeBytes(RespEncoding.encodeError(error));
+  }
+
+  @Override
+  public void close() {
+    replies.cancelAll();
+  }
+}

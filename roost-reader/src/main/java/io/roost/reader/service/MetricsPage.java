@@ -1,0 +1,134 @@
+package io.roost.reader.service;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.roost.query.cache.CacheStatistics;
+import io.roost.query.check.CheckStatistics;
+import io.roost.query.fetch.FetchStatistics;
+import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.query.memory.ResidentMemory;
+import io.roost.query.scan.ScanStatistics;
+import io.roost.query.version.VersionStatistics;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** One scrape of {@code /metrics}. */
+final class MetricsPage {
+  private final List<MetricSnapshot> snapshots;
+
+  MetricsPage(List<MetricSnapshot> initialSnapshots) {
+    snapshots = new ArrayList<>(initialSnapshots);
+  }
+
+  void addStatistics(ReaderStatistics statistics) {
+    CacheStatistics cache = statistics.cache();
+    addCounter("roost_cache_hits", "Probes answered from the cache", cache.hitCount());
+    addCounter("roost_cache_misses", "Probes that waited for the store", cache.missCount());
+    addCounter("roost_cache_evictions", "Pages evicted", cache.evictionCount());
+    addCounter("roost_cache_prefetched_bytes", "Bytes prefetched", cache.prefetchedBytes());
+    addGauge("roost_cache_used_bytes", "Cached data", cache.cachedBytes());
+    addGauge("roost_cache_capacity_bytes", "Memory for cached data", cache.capacityBytes());
+    addGauge("roost_cache_metadata_bytes", "Heap of the cache's index", cache.metadataBytes());
+
+    VersionStatistics versions = statistics.versions();
+    addGauge("roost_segments", "Segments in the catalog", versions.segmentCount());
+    addGauge(
+        "roost_freshness_age_seconds",
+        "Age of the last poll that confirmed the catalog",
+        versions.freshnessMillis() / 1e3);
+    addCounter("roost_catalog_poll_failures", "Failed polls", versions.pollFailureCount());
+    addCounter("roost_pointer_reads", "Pointer reads for requests", versions.pointerReadCount());
+
+    addFetchStatistics(statistics.fetches());
+
+    CheckStatistics checks = statistics.checks();
+    addCounter("roost_peer_requests", "Checks sent to peers", checks.peerRequestCount());
+    addCounter("roost_peer_failures", "Failed checks sent to peers", checks.peerFailureCount());
+    addGauge("roost_checks_pending_bytes", "Heap of waiting checks", checks.pendingBytes());
+
+    ScanStatistics scans = statistics.scans();
+    addGauge("roost_scans_active", "Scans that are running", scans.activeCount());
+    addGauge("roost_scans_queued", "Scans that wait for admission", scans.queuedCount());
+    addGauge("roost_scans_reserved_bytes", "Memory that scans hold", scans.reservedBytes());
+    addCounter("roost_scans_refused", "Scans refused as overloaded", scans.refusedCount());
+    addGauge("roost_connections", "Open inbound connections", statistics.connectionCount());
+  }
+
+  private void addFetchStatistics(FetchStatistics fetches) {
+    for (FetchStatistics.Counter counter : FetchStatistics.Counter.values()) {
+      String name = counter.name().toLowerCase(Locale.ROOT);
+      var snapshot =
+          CounterSnapshot.builder()
+              .name("roost_store_" + name)
+              .help("Data reads: " + name.replace('_', ' '));
+      for (RangeFetcher.Priority priority : RangeFetcher.Priority.values()) {
+        snapshot.dataPoint(
+            CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(Labels.of("priority", priority.name().toLowerCase(Locale.ROOT)))
+                .value((double) fetches.getCount(priority, counter))
+                .build());
+      }
+      snapshots.add(snapshot.build());
+    }
+    addGauge("roost_store_in_flight", "Data reads in flight", fetches.inFlightCount());
+    addGauge("roost_store_queued", "Data reads that wait", fetches.queuedCount());
+    addGauge("roost_store_buffer_bytes", "Fetch buffers in use", fetches.usedBufferBytes());
+  }
+
+  void addProcessMetrics(MemoryPlan memory) {
+    ProcessHandle process = ProcessHandle.current();
+    ResidentMemory resident = ResidentMemory.read(process);
+    Runtime runtime = Runtime.getRuntime();
+    addGauge("roost_memory_limit_bytes", "The value of --memory-limit", memory.limitBytes());
+    addGauge("roost_memory_resident_bytes", "Resident set size", resident.currentBytes());
+    addGauge("roost_memory_peak_resident_bytes", "Peak resident set size", resident.peakBytes());
+    addGauge(
+        "roost_memory_heap_used_bytes",
+        "Java heap in use, including garbage",
+        runtime.totalMemory() - runtime.freeMemory());
+    Duration cpuTime = process.info().totalCpuDuration().orElse(Duration.ZERO);
+    addCounter("process_cpu_seconds", "User and system CPU time", cpuTime.toNanos() / 1e9);
+  }
+
+  void addGauge(String name, String help, Number value) {
+    snapshots.add(
+        GaugeSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(
+                GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.doubleValue()).build())
+            .build());
+  }
+
+  private void addCounter(String name, String help, Number value) {
+    snapshots.add(
+        CounterSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .value(value.doubleValue())
+                    .build())
+            .build());
+  }
+
+  byte[] render() {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(snapshots));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return text.toByteArray();
+  }
+}

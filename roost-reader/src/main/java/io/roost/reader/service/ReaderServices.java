@@ -1,0 +1,23 @@
+package io.roost.reader.service;
+
+import io.roost.query.check.CheckEngine;
+import io.roost.query.version.VersionResolver;
+import io.roost.reader.cluster.Cluster;
+import io.roost.server.AccessToken;
+import java.util.concurrent.Executor;
+
+/**
+ * The components that front ends call.
+ *
+ * @param background runs work that is too slow for an event loop; it throws {@code overloaded} when
+ *     its queue is full
+ */
+public record ReaderServices(
+    VersionResolver resolver,
+    CheckEngine checks,
+    ScanRunner scans,
+    Cluster cluster,
+    AccessToken token,
+    RequestMetrics requestMetrics,
+    ReaderMonitor monitor,
+    Executor background) {}

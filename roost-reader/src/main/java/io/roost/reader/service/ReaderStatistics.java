@@ -1,0 +1,16 @@
+package io.roost.reader.service;
+
+import io.roost.query.cache.CacheStatistics;
+import io.roost.query.check.CheckStatistics;
+import io.roost.query.fetch.FetchStatistics;
+import io.roost.query.scan.ScanStatistics;
+import io.roost.query.version.VersionStatistics;
+
+/** A snapshot of the counters of a reader's components. */
+public record ReaderStatistics(
+    CacheStatistics cache,
+    VersionStatistics versions,
+    CheckStatistics checks,
+    FetchStatistics fetches,
+    ScanStatistics scans,
+    int connectionCount) {}

@@ -1,0 +1,51 @@
+package io.roost.reader.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
+import io.roost.protocol.wire.ReplyWriter;
+import io.roost.protocol.wire.RequestFrame;
+import io.roost.query.check.Checker;
+import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.RequestedVersions;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+import io.roost.reader.service.ReaderServices;
+
+/** The scratch state that the native connections of one event loop share. */
+public final class NativeFrontEnd {
+  final ReaderServices services;
+  final Checker checker;
+  final ReplyWriter replies;
+  final RequestFrame frame = new RequestFrame();
+  final int[] singleId = new int[1];
+
+  private final byte[] expressionBytes = new byte[Expression.MAX_LENGTH];
+  private final long[] versions = new long[Expression.MAX_OPERANDS];
+  private final RequestedVersions exactVersions = RequestedVersions.exactly(versions);
+  private final RequestedVersions minimumVersions = RequestedVersions.atLeast(versions);
+
+  public NativeFrontEnd(ReaderServices services, Checker checker) {
+    this.services = services;
+    this.checker = checker;
+    this.replies = new ReplyWriter(() -> services.cluster().getPlacement().getMemberListHash());
+  }
+
+  public Session createSession(Connection connection) {
+    return new NativeSession(this, connection);
+  }
+
+  /** Returns the expression of the current frame, which lies in {@code input}. */
+  PreparedExpression prepareExpression(ByteBuf input) {
+    input.getBytes(frame.getExpressionOffset(), expressionBytes, 0, frame.getExpressionLength());
+    return services.checks().prepare(expressionBytes, 0, frame.getExpressionLength());
+  }
+
+  /** Returns the versions of the current frame, valid until the next call. */
+  RequestedVersions readVersions(PreparedExpression prepared) {
+    for (int index = 0; index < prepared.getExpression().getSegmentCount(); index++) {
+      versions[index] = Arguments.checkRange("version", frame.getVersion(index), 0, Long.MAX_VALUE);
+    }
+    return frame.hasExactVersions() ? exactVersions : minimumVersions;
+  }
+}

@@ -1,0 +1,270 @@
+package io.roost.reader.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.FrameType;
+import io.roost.protocol.wire.ReplyWriter;
+import io.roost.protocol.wire.RequestFrame;
+import io.roost.query.check.CheckResult;
+import io.roost.query.check.Checker;
+import io.roost.query.scan.ScanQuery;
+import io.roost.query.scan.ScanService;
+import io.roost.query.version.PreparedExpression;
+import io.roost.reader.net.Connection;
+import io.roost.reader.net.Session;
+import io.roost.reader.service.ReaderServices;
+import io.roost.reader.service.RequestMetrics.Operation;
+import io.roost.reader.service.ScanRunner;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * One native connection. Replies are out of order, so it never stops decoding for a slow request:
+ * the budgets behind it refuse excess work, and a PING is always answered at once.
+ */
+final class NativeSession implements Session {
+  /** Larger pages would let a few result iterators fill the connection buffer budget. */
+  private static final int MAX_PAGE_BYTES = 512 << 10;
+
+  private final NativeFrontEnd frontEnd;
+  private final Connection connection;
+  private final ReaderServices services;
+  private final ReplyWriter replies;
+  private final Map<Integer, Future<?>> scansByRequestId = new HashMap<>();
+  private boolean isAuthenticated;
+  private long decodeStartNanos;
+  private int hitCount;
+
+  NativeSession(NativeFrontEnd frontEnd, Connection connection) {
+    this.frontEnd = frontEnd;
+    this.connection = connection;
+    this.services = frontEnd.services;
+    this.replies = frontEnd.replies;
+  }
+
+  @Override
+  public void decode(ByteBuf input) {
+    RequestFrame frame = frontEnd.frame;
+    decodeStartNanos = System.nanoTime();
+    hitCount = 0;
+    while (connection.isWritable() && frame.readFrom(input)) {
+      if (!isAuthenticated) {
+        authenticate(frame);
+        continue;
+      }
+      try {
+        frame.validatePayload();
+        handleRequest(frame, input);
+      } catch (RoostException error) {
+        writeError(frame.getRequestId(), error);
+      }
+    }
+    if (hitCount > 0) {
+      services.requestMetrics().recordLatency(Operation.CHECK, decodeStartNanos, hitCount);
+    }
+  }
+
+  private void authenticate(RequestFrame frame) {
+    if (frame.getType() != FrameType.HELLO) {
+      throw new RoostException(
+          ErrorCode.UNAUTHENTICATED, "The first frame must be HELLO, got " + frame.getType());
+    }
+    frame.validatePayload();
+    if (!services.token().accepts(frame.getToken())) {
+      throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
+    }
+    isAuthenticated = true;
+    replies.writeEmpty(connection.getOutput(), frame.getRequestId());
+  }
+
+  private void handleRequest(RequestFrame frame, ByteBuf input) {
+    int requestId = frame.getRequestId();
+    switch (frame.getType()) {
+      case CONTAINS -> checkIds(frame, frontEnd.prepareExpression(input));
+      case EXPLAIN -> explainId(frame, frontEnd.prepareExpression(input));
+      case COUNT -> countRanges(frame, frontEnd.prepareExpression(input));
+      case PAGE -> readPage(frame, frontEnd.prepareExpression(input));
+      case SPLIT -> splitRange(frame, frontEnd.prepareExpression(input));
+      case PING -> replies.writeEmpty(connection.getOutput(), requestId);
+      case CANCEL -> cancelScan(requestId);
+      case MEMBER_LIST ->
+          replies.writeMemberList(
+              connection.getOutput(), requestId, services.cluster().getPlacement().getMembers());
+      case STATUS ->
+          replyLater(
+              requestId,
+              Operation.OTHER,
+              CompletableFuture.supplyAsync(services.monitor()::getStatus, services.background()),
+              (output, status) -> replies.writeStatus(output, requestId, status));
+      case PEER_MESSAGE ->
+          replyLater(
+              requestId,
+              Operation.OTHER,
+              services.cluster().handlePeerMessage(frame.copyPeerMessage()),
+              (output, message) -> replies.writePeerMessage(output, requestId, message));
+      case HELLO, REPLY, ERROR ->
+          throw Arguments.createError("frame type " + frame.getType() + " is not a request");
+    }
+  }
+
+  private void checkIds(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    int[] ids = frontEnd.singleId;
+    if (frame.getIdCount() == 1) {
+      ids[0] = frame.getId(0);
+    } else {
+      ids = frame.copyIds();
+    }
+    Checker checker = frontEnd.checker;
+    CompletableFuture<CheckResult> pending =
+        checker.check(
+            prepared,
+            frontEnd.readVersions(prepared),
+            ids,
+            ids.length,
+            frame.isForwardingAllowed());
+    if (pending != null) {
+      replyLater(
+          requestId,
+          Operation.CHECK,
+          pending,
+          (output, result) ->
+              replies.writeContains(output, requestId, result.versions(), result.members()));
+      return;
+    }
+    hitCount++;
+    if (ids.length == 1) {
+      replies.writeContains(
+          connection.getOutput(), requestId, checker.getVersions(), checker.getMembers()[0]);
+    } else {
+      replies.writeContains(
+          connection.getOutput(),
+          requestId,
+          checker.getVersions(),
+          Arrays.copyOf(checker.getMembers(), ids.length));
+    }
+  }
+
+  private void explainId(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    replyLater(
+        requestId,
+        Operation.OTHER,
+        services.checks().explain(prepared, frontEnd.readVersions(prepared), frame.getId(0)),
+        (output, result) ->
+            replies.writeExplain(
+                output, requestId, result.versions(), result.member(), result.segmentMembers()));
+  }
+
+  private void countRanges(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    List<IdRange> ranges = frame.getRanges();
+    boolean mayForward = frame.isForwardingAllowed();
+    startScan(
+        requestId,
+        prepared,
+        (scans, query) -> scans.countRanges(query, ranges, mayForward),
+        (output, result) ->
+            replies.writeCount(output, requestId, result.versions(), result.value()));
+  }
+
+  private void readPage(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    IdRange range = frame.getRange();
+    int maxIds = frame.getLimit();
+    int maxBytes = Math.min(frame.getMaxBytes(), MAX_PAGE_BYTES);
+    startScan(
+        requestId,
+        prepared,
+        (scans, query) -> scans.readPage(query, range, maxIds, maxBytes),
+        (output, result) ->
+            replies.writePage(output, requestId, result.versions(), result.value()));
+  }
+
+  private void splitRange(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    IdRange range = frame.getRange();
+    int partCount = frame.getLimit();
+    startScan(
+        requestId,
+        prepared,
+        (scans, query) -> scans.split(query, range, partCount),
+        (output, result) ->
+            replies.writeSplit(output, requestId, result.versions(), result.value()));
+  }
+
+  private <T> void startScan(
+      int requestId,
+      PreparedExpression prepared,
+      BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan,
+      BiConsumer<ByteBuf, ScanRunner.Result<T>> replyWriter) {
+    var work =
+        services.scans().runScan(prepared.getExpression(), frontEnd.readVersions(prepared), scan);
+    scansByRequestId.put(requestId, work);
+    connection.whenComplete(
+        work,
+        _ -> scansByRequestId.remove(requestId, work),
+        _ -> scansByRequestId.remove(requestId, work));
+    replyLater(requestId, Operation.SCAN, work, replyWriter);
+  }
+
+  private void cancelScan(int requestId) {
+    Future<?> scan = scansByRequestId.get(requestId);
+    if (scan != null) {
+      scan.cancel(false);
+    }
+  }
+
+  private <T> void replyLater(
+      int requestId,
+      Operation operation,
+      CompletableFuture<T> work,
+      BiConsumer<ByteBuf, T> replyWriter) {
+    long startNanos = decodeStartNanos;
+    connection.whenComplete(
+        work,
+        result -> {
+          services.requestMetrics().recordLatency(operation, startNanos, 1);
+          replyWriter.accept(connection.getOutput(), result);
+        },
+        error -> {
+          if (!work.isCancelled()) {
+            writeError(requestId, error);
+          }
+        });
+  }
+
+  private void writeError(int requestId, RoostException error) {
+    services.requestMetrics().recordError(error);
+    replies.writeError(connection.getOutput(), requestId, error);
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return false;
+  }
+
+  @Override
+  public int getRetainedBytes() {
+    return 0;
+  }
+
+  @Override
+  public void writeFatalError(RoostException error) {
+    writeError(0, error);
+  }
+
+  @Override
+  public void close() {
+    scansByRequestId.values().forEach(scan -> scan.cancel(false));
+  }
+}

@@ -1,0 +1,5 @@
+/** The native protocol's front end, for the Java client and peers. */
+@NullMarked
+package io.roost.reader.wire;
+
+import org.jspecify.annotations.NullMarked;

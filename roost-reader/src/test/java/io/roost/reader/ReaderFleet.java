@@ -1,0 +1,105 @@
+package io.roost.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.SslContext;
+import io.roost.bitmap.IdSet;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.HostPort;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Readers in this process, on loopback sockets, over one in-memory store. */
+final class ReaderFleet implements AutoCloseable {
+  static final String AUDIENCE = "even AND triple EXCLUDING opted-out";
+  static final int ID_LIMIT = 3_000_000;
+
+  /** The multiples of 6 below {@link #ID_LIMIT}, except 6 and 12. */
+  static final long AUDIENCE_SIZE = ID_LIMIT / 6 - 2;
+
+  private static final long MIB = 1 << 20;
+  static final MemoryPlan MEMORY = MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB);
+
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final List<ReaderServer> readers = new ArrayList<>();
+
+  /** Runs with the key before each store request of a reader. It may block or throw. */
+  volatile Consumer<String> storeHook = _ -> {};
+
+  ReaderFleet() {
+    publish("even", IntStream.range(0, ID_LIMIT / 2).map(index -> 2 * index).toArray());
+    publish("triple", IntStream.range(0, ID_LIMIT / 3).map(index -> 3 * index).toArray());
+    publish("opted-out", 6, 12, -1);
+  }
+
+  static long[] listAudience() {
+    return LongStream.range(0, ID_LIMIT).filter(id -> id % 6 == 0 && id != 6 && id != 12).toArray();
+  }
+
+  void publish(String segment, int... ids) {
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment(segment, IdSet.of(ids));
+    }
+  }
+
+  void delete(String segment) {
+    try (var publisher = new Publisher(store)) {
+      publisher.deleteSegment(segment, LoadOptions.DEFAULT);
+    }
+  }
+
+  ReaderServer startReader() {
+    return startReader(new ConnectionOptions("", null), null);
+  }
+
+  ReaderServer startReader(ConnectionOptions peerOptions, SslContext tlsContext) {
+    return startReader(
+        new ReaderSettings(
+            new HostPort("127.0.0.1", 0), null, null, MEMORY, 1, peerOptions, tlsContext));
+  }
+
+  ReaderServer startReader(ReaderSettings settings) {
+    var reader =
+        new ReaderServer(
+            settings,
+            (_, _) ->
+                new InterceptingObjectStore(store) {
+                  @Override
+                  protected <T> T intercept(
+                      InterceptingObjectStore.Operation operation,
+                      String key,
+                      Supplier<T> request) {
+                    storeHook.accept(key);
+                    return request.get();
+                  }
+                });
+    readers.add(reader);
+    waitUntil(reader::isReady);
+    return reader;
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(ReaderServer::close);
+  }
+}

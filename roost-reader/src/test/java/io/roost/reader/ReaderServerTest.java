@@ -1,0 +1,117 @@
+package io.roost.reader;
+
+import static io.roost.reader.ReaderFleet.AUDIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.client.RoostClient;
+import io.roost.protocol.HostPort;
+import io.roost.storage.store.StoreException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ReaderServerTest {
+  @Test
+  void answersEveryNativeQuery() {
+    try (var fleet = new ReaderFleet()) {
+      HostPort address = fleet.startReader().getAddress();
+      fleet.startReader();
+      try (var client = connectClient(address)) {
+        assertThat(client.contains(AUDIENCE, 18).getVersions())
+            .isEqualTo(Map.of("even", 1L, "triple", 1L, "opted-out", 1L));
+        assertThat(client.containsEach(AUDIENCE, 0, 1, 6, 18).getValue())
+            .containsExactly(true, false, false, true);
+        assertThat(client.explain(AUDIENCE, 18).getValue().isMember()).isTrue();
+        assertThat(client.count(AUDIENCE).getValue()).isEqualTo(ReaderFleet.AUDIENCE_SIZE);
+        assertThat(client.split(AUDIENCE, 3).getValue()).hasSize(3);
+        LongStream.Builder members = LongStream.builder();
+        try (var iterator = client.iterateMembers(AUDIENCE).getValue()) {
+          iterator.forEachRemaining(members);
+        }
+        assertThat(members.build().toArray()).isEqualTo(ReaderFleet.listAudience());
+        assertThat(client.getStatusAsync(address).join().segmentCount()).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void keepsAnsweringWhileReaderDrainsAndStops() throws Exception {
+    try (var fleet = new ReaderFleet();
+        var executor = Executors.newSingleThreadExecutor()) {
+      fleet.startReader();
+      ReaderServer leaving = fleet.startReader();
+      try (var client = connectClient(leaving.getAddress())) {
+        Future<String> drained =
+            executor.submit(() -> {
+              try (leaving) {
+                leaving.drain();
+                return new DocumentedApi(leaving, "").getJson("/readyz", 503).toString();
+              }
+            });
+        ReaderFleet.waitUntil(() -> client.contains(AUDIENCE, 18).getValue() && drained.isDone());
+        assertThat(drained.get()).contains("draining");
+        assertThat(client.contains(AUDIENCE, 12).getValue()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void failsReadinessButNotLivenessDuringStoreOutage() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer reader = fleet.startReader();
+      var api = new DocumentedApi(reader, "");
+      api.getJson("/v1/contains?q=even&id=2", 200);
+      fleet.storeHook =
+          _ -> {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+          };
+      ReaderFleet.waitUntil(() -> !reader.isReady());
+      api.getJson("/readyz", 503);
+      api.getJson("/healthz", 200);
+      assertThat(
+              api.sendRequest("GET", "/v1/contains?q=even&id=2", "", 503)
+                  .headers()
+                  .firstValueAsLong("Retry-After"))
+          .hasValue(1);
+      try (var socket = new TextSocket(reader.getAddress())) {
+        assertThat(socket.executeCommand("GETBIT", "even", "2"))
+            .startsWith("-TRYAGAIN store_unavailable retry_after_ms=");
+      }
+      fleet.storeHook = _ -> {};
+      ReaderFleet.waitUntil(reader::isReady);
+      api.getJson("/v1/contains?q=even&id=2", 200);
+    }
+  }
+
+  @Test
+  void cutsExportThatFailsAfterItsFirstChunk() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      fleet.publish("large", IntStream.range(0, 12_000_000).map(index -> 20 * index).toArray());
+      try (var socket = new TextSocket(fleet.startReader().getAddress())) {
+        socket.sendText("GET /v1/export?q=large&from=1 HTTP/1.1\r\n\r\n");
+        assertThat(socket.readLine()).isEqualTo("HTTP/1.1 200 OK");
+        fleet.storeHook =
+            key -> {
+              if (key.startsWith("data/")) {
+                throw new StoreException(StoreException.Kind.NOT_FOUND, "injected deletion");
+              }
+            };
+        for (String line; (line = socket.readLine()) != null; ) {
+          assertThat(line).as("the last chunk").isNotEqualTo("0");
+        }
+      }
+    }
+  }
+
+  private static RoostClient connectClient(HostPort address) {
+    return RoostClient.builder(address.toString())
+        .setCheckTimeout(Duration.ofSeconds(30))
+        .connect();
+  }
+}
