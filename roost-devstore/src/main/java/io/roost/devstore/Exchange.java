@@ -51,7 +51,7 @@ final class Exchange {
   void handleRequest(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
       S3Exception error = new S3Exception(400, "BadRequest", "The HTTP request is malformed.");
-      sendResponse(error.toResponse().setHeader("Connection", "close"));
+      writeResponse(error.toResponse().setHeader("Connection", "close"));
     } else if (request.uri().equals("/healthz") || request.uri().equals("/readyz")) {
       sendResponse(S3Response.ofText(200, "text/plain", "ok\n"));
     } else {
@@ -168,8 +168,13 @@ final class Exchange {
     return new S3Exception(500, "InternalError", failure.toString());
   }
 
+  /** Discards the rest of the request first: closing before it ends would reset the connection. */
   private void sendResponse(S3Response response) {
     body.close();
+    body.runAfterEnd(() -> writeResponse(response));
+  }
+
+  private void writeResponse(S3Response response) {
     if (fault == Fault.LOST_RESPONSE || !channel.isActive()) {
       response.closeFiles();
     } else if (fault == Fault.CLOSE_AFTER_APPLY) {

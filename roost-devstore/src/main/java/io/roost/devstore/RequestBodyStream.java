@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /** Passes a request body from the event loop to a blocking reader, with back-pressure. */
 final class RequestBodyStream extends BulkInputStream {
@@ -14,6 +15,7 @@ final class RequestBodyStream extends BulkInputStream {
 
   private final Channel channel;
   private final Queue<ByteBuf> buffers = new ArrayDeque<>(2);
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private int bufferedLength;
   private long receivedLength;
   private boolean isComplete;
@@ -33,13 +35,22 @@ final class RequestBodyStream extends BulkInputStream {
       updateAutoRead();
     }
     notifyAll();
+    if (isLast) {
+      end.complete(true);
+    }
   }
 
   /** Fails the reader if the connection ended before the body did. */
   synchronized void closeIfIncomplete() {
     if (!isComplete) {
       close();
+      end.complete(false);
     }
+  }
+
+  /** Runs {@code action} once the whole body has arrived or the connection has closed. */
+  void runAfterEnd(Runnable action) {
+    var _ = end.thenRun(action);
   }
 
   synchronized long getReceivedLength() {
