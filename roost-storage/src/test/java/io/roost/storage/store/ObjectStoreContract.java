@@ -186,6 +186,14 @@ abstract class ObjectStoreContract {
     assertFails(Kind.NOT_FOUND, () -> store.completeUpload("key", uploadId, List.of(etag)));
   }
 
+  @Test
+  void passesTheStoreCheckWithRacingWriters() {
+    assertThat(new StoreChecker(store, 16, 10).runChecks())
+        .extracting(StoreChecker.Result::violation)
+        .containsOnlyNulls();
+    assertThat(store.list("")).isEmpty();
+  }
+
   static byte[] createContent(int length) {
     byte[] content = new byte[length];
     new SplittableRandom(length).nextBytes(content);

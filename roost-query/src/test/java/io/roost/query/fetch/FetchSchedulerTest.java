@@ -1,0 +1,220 @@
+package io.roost.query.fetch;
+
+import static io.roost.query.fetch.RangeFetcher.Priority.CHECK;
+import static io.roost.query.fetch.RangeFetcher.Priority.PREFETCH;
+import static io.roost.query.fetch.RangeFetcher.Priority.SCAN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.query.fetch.FetchStatistics.Counter;
+import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreException.Kind;
+import io.roost.storage.store.WriteCondition;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class FetchSchedulerTest {
+  private static final int MIB = 1 << 20;
+
+  private final byte[] content = new byte[2 * MIB];
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  /** Runs before each GET, with the GET's number starting from 1. */
+  private volatile IntConsumer requestHook = _ -> {};
+
+  private FetchScheduler scheduler;
+
+  @BeforeEach
+  void createScheduler() {
+    new SplittableRandom(1).nextBytes(content);
+    ObjectStore store = new InMemoryObjectStore();
+    store.put("key", content, WriteCondition.NONE);
+    ObjectStore hookedStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            requestHook.accept(requestCount.incrementAndGet());
+            return request.get();
+          }
+        };
+    scheduler = new FetchScheduler(hookedStore, 8 * MIB);
+  }
+
+  @AfterEach
+  @Timeout(30)
+  void checkThatNoBufferLeaked() throws InterruptedException {
+    scheduler.close();
+    waitUntil(() -> scheduler.getStatistics().usedBufferBytes() == 0);
+  }
+
+  @Test
+  void retriesTransientFailures() {
+    requestHook = number -> failIf(number <= 2, number == 1 ? Kind.THROTTLED : Kind.UNAVAILABLE);
+
+    assertFetched(fetch(5, 1000, CHECK), 5, 1000);
+    assertThat(scheduler.getStatistics().getCount(Counter.THROTTLED_REQUESTS)).isEqualTo(1);
+  }
+
+  @Test
+  void mapsPermanentFailuresToErrorCodes() {
+    assertFails(scheduler.fetch("missing", 0, 1, CHECK, _ -> {}), ErrorCode.VERSION_EXPIRED);
+    assertFails(fetch(content.length, 1, CHECK), ErrorCode.CORRUPT_DATA);
+    requestHook = _ -> failIf(true, Kind.REJECTED);
+    assertFails(fetch(0, 1, CHECK), ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void reportsCorruptionOnlyWhenItRepeats() {
+    AtomicInteger corruptReadCount = new AtomicInteger(2);
+    Supplier<CompletableFuture<FetchedRange>> verifiedFetch =
+        () ->
+            scheduler.fetch(
+                "key",
+                0,
+                10,
+                CHECK,
+                _ -> {
+                  if (corruptReadCount.getAndDecrement() > 0) {
+                    throw new IllegalStateException("checksum mismatch");
+                  }
+                });
+
+    assertFetched(verifiedFetch.get(), 0, 10);
+    corruptReadCount.set(Integer.MAX_VALUE);
+    assertFails(verifiedFetch.get(), ErrorCode.CORRUPT_DATA);
+  }
+
+  @Test
+  void hedgeAnswersForALostResponse() {
+    requestHook =
+        number -> {
+          if (number == 1) {
+            blockUntilInterrupted();
+          }
+        };
+
+    assertFetched(fetch(0, 100, CHECK), 0, 100);
+    assertThat(scheduler.getStatistics().getCount(Counter.HEDGES)).isPositive();
+  }
+
+  @Test
+  void silentStoreTimesOutWithinTheHedgeBudget() {
+    requestHook = _ -> blockUntilInterrupted();
+
+    fetchMany(50, 1, CHECK).forEach(fetch -> assertFails(fetch, ErrorCode.STORE_UNAVAILABLE));
+    assertThat(scheduler.getStatistics().getCount(Counter.HEDGES)).isBetween(1L, 32L);
+  }
+
+  @Test
+  void lateResponseOfACancelledFetchCannotOverwriteAnotherBuffer() throws InterruptedException {
+    Semaphore lateResponse = new Semaphore(0);
+    requestHook = number -> lateResponse.acquireUninterruptibly(number == 1 ? 1 : 0);
+    CompletableFuture<FetchedRange> cancelled = fetch(0, 100, CHECK);
+    waitUntil(lateResponse::hasQueuedThreads);
+    cancelled.cancel(true);
+
+    CompletableFuture<FetchedRange> next = fetch(500, 100, CHECK);
+    waitUntil(next::isDone);
+    lateResponse.release();
+    waitUntil(() -> scheduler.getStatistics().inFlightCount() == 0);
+    assertFetched(next, 500, 100);
+  }
+
+  @Test
+  void scansCannotTakeTheBuffersReservedForChecks() {
+    List<CompletableFuture<FetchedRange>> scans = fetchMany(8, MIB, SCAN);
+
+    assertFetched(fetch(0, MIB, CHECK), 0, MIB);
+    assertThat(scans.getLast()).isNotDone();
+    scans.forEach(scan -> assertFetched(scan, 0, MIB));
+  }
+
+  @Test
+  void fetchWithoutABufferTimesOutAsOverloaded() {
+    List<CompletableFuture<FetchedRange>> held = fetchMany(8, MIB, CHECK);
+
+    assertFails(fetch(0, 1, CHECK), ErrorCode.OVERLOADED);
+    held.forEach(fetch -> fetch.join().close());
+  }
+
+  @Test
+  void fullQueueRefusesAtOnceWithoutAffectingChecks() {
+    List<CompletableFuture<FetchedRange>> held = fetchMany(7, MIB, SCAN);
+    List<CompletableFuture<FetchedRange>> prefetches = fetchMany(1025, MIB, PREFETCH);
+
+    assertThat(prefetches.getLast()).isDone();
+    assertFails(prefetches.getLast(), ErrorCode.OVERLOADED);
+    assertFetched(fetch(0, 1, CHECK), 0, 1);
+    prefetches.forEach(prefetch -> prefetch.cancel(true));
+    held.forEach(fetch -> fetch.join().close());
+  }
+
+  @Test
+  void throttlingLowersTheBackgroundLimitFirst() {
+    requestHook = number -> failIf(number % 10 == 0, Kind.THROTTLED);
+
+    fetchMany(1500, 1, SCAN).forEach(fetch -> assertFetched(fetch, 0, 1));
+    assertThat(scheduler.getStatistics().backgroundConcurrencyLimit()).isLessThan(30);
+    assertThat(scheduler.getStatistics().checkConcurrencyLimit()).isGreaterThan(120);
+  }
+
+  private CompletableFuture<FetchedRange> fetch(int offset, int length, Priority priority) {
+    return scheduler.fetch("key", offset, length, priority, _ -> {});
+  }
+
+  private List<CompletableFuture<FetchedRange>> fetchMany(
+      int count, int length, Priority priority) {
+    return IntStream.range(0, count).mapToObj(_ -> fetch(0, length, priority)).toList();
+  }
+
+  private void assertFetched(CompletableFuture<FetchedRange> fetch, int offset, int length) {
+    try (FetchedRange range = fetch.join()) {
+      MemorySegment expected = MemorySegment.ofArray(content).asSlice(offset, length);
+      assertThat(range.getBytes().mismatch(expected)).isEqualTo(-1);
+    }
+  }
+
+  private static void assertFails(CompletableFuture<FetchedRange> fetch, ErrorCode expected) {
+    assertThat(RoostException.from(catchThrowable(fetch::join)).getCode()).isEqualTo(expected);
+  }
+
+  private static void failIf(boolean condition, Kind kind) {
+    if (condition) {
+      throw new StoreException(kind, "injected fault");
+    }
+  }
+
+  private static void blockUntilInterrupted() {
+    try {
+      Thread.sleep(Long.MAX_VALUE);
+    } catch (InterruptedException interrupt) {
+      throw new StoreException(Kind.UNAVAILABLE, "interrupted", interrupt);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(1);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.roost.storage.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class StoreCheckerTest {
+  @Test
+  void reportsAStoreThatLetsTwoWritersWin() {
+    Map<String, Integer> loserCounts = new ConcurrentHashMap<>();
+    ObjectStore store =
+        new InterceptingObjectStore(new InMemoryObjectStore()) {
+          @Override
+          @SuppressWarnings("unchecked") // Only put fails here, and it returns a String.
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            try {
+              return request.get();
+            } catch (StoreException failure) {
+              if (loserCounts.merge(key, 1, Integer::sum) > 1) {
+                throw failure;
+              }
+              return (T) "\"etag\"";
+            }
+          }
+        };
+
+    assertThat(new StoreChecker(store, 8, 3).runChecks())
+        .filteredOn(result -> result.violation() != null)
+        .containsExactly(
+            new StoreChecker.Result("If-None-Match is atomic", "2 of 8 writers won round 1"),
+            new StoreChecker.Result("If-Match is atomic", "2 of 8 writers won round 1"));
+  }
+}
