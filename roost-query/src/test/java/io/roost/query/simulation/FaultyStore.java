@@ -1,5 +1,6 @@
 package io.roost.query.simulation;
 
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
@@ -46,6 +47,10 @@ final class FaultyStore extends InterceptingObjectStore {
       throw new ProcessCrash();
     }
     simulateTransit();
+    // Uniform stalls seldom span the two collections that fence and delete an upload.
+    if (operation == Operation.PUT && key.startsWith(Pointer.PREFIX) && drawFault(2)) {
+      scheduler.sleep(Duration.ofMinutes(random.nextInt(4, 20)));
+    }
     if (drawFault(1)) {
       throw new StoreException(
           List.of(Kind.THROTTLED, Kind.CONFLICT, Kind.UNAVAILABLE).get(random.nextInt(3)),

@@ -1,0 +1,111 @@
+package io.roost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.devstore.StoreSettings;
+import io.roost.devstore.TestStore;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminCommandTest {
+  private static final String STORE_URL = "s3://bucket/prefix";
+
+  @TempDir Path directory;
+  @AutoClose TestStore server;
+  @AutoClose ObjectStore store;
+  private SegmentVersion current;
+
+  @BeforeEach
+  void publishTwoVersions() {
+    server = TestStore.start(directory);
+    store =
+        StoreLocation.parse(STORE_URL, server.getEndpoint().toString())
+            .withCredentials("client", "secret")
+            .open();
+    try (Publisher publisher = new Publisher(store)) {
+      publisher.publishSegment("vip", IdSet.of(1), LoadOptions.DEFAULT.withSource("line\nbreak"));
+      current = publisher.publishSegment("vip", IdSet.of(1, 2)).data();
+    }
+  }
+
+  @Test
+  void rollbackAndDeleteAppearInHistoryAndList() {
+    assertThat(runCommand(0, "rollback vip 1 --json").strip())
+        .isEqualTo("{\"segment\":\"vip\",\"version\":3,\"cardinality\":1}");
+    assertThat(runCommand(3, "delete vip --base 2")).contains("conflict");
+    assertThat(runCommand(0, "list")).contains("vip\t3\t1\t");
+    runCommand(0, "delete vip --load-id cleanup --note ticket=42");
+
+    assertThat(runCommand(0, "list")).isEmpty();
+    assertThat(runCommand(0, "list --include-deleted")).contains("vip\t4\t0\t0\ttrue");
+    assertThat(runCommand(0, "history vip"))
+        .hasLineCount(5)
+        .contains("4\tdeleted", "cleanup", "ticket=42", "rollback_of=1", "line break");
+  }
+
+  @Test
+  void policyRefusesARemovalUnlessOverridden() {
+    runCommand(0, "policy vip --max-removed-share 0");
+    assertThat(runCommand(0, "policy vip --retention 7d")).contains("vip\t0.0\t604800");
+
+    assertThat(runCommand(4, "rollback vip 1")).contains("remove 1 of the 2 ids");
+    runCommand(0, "rollback vip 1 --override-policy");
+  }
+
+  @Test
+  void gcDeletesByTheStoreClock() {
+    assertThat(runCommand(0, "gc")).contains("start_retention");
+    server
+        .getControl()
+        .setSettings(StoreSettings.UNLIMITED.withClockOffset(Duration.ofMinutes(16).toMillis()));
+
+    assertThat(runCommand(0, "gc --dry-run")).contains("delete_expired_version");
+    assertThat(runCommand(0, "gc")).contains("delete_expired_version");
+    assertThat(runCommand(1, "rollback vip 1")).contains("version_expired");
+  }
+
+  @Test
+  void verifyReportsAMissingHeadAndAMissingObject() {
+    store.delete(CatalogHead.KEY);
+    assertThat(runCommand(0, "verify")).contains("warning:");
+    runCommand(0, "rebuild-catalog");
+    assertThat(runCommand(0, "verify")).doesNotContain("warning:");
+
+    store.delete(current.getObjectKey());
+    assertThat(runCommand(1, "verify vip")).contains(current.getObjectKey() + " is missing");
+  }
+
+  @Test
+  void invalidArgumentsAreRefused() {
+    assertThat(runCommand(2, "gc --retention 9m")).contains("at least 10 minutes");
+    assertThat(runCommand(2, "gc --retention soon")).contains("'soon'");
+    assertThat(runCommand(2, "policy vip --max-removed-share NaN")).contains("from 0 to 1");
+    assertThat(runCommand(2, "history ../vip")).contains("../vip");
+    assertThat(runCommand(1, "policy vpi --max-removed-share 0")).contains("segment_not_found");
+  }
+
+  /** Returns standard output and standard error together. */
+  private String runCommand(int expectedExitCode, String command) {
+    String[] arguments =
+        (command + " --store " + STORE_URL + " --endpoint " + server.getEndpoint()).split(" ", -1);
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
+    assertThat(exitCode).as("%s printed %s", command, output).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
