@@ -1,5 +1,8 @@
 package io.roost.bitmap;
 
+import static io.roost.bitmap.BuilderStripe.STRIPE_COUNT;
+import static io.roost.bitmap.BuilderStripe.getStripe;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -14,33 +17,31 @@ import org.jspecify.annotations.Nullable;
  * Collects unsigned ids, in any order and with repeats, from any number of threads.
  *
  * <p>A chunk takes at most 8 KiB of heap however often its ids repeat, so no set needs more than
- * about 516 MiB.
+ * about 550 MiB.
  *
  * <p>Invariant: a chunk is accessed only under the lock of its stripe. The stripe is the low byte
  * of the chunk key, so ids crowded into a narrow range still spread over many locks. A batch is
- * grouped by stripe first and takes each lock once, which lets its cache misses overlap.
+ * grouped by stripe first and takes each lock once.
  */
 public final class IdSetBuilder {
   /** The batch size at which {@link #addAll(int[], int, int)} is fastest. */
   public static final int BATCH_SIZE = 1 << 16;
 
-  private static final int STRIPE_COUNT = 256;
-
   /** Below this many added ids, {@link #build} stays on the calling thread. */
   private static final int MIN_PARALLEL_ID_COUNT = 1 << 20;
 
   private final @Nullable MutableChunk[] chunks = new MutableChunk[Chunks.KEY_COUNT];
-  private final Object[] locks = new Object[STRIPE_COUNT];
+  private final BuilderStripe[] stripes = new BuilderStripe[STRIPE_COUNT];
   private final LongAdder batchedIdCount = new LongAdder();
   private final AtomicBoolean built = new AtomicBoolean();
 
   public IdSetBuilder() {
-    Arrays.setAll(locks, _ -> new Object());
+    Arrays.setAll(stripes, index -> new BuilderStripe(chunks, index));
   }
 
   /** Adds one id. Batches are many times faster. */
   public void add(int id) {
-    updateChunk(id >>> 16, chunk -> chunk.addValue((char) id));
+    addToStripe(getStripe(id >>> 16), new int[] {id}, 0, 1);
   }
 
   /** Adds {@code count} ids from index {@code offset} on. The array is not changed or retained. */
@@ -69,13 +70,7 @@ public final class IdSetBuilder {
 
       @Override
       public void writeValues(int key, char[] values, int count) {
-        updateChunk(
-            key,
-            chunk -> {
-              for (int i = 0; i < count; i++) {
-                chunk.addValue(values[i]);
-              }
-            });
+        updateChunk(key, chunk -> chunk.addValues(values, 0, count));
       }
     };
   }
@@ -105,25 +100,18 @@ public final class IdSetBuilder {
     if (built.getAndSet(true)) {
       throw createBuiltException();
     }
-    IntStream stripes = IntStream.range(0, STRIPE_COUNT);
+    IntStream indexes = IntStream.range(0, STRIPE_COUNT);
     if (batchedIdCount.sum() >= MIN_PARALLEL_ID_COUNT) {
       return new BuiltSet(
           chunks,
-          stripes.parallel().mapToLong(i -> normalizeStripe(i, new long[Chunks.WORD_COUNT])).sum());
+          indexes.parallel().mapToLong(i -> normalizeStripe(i, new long[Chunks.WORD_COUNT])).sum());
     }
     long[] scratchWords = new long[Chunks.WORD_COUNT];
-    return new BuiltSet(chunks, stripes.mapToLong(i -> normalizeStripe(i, scratchWords)).sum());
+    return new BuiltSet(chunks, indexes.mapToLong(i -> normalizeStripe(i, scratchWords)).sum());
   }
 
   private void addBatch(int[] ids, int start, int end, int[] groupedIds) {
-    // After the counting sort, stripe s occupies bounds[s] until bounds[s + 1].
-    int[] bounds = new int[STRIPE_COUNT + 2];
-    for (int i = start; i < end; i++) {
-      bounds[getStripe(ids[i] >>> 16) + 2]++;
-    }
-    for (int i = 1; i < bounds.length; i++) {
-      bounds[i] += bounds[i - 1];
-    }
+    int[] bounds = BuilderStripe.computeBucketBounds(ids, start, end, 16);
     for (int i = start; i < end; i++) {
       groupedIds[bounds[getStripe(ids[i] >>> 16) + 1]++] = ids[i];
     }
@@ -138,46 +126,24 @@ public final class IdSetBuilder {
   }
 
   private void addToStripe(int stripe, int[] ids, int start, int end) {
-    synchronized (locks[stripe]) {
+    synchronized (stripes[stripe]) {
       checkNotBuilt();
-      for (int i = start; i < end; i++) {
-        getOrCreateChunk(ids[i] >>> 16).addValue((char) ids[i]);
-      }
+      stripes[stripe].addIds(ids, start, end);
     }
   }
 
   private void updateChunk(int key, Consumer<MutableChunk> update) {
     Objects.checkIndex(key, Chunks.KEY_COUNT);
-    synchronized (locks[getStripe(key)]) {
+    synchronized (stripes[getStripe(key)]) {
       checkNotBuilt();
-      update.accept(getOrCreateChunk(key));
+      update.accept(stripes[getStripe(key)].flushAndGetChunk(key));
     }
   }
 
   private long normalizeStripe(int stripe, long[] scratchWords) {
-    long cardinality = 0;
-    synchronized (locks[stripe]) {
-      for (int key = stripe; key < Chunks.KEY_COUNT; key += STRIPE_COUNT) {
-        MutableChunk chunk = chunks[key];
-        if (chunk != null) {
-          cardinality += chunk.normalizeValues(scratchWords);
-        }
-      }
+    synchronized (stripes[stripe]) {
+      return stripes[stripe].normalizeChunks(scratchWords);
     }
-    return cardinality;
-  }
-
-  private MutableChunk getOrCreateChunk(int key) {
-    MutableChunk chunk = chunks[key];
-    if (chunk == null) {
-      chunk = new MutableChunk();
-      chunks[key] = chunk;
-    }
-    return chunk;
-  }
-
-  private static int getStripe(int key) {
-    return key & (STRIPE_COUNT - 1);
   }
 
   private void checkNotBuilt() {

@@ -12,22 +12,27 @@ final class MutableChunk {
   /** Longer lists are sorted through a bitmap. */
   private static final int MAX_COMPARISON_SORT_LENGTH = 64;
 
-  private static final int INITIAL_LIST_LENGTH = 4;
   private static final char[] NO_VALUES = {};
 
   private char[] values = NO_VALUES;
   private int valueCount;
   private long @Nullable [] words;
 
-  void addValue(char value) {
-    if (words != null || valueCount == MAX_LIST_LENGTH) {
-      Chunks.setBit(convertToWords(), value);
+  /** Adds {@code addedValues[start]} up to but excluding {@code addedValues[end]}. */
+  void addValues(char[] addedValues, int start, int end) {
+    int newCount = valueCount + end - start;
+    if (words != null || newCount > MAX_LIST_LENGTH) {
+      long[] target = convertToWords();
+      for (int i = start; i < end; i++) {
+        Chunks.setBit(target, addedValues[i]);
+      }
       return;
     }
-    if (valueCount == values.length) {
-      values = Arrays.copyOf(values, Math.max(INITIAL_LIST_LENGTH, 2 * valueCount));
+    if (newCount > values.length) {
+      values = Arrays.copyOf(values, Math.clamp(2L * values.length, newCount, MAX_LIST_LENGTH));
     }
-    values[valueCount++] = value;
+    System.arraycopy(addedValues, start, values, valueCount, end - start);
+    valueCount = newCount;
   }
 
   void addWords(long[] addedWords) {

@@ -35,7 +35,7 @@ class IdSetBuilderTest {
     var tasks = new ArrayList<Callable<Object>>();
     for (int i = 0; i < 400; i++) {
       int[] batch =
-          random.ints(random.nextInt(10_000)).map(id -> id >> random.nextInt(6, 12)).toArray();
+          random.ints(random.nextInt(10_000)).map(id -> id >> random.nextInt(6, 16)).toArray();
       expected.add(batch);
       tasks.add(Executors.callable(() -> builder.addAll(batch, 0, batch.length)));
     }
