@@ -19,6 +19,7 @@ final class IntersectionNode extends EvaluationNode {
   /** Indexes into {@link #children} for the current chunk: the source, then the filters. */
   private final int[] steps;
 
+  private final BitmapIntersection bitmaps;
   private int stepCount;
 
   IntersectionNode(Scratch scratch, List<EvaluationNode> included, List<EvaluationNode> excluded) {
@@ -26,6 +27,7 @@ final class IntersectionNode extends EvaluationNode {
     children = Stream.concat(included.stream(), excluded.stream()).toArray(EvaluationNode[]::new);
     includedCount = included.size();
     steps = new int[children.length];
+    bitmaps = new BitmapIntersection(children.length);
   }
 
   @Override
@@ -63,7 +65,8 @@ final class IntersectionNode extends EvaluationNode {
     if (isSparse()) {
       return writeValues(scratch.values);
     }
-    return Chunks.countBits(materializeWords());
+    collectBitmaps();
+    return bitmaps.canCount(stepCount) ? bitmaps.countBits() : Chunks.countBits(materializeWords());
   }
 
   @Override
@@ -82,9 +85,24 @@ final class IntersectionNode extends EvaluationNode {
 
   @Override
   void writeWords(long[] target) {
-    getNode(0).writeWords(target);
-    for (int step = 1; step < stepCount; step++) {
-      getNode(step).filterWords(target, isNegated(step));
+    collectBitmaps();
+    int nextStep = 0;
+    if (bitmaps.isEmpty()) {
+      getNode(nextStep++).writeWords(target);
+    } else {
+      bitmaps.writeWords(target, false);
+    }
+    for (int step = nextStep; step < stepCount; step++) {
+      if (!BitmapIntersection.isBitmap(getNode(step))) {
+        getNode(step).filterWords(target, isNegated(step));
+      }
+    }
+  }
+
+  private void collectBitmaps() {
+    bitmaps.clear();
+    for (int step = 0; step < stepCount; step++) {
+      bitmaps.addIfBitmap(getNode(step), isNegated(step));
     }
   }
 

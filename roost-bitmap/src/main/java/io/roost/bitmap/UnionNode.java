@@ -10,6 +10,7 @@ final class UnionNode extends EvaluationNode {
   /** The children that contribute to the current chunk. */
   private final EvaluationNode[] active;
 
+  private final BitmapIntersection complements;
   private int activeCount;
 
   UnionNode(Scratch scratch, List<EvaluationNode> children, boolean exclusive) {
@@ -17,6 +18,7 @@ final class UnionNode extends EvaluationNode {
     this.children = children.toArray(EvaluationNode[]::new);
     this.active = this.children.clone();
     this.exclusive = exclusive;
+    this.complements = new BitmapIntersection(children.size());
   }
 
   @Override
@@ -41,7 +43,13 @@ final class UnionNode extends EvaluationNode {
 
   @Override
   int countValues() {
-    return activeCount == 1 ? active[0].countValues() : Chunks.countBits(materializeWords());
+    if (activeCount == 1) {
+      return active[0].countValues();
+    }
+    collectComplements();
+    return complements.canCount(activeCount)
+        ? Chunks.MAX_CARDINALITY - complements.countBits()
+        : Chunks.countBits(materializeWords());
   }
 
   @Override
@@ -56,13 +64,27 @@ final class UnionNode extends EvaluationNode {
 
   @Override
   void writeWords(long[] target) {
-    active[0].writeWords(target);
-    for (int i = 1; i < activeCount; i++) {
+    collectComplements();
+    int nextIndex = 0;
+    if (complements.isEmpty()) {
+      active[nextIndex++].writeWords(target);
+    } else {
+      complements.writeWords(target, true);
+    }
+    for (int i = nextIndex; i < activeCount; i++) {
       if (exclusive) {
         active[i].toggleIn(target);
-      } else {
+      } else if (!BitmapIntersection.isBitmap(active[i])) {
         active[i].addTo(target);
       }
+    }
+  }
+
+  /** Gathers the complements of an OR's bitmap containers. XOR has no such form. */
+  private void collectComplements() {
+    complements.clear();
+    for (int i = 0; i < activeCount && !exclusive; i++) {
+      complements.addIfBitmap(active[i], true);
     }
   }
 }

@@ -35,18 +35,23 @@ final class ObjectCounter {
     }
     long count = 0;
     for (int key = 0; key < Chunks.KEY_COUNT; ) {
-      int nextKey = Chunks.KEY_COUNT;
       for (int i = 0; i < cursors.length; i++) {
         Cursor cursor = cursors[i];
         if (cursor.key == key) {
           evaluator.setOperand(i, cursor.object.getBytes(), cursor.pageOffset, cursor.chunkIndex);
-          cursor.advanceChunk();
         } else {
           evaluator.setEmptyOperand(i);
         }
-        nextKey = Math.min(nextKey, cursor.key);
       }
       count += evaluator.count();
+      // Advancing before the count would read the next page's header ahead of the stream.
+      int nextKey = Chunks.KEY_COUNT;
+      for (Cursor cursor : cursors) {
+        if (cursor.key == key) {
+          cursor.advanceChunk();
+        }
+        nextKey = Math.min(nextKey, cursor.key);
+      }
       key = nextKey;
     }
     return count;
