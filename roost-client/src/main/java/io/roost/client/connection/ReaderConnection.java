@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class ReaderConnection {
   private static final int PING_TICKS = 2;
   private static final int SILENCE_TICKS = 5;
+
+  /** Repeating a count elsewhere can read gigabytes, so a short pause must not cause it. */
+  private static final int COSTLY_CALL_SILENCE_TICKS = 80;
+
   private static final int RECONNECT_TICKS = 5_000 / ConnectionScheduler.TICK_MILLIS;
   private static final int MAX_UNSENT_BYTES = 4 << 20;
   private static final int UNMEASURED = -1;
@@ -216,7 +220,9 @@ final class ReaderConnection {
   private void reportSilence() {
     endpoint.markUnresponsive();
     for (Call<?> call : pendingCalls.values()) {
-      if (!call.isSilenceReported) {
+      FrameType type = call.request.getType();
+      boolean isCostly = type == FrameType.COUNT || type == FrameType.SPLIT;
+      if (!call.isSilenceReported && (!isCostly || silentTickCount >= COSTLY_CALL_SILENCE_TICKS)) {
         call.isSilenceReported = call.onSilence();
       }
     }

@@ -54,7 +54,8 @@ public final class ScanService implements AutoCloseable {
   /** Separate, because clients that read slowly hold it for long and must not block counts. */
   private final ByteBudget exportBudget;
 
-  private final SharedCounts sharedCounts = new SharedCounts();
+  private final SharedCounts fleetCounts = new SharedCounts();
+  private final SharedCounts localCounts = new SharedCounts();
   private final LongAdder hedgeCount = new LongAdder();
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -101,7 +102,7 @@ public final class ScanService implements AutoCloseable {
                   checkRanges(ranges);
                   return forward ? countOnFleet(query, ranges) : countLocally(query, ranges);
                 });
-    return forward ? sharedCounts.joinCount(query, ranges, start) : start.get();
+    return (forward ? fleetCounts : localCounts).joinCount(query, ranges, start);
   }
 
   /** Returns the first result ids in {@code range}, as many as both limits allow. */
@@ -192,7 +193,8 @@ public final class ScanService implements AutoCloseable {
     DistributedCount.PartSender sender =
         (memberIndex, partRanges) ->
             memberIndex == readers.selfIndex()
-                ? startRequest(0, () -> countLocally(query, partRanges))
+                ? localCounts.joinCount(
+                    query, partRanges, () -> startRequest(0, () -> countLocally(query, partRanges)))
                 : fleet.countRanges(readers.placement().getMember(memberIndex), query, partRanges);
     return new DistributedCount(ranges, readers, sender, hedgeCount)
         .countRanges(partitioner.assignKeys(query, ranges, readers));
