@@ -1,9 +1,8 @@
 package io.roost.cli;
 
 import io.roost.bench.catalog.CatalogBenchmark;
+import io.roost.devstore.cluster.TemporaryCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,9 +33,9 @@ final class BenchCatalogCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var benchmark = new CatalogBenchmark(segmentCount, readerCount, memoryLimit);
-    Path workDirectory = Files.createTempDirectory("roost-bench-catalog-");
-    System.err.println("Writing the store and logs to " + workDirectory);
-    benchmark.runBenchmark(workDirectory, System.out);
+    try (var cluster = new TemporaryCluster("roost-bench-catalog-")) {
+      benchmark.runBenchmark(cluster.services, cluster.directory.resolve("data"), System.out);
+    }
     return 0;
   }
 }

@@ -44,15 +44,11 @@ public record CatalogBenchmark(int segmentCount, int readerCount, String memoryL
     Arguments.checkRange("--readers", readerCount, 1, 1000);
   }
 
-  /** Runs the benchmark with the store's data and all logs under {@code workDirectory}. */
-  public void runBenchmark(Path workDirectory, PrintStream output) throws InterruptedException {
+  public void runBenchmark(LocalCluster cluster, Path dataDirectory, PrintStream output)
+      throws InterruptedException {
     EventLoopGroup eventLoops = Transports.createEventLoopGroup("bench-catalog", 1);
-    try (var cluster = new LocalCluster(workDirectory.resolve("logs"));
-        var pool = new ConnectionPool(eventLoops, new ConnectionOptions("", null))) {
-      URI endpoint =
-          cluster
-              .startStore(workDirectory.resolve("store"), LocalCluster.ANY_PORT, List.of())
-              .getUri();
+    try (var pool = new ConnectionPool(eventLoops, new ConnectionOptions("", null))) {
+      URI endpoint = cluster.startStore(dataDirectory, LocalCluster.ANY_PORT, List.of()).getUri();
       try (ObjectStore store =
           StoreLocation.parse(LocalCluster.STORE_URL, endpoint.toString())
               .withCredentials("bench", LocalCluster.SECRET_KEY)
