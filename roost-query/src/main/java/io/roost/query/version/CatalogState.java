@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a reader knows about versions, and what that allows it to serve. It performs no I/O.
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code confirmedAt}: the table holds everything that the catalog held at that poll;
- *   <li>a pointer read, for its own segment, while the catalog is unusable;
+ *   <li>a pointer read, for its own segment, while the catalog is unusable or if the table had no
+ *       room for the segment;
  *   <li>a {@link Deferral}: the last poll that lacked a hot segment's new version. The old version
  *       is served for a while longer, so that every reader has warmed the new one before the first
  *       reply reveals it and clients demand it everywhere. Further versions do not extend it.
@@ -38,12 +41,16 @@ final class CatalogState {
 
   static final long MAX_DEFERRAL_MILLIS = 1700;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
   private static final int MAX_RECENT_ENTRY_COUNT = 4096;
   private static final int RETRY_AFTER_MILLIS = 100;
 
   private record Deferral(SegmentVersion previous, Timestamp since) {}
 
+  private record PointerProof(CatalogEntry entry, Timestamp sentAt) {}
+
   private final TimeSource time;
+  private final long maxTableBytes;
   private final VersionListener listener;
   private final RequestRateSketch requestRates = new RequestRateSketch();
   private final AtomicLong generation = new AtomicLong();
@@ -56,13 +63,15 @@ final class CatalogState {
   private final Map<String, Deferral> deferrals = new HashMap<>();
   private final SequencedMap<VersionConstraint, CatalogEntry> earlierVersions =
       new LinkedHashMap<>();
-  private final SequencedMap<String, Timestamp> pointerReadTimes = new LinkedHashMap<>();
+  private final SequencedMap<String, PointerProof> pointerProofs = new LinkedHashMap<>();
+  private boolean isTableIncomplete;
 
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
   private volatile Timestamp storeReachedAt = Timestamp.NEVER;
 
-  CatalogState(TimeSource time, VersionListener listener) {
+  CatalogState(TimeSource time, VersionListener listener, long maxTableBytes) {
+    this.maxTableBytes = maxTableBytes;
     this.time = time;
     this.listener = listener;
   }
@@ -114,8 +123,8 @@ final class CatalogState {
   }
 
   /** Records that a pointer, as of a read, has been applied. */
-  synchronized void confirmPointer(String segment, Timestamp sentAt) {
-    putRecent(pointerReadTimes, segment, sentAt);
+  synchronized void confirmPointer(CatalogEntry entry, Timestamp sentAt) {
+    putRecent(pointerProofs, entry.segment(), new PointerProof(entry, sentAt));
   }
 
   /** Keeps a replaced version for requests that name it. */
@@ -154,18 +163,20 @@ final class CatalogState {
     Expression expression = prepared.getExpression();
     SegmentVersion[] versions = new SegmentVersion[expression.getSegmentCount()];
     Timestamp deferredSince = null;
+    boolean isProvenByPolls = !requested.isExact();
     for (int i = 0; i < versions.length; i++) {
       SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
       if (version == null) {
         return null;
       }
       versions[i] = version;
+      isProvenByPolls &= isCoveredByPolls(version.segment());
       Deferral deferral = deferrals.get(version.segment());
       if (deferral != null && (deferredSince == null || deferral.since.isBefore(deferredSince))) {
         deferredSince = deferral.since;
       }
     }
-    long validGeneration = requested.isExact() ? ResolvedVersions.NO_GENERATION : generation.get();
+    long validGeneration = isProvenByPolls ? generation.get() : ResolvedVersions.NO_GENERATION;
     ResolvedVersions resolved = prepared.lastResolution;
     if (resolved != null && resolved.hasContent(versions, deferredSince)) {
       // Keeping the object spares the old generation a copy of every resolution at each publish.
@@ -193,7 +204,7 @@ final class CatalogState {
           null);
     }
     String segment = constraint.segment();
-    CatalogEntry latest = table.getEntry(segment);
+    CatalogEntry latest = getLatestEntry(segment);
     if (constraint.isExact()) {
       CatalogEntry entry =
           latest.version() == constraint.version() ? latest : earlierVersions.get(constraint);
@@ -217,7 +228,8 @@ final class CatalogState {
 
   /** Returns the newest known entry, without regard to freshness or deferrals. */
   synchronized CatalogEntry getLatestEntry(String segment) {
-    return table.getEntry(segment);
+    PointerProof proof = isCoveredByPolls(segment) ? null : pointerProofs.get(segment);
+    return proof == null ? table.getEntry(segment) : proof.entry;
   }
 
   /** Lists the newest versions. That ends their deferrals, since the caller has now seen them. */
@@ -226,6 +238,9 @@ final class CatalogState {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE,
           "segments cannot be listed while the catalog is unreachable, missing or being rebuilt");
+    }
+    if (isTableIncomplete) {
+      throw new RoostException(ErrorCode.INTERNAL, describeFullTable());
     }
     List<SegmentVersion> page = table.listSegments(prefix, startAfter, limit);
     for (SegmentVersion version : page) {
@@ -249,8 +264,18 @@ final class CatalogState {
   }
 
   private long getProofAgeMillis(String segment, Timestamp now) {
-    Timestamp pointerReadAt = pointerReadTimes.getOrDefault(segment, Timestamp.NEVER);
-    return confirmedAt.selectLater(pointerReadAt).getAgeMillis(now);
+    Timestamp polledAt = isCoveredByPolls(segment) ? confirmedAt : Timestamp.NEVER;
+    PointerProof proof = pointerProofs.get(segment);
+    return (proof == null ? polledAt : polledAt.selectLater(proof.sentAt)).getAgeMillis(now);
+  }
+
+  private boolean isCoveredByPolls(String segment) {
+    return !isTableIncomplete || table.getEntry(segment).version() != 0;
+  }
+
+  private String describeFullTable() {
+    return "the catalog exceeds its budget of %d bytes after %d segments; raise --memory-limit"
+        .formatted(maxTableBytes, table.getLiveSegmentCount());
   }
 
   /** Stores a newer entry. Returns whether it replaced a version that the cache may hold. */
@@ -258,6 +283,13 @@ final class CatalogState {
     String segment = entry.segment();
     CatalogEntry previous = table.getEntry(segment);
     if (entry.version() <= previous.version()) {
+      return false;
+    }
+    if (previous.version() == 0 && (isTableIncomplete || table.getHeapBytes() >= maxTableBytes)) {
+      if (!isTableIncomplete) {
+        LOGGER.error("Further segments need pointer reads: {}", describeFullTable());
+      }
+      isTableIncomplete = true;
       return false;
     }
     table.putEntry(entry);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * been collected.
  */
 public final class VersionResolver implements AutoCloseable {
+  private static final double MAX_CATALOG_HEAP_SHARE = 0.35;
   private static final Duration READ_RETRY_TIMEOUT = Duration.ofMillis(1500);
 
   /** A pointer, and the position of its read in the order in which reads were sent. */
@@ -72,9 +73,25 @@ public final class VersionResolver implements AutoCloseable {
       VersionListener listener,
       TimeSource time,
       Executor readExecutor) {
+    this(
+        catalogStore,
+        metadata,
+        listener,
+        time,
+        readExecutor,
+        (long) (Runtime.getRuntime().maxMemory() * MAX_CATALOG_HEAP_SHARE));
+  }
+
+  VersionResolver(
+      ObjectStore catalogStore,
+      MetadataReader metadata,
+      VersionListener listener,
+      TimeSource time,
+      Executor readExecutor,
+      long maxCatalogBytes) {
     this.time = time;
     this.metadata = metadata;
-    this.state = new CatalogState(time, listener);
+    this.state = new CatalogState(time, listener, maxCatalogBytes);
     this.poller = new CatalogPoller(catalogStore, time, state);
     this.pollScheduler = Thread.ofVirtual().name("roost-catalog").unstarted(poller::runSchedule);
     this.pointerReads = new SharedReads<>(time, readExecutor);
@@ -231,7 +248,7 @@ public final class VersionResolver implements AutoCloseable {
     Timestamp sentAt = Timestamp.read(time);
     StoredPointer stored = metadata.readPointer(segment);
     state.applyEntry(stored.toCatalogEntry());
-    state.confirmPointer(segment, sentAt);
+    state.confirmPointer(stored.toCatalogEntry(), sentAt);
     return new PointerRead(stored, sequence);
   }
 

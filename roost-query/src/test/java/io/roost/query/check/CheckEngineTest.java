@@ -4,6 +4,7 @@ import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Partitioning;
@@ -19,9 +20,9 @@ import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolverFixture;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -42,7 +43,7 @@ class CheckEngineTest {
   private final class TestFleet implements PeerRouter, CacheEnvironment {
     @Override
     public Peer findPeer(int slot) {
-      return peerBySlot.get(slot);
+      return peerBySlot[slot];
     }
 
     @Override
@@ -60,7 +61,7 @@ class CheckEngineTest {
   }
 
   private final ResolverFixture fixture = new ResolverFixture();
-  private final Map<Integer, Peer> peerBySlot = new HashMap<>();
+  private final Peer[] peerBySlot = new Peer[Partitioning.SLOT_COUNT];
   private Peer nextChoice;
   private volatile CompletableFuture<Boolean> storeAvailability =
       CompletableFuture.completedFuture(true);
@@ -143,7 +144,7 @@ class CheckEngineTest {
   }
 
   @Test
-  void answersCachedChecksSynchronously() {
+  void answersCachedChecksSynchronouslyWithoutAllocating() {
     checkIds("a XOR b", 1, 2);
     PreparedExpression prepared = engine.prepare("a EXCLUDING b");
     RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1);
@@ -151,6 +152,16 @@ class CheckEngineTest {
     assertThat(checker.check(prepared, lastSeen, ids, 2, true)).isNull();
     assertThat(checker.getMembers()).startsWith(true, false);
     assertThat(checker.getVersions().toMap()).isEqualTo(Map.of("a", 1L, "b", 1L));
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
+    int checkCount = 100_000;
+    for (int i = 0; i < checkCount; i++) {
+      var _ = checker.check(prepared, lastSeen, ids, 2, true);
+    }
+    assertThat((threads.getCurrentThreadAllocatedBytes() - allocatedBefore) / checkCount)
+        .as("bytes per check; an object takes at least 8")
+        .isLessThan(8);
   }
 
   @Test
@@ -284,7 +295,7 @@ class CheckEngineTest {
   }
 
   private void assignOwner(String segment, Peer peer) {
-    peerBySlot.put(Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0), peer);
+    peerBySlot[Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0)] = peer;
   }
 
   private static Peer createFailingPeer(ErrorCode code) {

@@ -44,6 +44,10 @@ public final class ResolverFixture implements TimeSource {
   private final List<String> requestedKeys = new ArrayList<>();
 
   public ResolverFixture() {
+    this(Long.MAX_VALUE);
+  }
+
+  ResolverFixture(long maxCatalogBytes) {
     var environment =
         new StorageEnvironment(this, new Random(1), Runnable::run, Duration.ofSeconds(1));
     publisher = new Publisher(store, environment);
@@ -69,7 +73,8 @@ public final class ResolverFixture implements TimeSource {
             new MetadataReader(readerStore),
             entry -> listener.onSegmentChange(entry),
             this,
-            pendingReads::add);
+            pendingReads::add,
+            maxCatalogBytes);
   }
 
   public static RoostException assertFailsWith(ErrorCode expectedCode, ThrowingCallable action) {

@@ -1,5 +1,6 @@
 package io.roost.query.version;
 
+import static io.roost.protocol.ErrorCode.INTERNAL;
 import static io.roost.protocol.ErrorCode.INVALID_ARGUMENT;
 import static io.roost.protocol.ErrorCode.OVERLOADED;
 import static io.roost.protocol.ErrorCode.SEGMENT_NOT_FOUND;
@@ -27,8 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionResolverTest {
-  private final ResolverFixture fixture = new ResolverFixture();
-  private final VersionResolver resolver = fixture.resolver;
+  private ResolverFixture fixture = new ResolverFixture();
+  private VersionResolver resolver = fixture.resolver;
   private final Map<String, PreparedExpression> preparedByText = new HashMap<>();
 
   @BeforeEach
@@ -295,6 +296,26 @@ class VersionResolverTest {
     CompletableFuture<SegmentVersion> request = other.resolver.resolveSegment("vip");
     other.runPendingReads();
     assertThat(request.join().version()).isEqualTo(1);
+  }
+
+  @Test
+  void readsPointersForSegmentsBeyondTheCatalogBudget() {
+    fixture = new ResolverFixture(1);
+    resolver = fixture.resolver;
+    fixture.publishIds("first", 1);
+    publishAndPoll();
+    assertThat(resolveVersion("first")).isEqualTo(1);
+    assertThat(fixture.countRequests("pointers/")).isZero();
+    assertThat(resolveVersion("vip")).isEqualTo(1);
+    assertThat(resolveVersion("vip")).isEqualTo(1);
+    assertThat(fixture.countRequests("pointers/")).isEqualTo(1);
+
+    publishAndPoll();
+    advanceAndPoll(2000);
+    assertThat(resolveVersion("vip")).isEqualTo(2);
+    assertFailsWith(SEGMENT_NOT_FOUND, () -> resolveVersion("unknown"));
+    assertThat(assertFailsWith(INTERNAL, () -> resolver.listSegments("", "", 10)))
+        .hasMessageContaining("--memory-limit");
   }
 
   /** Publishes version 2 of a hot segment, 400 ms after the last poll that lacked it. */

@@ -1,0 +1,147 @@
+package io.roost.query.version;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogEntry;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The in-memory rows of a {@link SegmentTable} block.
+ *
+ * <p>A row starts with three lengths of one byte each: the prefix that its name shares with the
+ * previous row's, the rest of the name, and the fields. The rest of the name and the fields follow.
+ * The only field of a tombstone is its version.
+ */
+final class RowCodec {
+  static final int MAX_ROW_LENGTH = 256;
+
+  private static final int HEADER_LENGTH = 3;
+
+  private RowCodec() {}
+
+  /** Visits the rows of a block in name order. */
+  static final class Cursor {
+    private final byte[] block;
+    private final byte[] name = new byte[SegmentNames.MAX_LENGTH];
+    private int nameLength;
+    private int startOffset;
+    private int fieldsOffset;
+    private int endOffset;
+
+    Cursor(byte[] block) {
+      this.block = block;
+    }
+
+    /** Moves to the next row, and returns whether there is one. */
+    boolean advanceRow() {
+      startOffset = endOffset;
+      if (!hasRow()) {
+        return false;
+      }
+      int sharedLength = Byte.toUnsignedInt(block[startOffset]);
+      int suffixLength = Byte.toUnsignedInt(block[startOffset + 1]);
+      System.arraycopy(block, startOffset + HEADER_LENGTH, name, sharedLength, suffixLength);
+      nameLength = sharedLength + suffixLength;
+      fieldsOffset = startOffset + HEADER_LENGTH + suffixLength;
+      endOffset = fieldsOffset + block[startOffset + 2];
+      return true;
+    }
+
+    /**
+     * Moves to the first row whose name is not below {@code target}.
+     *
+     * @return the length of the prefix that {@code target} shares with the row before that
+     */
+    int seekRow(byte[] target) {
+      int sharedLength = 0;
+      while (advanceRow()) {
+        int index = Arrays.mismatch(name, 0, nameLength, target, 0, target.length);
+        if (index < 0
+            || index == target.length
+            || (index < nameLength && name[index] > target[index])) {
+          break;
+        }
+        sharedLength = index;
+      }
+      return sharedLength;
+    }
+
+    boolean hasRow() {
+      return startOffset < block.length;
+    }
+
+    boolean hasName(byte[] target) {
+      return hasRow() && Arrays.equals(name, 0, nameLength, target, 0, target.length);
+    }
+
+    int getStartOffset() {
+      return startOffset;
+    }
+
+    int getEndOffset() {
+      return endOffset;
+    }
+
+    CatalogEntry readEntry() {
+      return readEntry(new String(name, 0, nameLength, US_ASCII));
+    }
+
+    /** Decodes the row, whose name the caller knows to be {@code segment}. */
+    CatalogEntry readEntry(String segment) {
+      ByteBuffer fields = ByteBuffer.wrap(block, fieldsOffset, endOffset - fieldsOffset);
+      long version = readVarint(fields);
+      if (!fields.hasRemaining()) {
+        return new CatalogEntry(segment, version, null, 0);
+      }
+      var object =
+          new ObjectDescriptor(
+              (int) readVarint(fields),
+              (int) readVarint(fields),
+              (int) readVarint(fields),
+              fields.getInt(),
+              readVarint(fields),
+              fields.getChar(),
+              fields.getChar());
+      var data = new SegmentVersion(segment, version, readVarint(fields), fields.getLong(), object);
+      return new CatalogEntry(segment, version, data, 0);
+    }
+  }
+
+  static void writeRow(ByteBuffer output, CatalogEntry entry, int sharedLength) {
+    byte[] suffix = entry.segment().substring(sharedLength).getBytes(US_ASCII);
+    int startOffset = output.position();
+    output.put((byte) sharedLength).put((byte) suffix.length).put((byte) 0).put(suffix);
+    int fieldsOffset = output.position();
+    writeVarint(output, entry.version());
+    SegmentVersion data = entry.data();
+    if (data != null) {
+      ObjectDescriptor object = data.object();
+      writeVarint(output, object.length());
+      writeVarint(output, object.directoryOffset());
+      writeVarint(output, object.directoryLength());
+      output.putInt(object.directoryChecksum());
+      writeVarint(output, object.cardinality());
+      output.putChar((char) object.firstKey()).putChar((char) object.lastKey());
+      writeVarint(output, data.epoch());
+      output.putLong(data.nonce());
+    }
+    output.put(startOffset + 2, (byte) (output.position() - fieldsOffset));
+  }
+
+  private static void writeVarint(ByteBuffer output, long value) {
+    long remaining = value;
+    for (; remaining >>> 7 != 0; remaining >>>= 7) {
+      output.put((byte) (remaining | 0x80));
+    }
+    output.put((byte) remaining);
+  }
+
+  private static long readVarint(ByteBuffer input) {
+    byte lowBits = input.get();
+    return lowBits >= 0 ? lowBits : (lowBits & 0x7F) | (readVarint(input) << 7);
+  }
+}
