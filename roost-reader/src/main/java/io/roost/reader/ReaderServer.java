@@ -94,8 +94,7 @@ public final class ReaderServer implements AutoCloseable {
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
             fetcher,
-            cluster,
-            System::nanoTime);
+            cluster);
     scheduleMaintenance(cache);
     var resolver =
         new VersionResolver(

@@ -2,8 +2,11 @@ package io.roost.query.cache;
 
 import org.jspecify.annotations.Nullable;
 
-/** The cache's record of one page of one version. It exists once the page has been requested. */
-public final class CachedPage {
+/**
+ * The cache's record of one page of one version. It exists once the page has been requested. Only
+ * the cache thread writes the fields declared here.
+ */
+public final class CachedPage extends HitHistory {
   static final long NO_LOCATION = -1;
 
   final char firstKey;
@@ -11,19 +14,30 @@ public final class CachedPage {
   final char storedLength;
   final int cardinality;
 
-  /** Where {@link PageArena} holds the bytes. A value is never reused for other bytes. */
+  /** Where the {@link PageStore} holds the bytes. A value is never reused for other bytes. */
   volatile long location = NO_LOCATION;
 
-  /** The index in the page list of its arena region. */
-  int regionIndex;
+  /** 0 until the page has been read. Below {@link #storedLength} for the Elias-Fano form. */
+  char cachedLength;
 
   /** The offset of the first container if the page is consecutive bitmaps, otherwise 0. */
   byte bitmapOffset;
 
-  /** Written by the cache thread only. */
   volatile boolean isCached;
 
-  /** The read in flight that covers this page. Confined to the cache thread. */
+  /** The index in the page list of its arena region. */
+  int regionIndex;
+
+  /** Until this tick a campaign is expected to reach the page. */
+  int reservedUntilTick;
+
+  /** The page's {@link EvictionQueue} list, and its neighbours there. */
+  short rank;
+
+  @Nullable CachedPage previous;
+  @Nullable CachedPage next;
+
+  /** The read in flight that covers this page. */
   PageLoader.@Nullable Fetch fetch;
 
   CachedPage(int firstKey, int lastKey, int storedLength, int cardinality) {
@@ -35,10 +49,14 @@ public final class CachedPage {
 
   /** Returns the bytes that the page occupies while cached, a multiple of 8. */
   public int getCachedLength() {
-    return storedLength;
+    return cachedLength;
   }
 
   public boolean isCached() {
     return isCached;
+  }
+
+  boolean isEliasFano() {
+    return cachedLength < storedLength;
   }
 }

@@ -4,10 +4,21 @@ import io.roost.protocol.Partitioning;
 import io.roost.storage.SegmentVersion;
 import org.jspecify.annotations.Nullable;
 
-/** The cache's record of one segment version. Only the cache thread changes it. */
-final class CachedVersion {
+/** The cache's record of one segment version. Only {@link #recordHit} runs on any thread. */
+final class CachedVersion extends HitHistory {
   /** This object, its table's headers, its {@link SegmentVersion}, the name and the map entry. */
-  private static final int FIXED_HEAP_BYTES = 360;
+  private static final int FIXED_HEAP_BYTES = 420;
+
+  /** The version's own count stops here, so that a hot version's cache line stays shared. */
+  private static final int MAX_HIT_COUNT = 64;
+
+  /** A page's first hits mark a campaign's arrival if this many come in quick succession. */
+  private static final int ARRIVAL_HIT_COUNT = 3;
+
+  private static final int MAX_ARRIVAL_GAP_TICKS = 2;
+
+  /** Smaller objects are loaded whole after a few misses, so they need no read-ahead. */
+  private static final int MIN_READ_AHEAD_OBJECT_BYTES = 128 << 10;
 
   final SegmentVersion version;
   private final int layout;
@@ -21,6 +32,40 @@ final class CachedVersion {
   long chargedHeapBytes;
 
   boolean isRemoved;
+  boolean isQueuedForPrefetch;
+
+  /** Whether a newer version exists, and the tick from which only pinned queries use this one. */
+  boolean isReplaced;
+
+  int retirementTick;
+
+  /** The tick since which the pages' counts were collected. */
+  int historyStartTick;
+
+  /** The tick of the {@link Popularity} estimate in the next fields. Rates are per tick. */
+  int estimateTick;
+
+  float hitRate;
+  float cachedHitRate;
+
+  /** The hit rate per stored byte of the pages with fewer than {@link #minOutlierCount} hits. */
+  float backgroundRate;
+
+  int minOutlierCount = Integer.MAX_VALUE;
+
+  /** The share of outliers among the probed pages: the chance that a first hit finds another. */
+  float outlierShare;
+
+  /** Whether the background has had more hits than loading all of it takes reads. */
+  boolean isWorthFilling;
+
+  int surgeStartTick;
+  int surgeMissCount;
+
+  /** The object offset up to which this reader has sent read-ahead hints, and since when. */
+  int readAheadEndOffset;
+
+  int readAheadTick;
 
   CachedVersion(SegmentVersion version, PageTable table) {
     this.version = version;
@@ -35,6 +80,28 @@ final class CachedVersion {
 
   int getSlot(int key) {
     return Partitioning.getSlot(version.segment(), layout, key << 16);
+  }
+
+  /** Returns the last chunk key of the partition that holds {@code key}. */
+  int getPartitionEnd(int key) {
+    return key | ((1 << (Partitioning.getShift(layout) - 16)) - 1);
+  }
+
+  /** Counts a probe. Returns whether it shows that a campaign has just reached the page. */
+  boolean recordHit(CachedPage page, int tick) {
+    recordHitTime(tick);
+    if (hitCount < MAX_HIT_COUNT) {
+      hitCount++;
+    }
+    page.recordHitTime(tick);
+    return ++page.hitCount == ARRIVAL_HIT_COUNT
+        && page.longestGapTicks <= MAX_ARRIVAL_GAP_TICKS
+        && version.object().length() > MIN_READ_AHEAD_OBJECT_BYTES;
+  }
+
+  /** Orders versions for the metadata budget. A table alone only shortens misses. */
+  double getRetentionValue() {
+    return (cachedHitRate + hitRate / 16.0) / getHeapBytes();
   }
 
   long getHeapBytes() {

@@ -47,6 +47,9 @@ final class PageArena implements PageStore {
     }
   }
 
+  private static final ThreadLocal<EliasFano> DECODERS = ThreadLocal.withInitial(EliasFano::new);
+
+  private final EliasFano encoder = new EliasFano();
   private final MemorySegment memory;
   private final int regionBytes;
   private final Region[] regions;
@@ -82,8 +85,13 @@ final class PageArena implements PageStore {
     if (openRegion.usedBytes + page.getCachedLength() > regionBytes) {
       compactEmptiestRegion();
     }
-    MemorySegment.copy(source, offset, memory, getNextAddress(), page.storedLength);
-    page.bitmapOffset = findBitmapOffset(page, source, offset);
+    if (page.isEliasFano()) {
+      encoder.encodePage(source, offset);
+      MemorySegment.copy(encoder.getBuffer(), 0, memory, getNextAddress(), page.cachedLength);
+    } else {
+      MemorySegment.copy(source, offset, memory, getNextAddress(), page.storedLength);
+      page.bitmapOffset = findBitmapOffset(page, source, offset);
+    }
     commitPage(page);
   }
 
@@ -119,8 +127,12 @@ final class PageArena implements PageStore {
   @Override
   public boolean copyPage(CachedPage page, MemorySegment destination) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
-      MemorySegment.copy(memory, location & ADDRESS_MASK, destination, 0, page.getCachedLength());
+      MemorySegment target = page.isEliasFano() ? DECODERS.get().getBuffer() : destination;
+      MemorySegment.copy(memory, location & ADDRESS_MASK, target, 0, page.cachedLength);
       if (isStillAt(page, location)) {
+        if (page.isEliasFano()) {
+          DECODERS.get().decodePage(page.firstKey, page.cardinality, destination);
+        }
         return true;
       }
     }
@@ -134,7 +146,11 @@ final class PageArena implements PageStore {
       return (byte)
           ((memory.get(JAVA_BYTE, address + page.bitmapOffset + (bitIndex >>> 3)) >> (id & 7)) & 1);
     }
-    return Page.contains(memory, address, id) ? PRESENT : ABSENT;
+    boolean isMember =
+        page.isEliasFano()
+            ? EliasFano.contains(memory, address, page.firstKey, id)
+            : Page.contains(memory, address, id);
+    return isMember ? PRESENT : ABSENT;
   }
 
   private static boolean isStillAt(CachedPage page, long location) {

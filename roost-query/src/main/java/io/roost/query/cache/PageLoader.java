@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class PageLoader {
   /** One read in flight. */
   static final class Fetch {
     final Priority priority;
+    final int startTick;
     final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final CachedVersion version;
     private final PageTable table;
@@ -37,7 +40,9 @@ final class PageLoader {
     private final int lastEntry;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    private Fetch(CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
+    private Fetch(
+        CachedVersion version, int firstEntry, int lastEntry, Priority priority, int startTick) {
+      this.startTick = startTick;
       this.version = version;
       this.table = version.table;
       this.firstEntry = firstEntry;
@@ -47,6 +52,11 @@ final class PageLoader {
 
     void addWaiter(int id, CompletableFuture<Boolean> result) {
       waiters.add(new Waiter(id, result));
+    }
+
+    /** Looks in the version's current table, which may have grown since the read began. */
+    private CachedPage getPage(int entry) {
+      return version.table.getOrCreatePage(version.table.findEntry(table.getFirstKey(entry)));
     }
 
     private int getPageOffset(int entry) {
@@ -62,17 +72,24 @@ final class PageLoader {
 
   private final RangeFetcher fetcher;
   private final Executor cacheThread;
+  private final IntSupplier clock;
   private final PageConsumer consumer;
+  private final AtomicLong prefetchedBytes = new AtomicLong();
 
-  PageLoader(RangeFetcher fetcher, Executor cacheThread, PageConsumer consumer) {
+  PageLoader(RangeFetcher fetcher, Executor cacheThread, IntSupplier clock, PageConsumer consumer) {
+    this.clock = clock;
     this.fetcher = fetcher;
     this.cacheThread = cacheThread;
     this.consumer = consumer;
   }
 
+  long getPrefetchedBytes() {
+    return prefetchedBytes.get();
+  }
+
   /** Starts one read of the entries {@code firstEntry..lastEntry} of the version's table. */
   Fetch fetchPages(CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
-    var fetch = new Fetch(version, firstEntry, lastEntry, priority);
+    var fetch = new Fetch(version, firstEntry, lastEntry, priority, clock.getAsInt());
     PageTable table = fetch.table;
     var _ =
         fetcher
@@ -91,7 +108,7 @@ final class PageLoader {
 
   private void finishFetch(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
     for (int entry = fetch.firstEntry; entry <= fetch.lastEntry; entry++) {
-      CachedPage page = fetch.table.getOrCreatePage(entry);
+      CachedPage page = fetch.getPage(entry);
       if (fetch.equals(page.fetch)) {
         page.fetch = null;
       }
@@ -102,9 +119,9 @@ final class PageLoader {
     }
     try (FetchedRange fetched = Objects.requireNonNull(range)) {
       MemorySegment bytes = fetched.getBytes();
+      prefetchedBytes.addAndGet(fetch.priority == Priority.PREFETCH ? bytes.byteSize() : 0);
       for (int entry = fetch.firstEntry; entry <= fetch.lastEntry; entry++) {
-        consumer.acceptPage(
-            fetch.version, fetch.table.getOrCreatePage(entry), bytes, fetch.getPageOffset(entry));
+        consumer.acceptPage(fetch.version, fetch.getPage(entry), bytes, fetch.getPageOffset(entry));
       }
       for (Waiter waiter : fetch.waiters) {
         long offset = fetch.getPageOffset(fetch.table.findEntry(waiter.id >>> 16));

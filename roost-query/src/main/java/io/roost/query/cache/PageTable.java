@@ -2,6 +2,7 @@ package io.roost.query.cache;
 
 import io.roost.bitmap.PageDirectory;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ final class PageTable {
   private static final int FIELD_COUNT = 5;
   private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 6;
   private static final int PAGE_HEAP_BYTES = 72;
+
+  /** Stands for every range of empty keys. Its cardinality is 0. */
+  private static final CachedPage EMPTY_PAGE = new CachedPage(0, 0, 0, 0);
 
   private final char[] lastKeys;
   private final int[] fields;
@@ -119,6 +123,32 @@ final class PageTable {
     return pages[entry];
   }
 
+  /** Returns the record of the page that decides {@code key}, or null if there is none yet. */
+  @Nullable CachedPage findPage(int key) {
+    int entry = findEntry(key);
+    CachedPage page = pages[entry];
+    return key < (page != null ? page.firstKey : getFirstKey(entry)) ? EMPTY_PAGE : page;
+  }
+
+  int getHitCount(int entry) {
+    CachedPage page = pages[entry];
+    return page == null ? 0 : page.hitCount & Integer.MAX_VALUE;
+  }
+
+  void forEachPage(Consumer<CachedPage> action) {
+    for (CachedPage page : pages) {
+      if (page != null) {
+        action.accept(page);
+      }
+    }
+  }
+
+  /** Forgets the record of a page that is neither cached nor being read. */
+  void removePage(int entry) {
+    pages[entry] = null;
+    recordCount--;
+  }
+
   CachedPage getOrCreatePage(int entry) {
     CachedPage page = pages[entry];
     if (page == null) {
@@ -132,18 +162,18 @@ final class PageTable {
 
   /** Takes over the page records of an earlier table of the same version. */
   void adoptPages(PageTable previous) {
-    for (CachedPage page : previous.pages) {
-      if (page != null) {
-        setPage(findEntry(page.firstKey), page);
-      }
-    }
+    previous.forEachPage(page -> setPage(findEntry(page.firstKey), page));
   }
 
   long getHeapBytes() {
     return (long) lastKeys.length * ENTRY_HEAP_BYTES + (long) recordCount * PAGE_HEAP_BYTES;
   }
 
-  private int getCardinality(int entry) {
+  int getKeySpan(int entry) {
+    return getLastKey(entry) - getFirstKey(entry) + 1;
+  }
+
+  int getCardinality(int entry) {
     return fields[entry * FIELD_COUNT + CARDINALITY_FIELD];
   }
 

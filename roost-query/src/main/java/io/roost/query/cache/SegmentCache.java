@@ -1,148 +1,166 @@
 package io.roost.query.cache;
 
-import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.cache.DirectoryLoader.LoadedDirectory;
 import io.roost.query.fetch.RangeFetcher;
-import io.roost.query.fetch.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A reader's cache of verified pages. Thread-safe; no method blocks on I/O. Loads on demand only.
+ * A reader's cache of verified pages, which keeps those with the most hits per byte. Thread-safe;
+ * no method blocks on I/O.
+ *
+ * <p>A probe takes no lock, allocates nothing and writes only unsynchronized counters. Every change
+ * of the content runs on one cache thread, so an event loop never waits for eviction or encoding.
+ * {@link #offerPage} and {@link #exportHints} borrow that thread's role by taking its lock, and
+ * must not be called from an event loop.
  */
 public final class SegmentCache {
   public static final byte ABSENT = 0;
   public static final byte PRESENT = 1;
   public static final byte NOT_CACHED = 2;
 
-  private final Executor cacheThread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("roost-cache").daemon().factory());
+  private final Object controllerLock = new Object();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
-  private final CacheSettings settings;
   private final PageStore store;
+  private final Executor cacheThread;
+  private final CacheController controller;
   private final VersionIndex index;
-  private final TinyLfuPolicy policy;
-  private final PageLoader pageLoader;
-  private final DirectoryLoader directoryLoader;
+  private final Popularity popularity;
+  private long lastProbeCount;
 
+  private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
+      ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
+
+  public SegmentCache(CacheSettings settings, RangeFetcher fetcher, CacheEnvironment environment) {
+    this(
+        settings,
+        new PageArena(settings.dataBytes()),
+        fetcher,
+        environment,
+        new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("roost-cache").daemon().factory()));
+  }
+
+  /**
+   * Creates a cache whose {@code executor} runs tasks in order and never inside {@code execute}.
+   */
   public SegmentCache(
       CacheSettings settings,
+      PageStore store,
       RangeFetcher fetcher,
       CacheEnvironment environment,
-      LongSupplier nanoClock) {
-    this.settings = settings;
-    store = new PageArena(settings.dataBytes());
-    index = new VersionIndex(environment);
-    policy = new TinyLfuPolicy(store);
-    pageLoader = new PageLoader(fetcher, cacheThread, policy::offerPage);
-    directoryLoader = new DirectoryLoader(fetcher, cacheThread, settings.metadataBytes() / 4);
+      Executor executor) {
+    this.store = store;
+    cacheThread =
+        task ->
+            executor.execute(() -> {
+              synchronized (controllerLock) {
+                task.run();
+              }
+            });
+    controller = new CacheController(settings, store, fetcher, environment, cacheThread);
+    index = controller.index;
+    popularity = controller.popularity;
   }
 
-  /** Answers from the cache without locks or allocation: PRESENT, ABSENT or NOT_CACHED. */
+  /**
+   * Returns {@link #PRESENT}, {@link #ABSENT}, or {@link #NOT_CACHED} if {@link #load} is needed.
+   */
   public byte probe(SegmentVersion version, int id) {
     CachedVersion cached = index.findVersion(version);
-    if (cached == null) {
+    CachedPage page = cached == null ? null : cached.table.findPage(id >>> 16);
+    if (cached == null || page == null) {
       return NOT_CACHED;
     }
-    PageTable table = cached.table;
-    int entry = table.findEntry(id >>> 16);
-    CachedPage page = table.getPage(entry);
-    byte result =
-        id >>> 16 < table.getFirstKey(entry)
-            ? ABSENT
-            : page == null ? NOT_CACHED : store.probe(page, id);
+    byte result = page.cardinality == 0 ? ABSENT : store.probe(page, id);
     if (result != NOT_CACHED) {
       hitCount.increment();
-      if (page != null) {
-        policy.recordHit(page);
-      }
+      recordHit(cached, page);
     }
     return result;
   }
 
-  /** Sets {@code results[i]} to the probe of {@code ids[i]} in {@code versions[i]}. */
+  /**
+   * Sets {@code results[i]} to the {@link #probe} of {@code ids[i]} in {@code versions[i]}. It
+   * finds all pages before it reads any, so that the DRAM misses overlap.
+   */
+  @SuppressWarnings("ReferenceEquality")
   public void probeAll(SegmentVersion[] versions, int[] ids, int count, byte[] results) {
+    @Nullable CachedPage[] pages = PAGE_BUFFERS.get();
+    if (pages.length < count) {
+      pages = new CachedPage[ids.length];
+      PAGE_BUFFERS.set(pages);
+    }
+    CachedVersion cached = null;
     for (int i = 0; i < count; i++) {
-      results[i] = probe(versions[i], ids[i]);
+      if (i == 0 || versions[i] != versions[i - 1]) {
+        cached = index.findVersion(versions[i]);
+      }
+      CachedPage page = cached == null ? null : cached.table.findPage(ids[i] >>> 16);
+      results[i] = page != null && page.cardinality == 0 ? ABSENT : NOT_CACHED;
+      pages[i] = null;
+      if (cached != null && page != null && page.isCached) {
+        pages[i] = page;
+        recordHit(cached, page);
+      }
+    }
+    store.probeAll(pages, ids, count, results);
+    int answeredCount = 0;
+    for (int i = 0; i < count; i++) {
+      answeredCount += results[i] == NOT_CACHED ? 0 : 1;
+    }
+    hitCount.add(answeredCount);
+  }
+
+  private void recordHit(CachedVersion cached, CachedPage page) {
+    if (page.cardinality != 0 && cached.recordHit(page, popularity.tick)) {
+      cacheThread.execute(() -> controller.readAhead(cached, page));
     }
   }
 
-  /** Answers a probe that missed, sharing the store read with other waiters. */
+  /** Answers a probe that missed. The store read is shared, and no waiter can cancel it. */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
-    int key = id >>> 16;
-    return submit(() -> {
-      CachedVersion cached = index.findCovering(version, key, key);
-      return cached != null
-          ? loadPage(cached, id)
-          : directoryLoader.loadDirectory(
-              version, loaded -> loadPage(addVersion(version, loaded, key), id));
-    });
+    return submit(() -> controller.answerMiss(version, id));
   }
 
-  private CachedVersion addVersion(SegmentVersion version, LoadedDirectory loaded, int key) {
-    CachedVersion cached = index.addVersion(version, loaded.directory(), key, key);
-    MemorySegment object = loaded.object();
-    PageTable table = cached.table;
-    for (int entry = 0; object != null && table.isPage(entry); entry++) {
-      try {
-        Page.verify(
-            object, table.getOffset(entry), table.getLength(entry), table.getChecksum(entry));
-        policy.offerPage(cached, table.getOrCreatePage(entry), object, table.getOffset(entry));
-      } catch (CorruptDataException _) {
-        // A check that needs this page reads it again, and fails if it is still corrupt.
-      }
+  /** Loads the pages of a newly published version whose predecessors were worth caching. */
+  public void onNewVersion(SegmentVersion version) {
+    if (index.findNewest(version.segment()) != null) {
+      cacheThread.execute(() -> controller.warmNewVersion(version));
     }
-    return cached;
   }
-
-  private CompletableFuture<Boolean> loadPage(CachedVersion cached, int id) {
-    byte answer = probe(cached.version, id);
-    if (answer != NOT_CACHED) {
-      hitCount.decrement();
-      return CompletableFuture.completedFuture(answer == PRESENT);
-    }
-    int entry = cached.table.findEntry(id >>> 16);
-    PageLoader.Fetch fetch = cached.table.getOrCreatePage(entry).fetch;
-    var result = new CompletableFuture<Boolean>();
-    (fetch != null ? fetch : pageLoader.fetchPages(cached, entry, entry, Priority.CHECK))
-        .addWaiter(id, result);
-    index.updateHeapBytes(cached);
-    return result;
-  }
-
-  /** Reports a newer version. A demand-only cache loads it at its first miss. */
-  public void onNewVersion(SegmentVersion version) {}
 
   /** Frees a deleted segment's pages. */
   public void onDelete(String segment) {
-    cacheThread.execute(() -> {
-      for (CachedVersion cached; (cached = index.findNewest(segment)) != null; ) {
-        removeVersion(cached);
-      }
-    });
+    if (index.findNewest(segment) != null) {
+      cacheThread.execute(() -> controller.removeSegment(segment));
+    }
   }
 
   /** Returns the verified directory, shared and cached. */
   public CompletableFuture<PageDirectory> getDirectory(SegmentVersion version) {
-    return submit(() ->
-        directoryLoader.loadDirectory(
-            version,
-            loaded -> {
-              directoryLoader.retainDirectory(version, loaded.directory());
-              return CompletableFuture.completedFuture(loaded.directory());
-            }));
+    PageDirectory directory = controller.directoryLoader.findDirectory(version);
+    return directory != null
+        ? CompletableFuture.completedFuture(directory)
+        : submit(() -> controller.getDirectory(version));
   }
 
   /** Returns whether the page whose first chunk key is {@code firstKey} is cached. */
@@ -157,69 +175,53 @@ public final class SegmentCache {
     return page != null && store.copyPage(page, destination);
   }
 
-  /** Offers a page that a scan has verified. A demand-only cache declines it. */
+  /** Offers a page that a scan has verified. It is kept only if it displaces nothing. */
   public void offerPage(
-      SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment page) {}
+      SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment page) {
+    if (controller.queue.getFreeBytes() >= Page.MAX_LENGTH) {
+      synchronized (controllerLock) {
+        controller.keepScannedPage(version, directory, pageIndex, page);
+      }
+    }
+  }
 
-  /** Returns the hints for a handover of the matching slots. A demand-only cache has none. */
+  /** Describes what is cached in the matching slots, most valuable first, for a handover. */
   public List<WarmHint> exportHints(IntPredicate slots) {
-    return List.of();
+    synchronized (controllerLock) {
+      return controller.exportHints(slots);
+    }
   }
 
-  /** Takes a hint. A demand-only cache ignores it. */
+  /** Loads the hinted range from the store, as far as it is worth more than what is cached. */
   public CompletableFuture<Void> warm(SegmentVersion version, WarmHint hint) {
-    return CompletableFuture.allOf();
+    return submit(() -> controller.applyHint(version, hint));
   }
 
-  /** Reports a change of the member list. */
-  public void onPlacementChange() {}
+  /** Reports that {@link CacheEnvironment#ownsSlot} has changed. */
+  public void onPlacementChange() {
+    cacheThread.execute(controller::updateOwnedSlots);
+  }
 
-  /** Enforces the metadata budget. Call it every 100 ms. */
+  /** Drives aging, eviction order and prefetch. Call it every 100 ms. */
   public void runMaintenance() {
     cacheThread.execute(() -> {
-      long limitBytes = settings.metadataBytes() * 3 / 4;
-      if (index.getHeapBytes() > limitBytes) {
-        List<CachedVersion> versions = index.listVersions();
-        var shares = new java.util.IdentityHashMap<CachedVersion, Double>();
-        versions.forEach(cached -> shares.put(cached, getCachedShare(cached.table)));
-        versions.sort(
-            java.util.Comparator.comparingDouble(cached -> shares.getOrDefault(cached, 0.0)));
-        for (int i = 0; index.getHeapBytes() > limitBytes * 0.9; i++) {
-          removeVersion(versions.get(i));
-        }
-      }
+      long probeCount = hitCount.sum() + missCount.sum();
+      controller.runMaintenance(probeCount != lastProbeCount);
+      lastProbeCount = probeCount;
     });
   }
 
-  private static double getCachedShare(PageTable table) {
-    double cachedCount = 0;
-    for (int entry = 0; entry < table.getEntryCount(); entry++) {
-      CachedPage page = table.getPage(entry);
-      cachedCount += page != null && page.isCached ? 1 : 0;
-    }
-    return cachedCount / table.getEntryCount();
-  }
-
   public CacheStatistics getStatistics() {
+    EvictionQueue queue = controller.queue;
     return new CacheStatistics(
         hitCount.sum(),
         missCount.sum(),
-        policy.cachedBytes,
+        queue.getCachedBytes(),
         store.getCapacityBytes(),
         index.getHeapBytes(),
-        policy.pageCount,
-        policy.evictionCount,
-        0);
-  }
-
-  private void removeVersion(CachedVersion cached) {
-    for (int entry = 0; entry < cached.table.getEntryCount(); entry++) {
-      CachedPage page = cached.table.getPage(entry);
-      if (page != null) {
-        policy.evictPage(page);
-      }
-    }
-    index.removeVersion(cached);
+        queue.getPageCount(),
+        queue.getEvictionCount(),
+        controller.pageLoader.getPrefetchedBytes());
   }
 
   private <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {

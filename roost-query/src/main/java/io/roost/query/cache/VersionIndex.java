@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class VersionIndex {
   private final ConcurrentHashMap<String, CachedVersion> newestVersions = new ConcurrentHashMap<>();
   private final CacheEnvironment environment;
-  private long heapBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
 
   VersionIndex(CacheEnvironment environment) {
     this.environment = environment;
@@ -47,7 +48,7 @@ final class VersionIndex {
   /** Returns the version's record if its table omits no page of {@code firstKey..lastKey}. */
   @Nullable CachedVersion findCovering(SegmentVersion version, int firstKey, int lastKey) {
     CachedVersion cached = findVersion(version);
-    if (cached != null) {
+    if (cached != null && firstKey <= lastKey) {
       PageTable table = cached.table;
       for (int entry = table.findEntry(firstKey), last = table.findEntry(lastKey);
           entry <= last;
@@ -99,12 +100,12 @@ final class VersionIndex {
   /** Charges the version's current size to the metadata budget. */
   void updateHeapBytes(CachedVersion cached) {
     long currentBytes = cached.isRemoved ? 0 : cached.getHeapBytes();
-    heapBytes += currentBytes - cached.chargedHeapBytes;
+    heapBytes.addAndGet(currentBytes - cached.chargedHeapBytes);
     cached.chargedHeapBytes = currentBytes;
   }
 
   long getHeapBytes() {
-    return heapBytes;
+    return heapBytes.get();
   }
 
   List<CachedVersion> listVersions() {
@@ -122,7 +123,7 @@ final class VersionIndex {
     int layout = version.getLayout();
     int keyShift = Partitioning.getShift(layout) - 16;
     var partitions = new BitSet();
-    partitions.set(firstKey >>> keyShift, (lastKey >>> keyShift) + 1);
+    partitions.set(firstKey >> keyShift, (lastKey >> keyShift) + 1);
     for (int partition = 0; partition <= version.object().lastKey() >>> keyShift; partition++) {
       if (environment.ownsSlot(
           Partitioning.getSlot(version.segment(), layout, partition << keyShift << 16))) {

@@ -54,6 +54,10 @@ public record MemoryPlan(
 
   /** Returns the share of the heap that the cache's page directories and statistics may use. */
   public long getCacheMetadataBytes() {
+    return getCacheMetadataBytes(cacheBytes);
+  }
+
+  public static long getCacheMetadataBytes(long cacheBytes) {
     return 8 * MIB + cacheBytes / 100;
   }
 

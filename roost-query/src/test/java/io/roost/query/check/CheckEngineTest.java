@@ -77,7 +77,7 @@ class CheckEngineTest {
           32 << 20);
   private final TestFleet fleet = new TestFleet();
   private final SegmentCache cache =
-      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), fetcher, fleet, System::nanoTime);
+      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), fetcher, fleet);
   private final CheckEngine engine = new CheckEngine(fixture.resolver, cache, fleet, 8 << 20);
   private final Checker checker = engine.createChecker();
 

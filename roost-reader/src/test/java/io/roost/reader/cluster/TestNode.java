@@ -69,8 +69,7 @@ final class TestNode implements AutoCloseable {
     HostPort address = new HostPort(HOST, ((InetSocketAddress) server.localAddress()).getPort());
     cluster = new Cluster(new Member(id, address), store, pool);
     fetcher = new FetchScheduler(store, 16 << 20);
-    cache =
-        new SegmentCache(CacheSettings.of(8 << 20, 8 << 20), fetcher, cluster, System::nanoTime);
+    cache = new SegmentCache(CacheSettings.of(8 << 20, 8 << 20), fetcher, cluster);
     resolver = new VersionResolver(store, store, _ -> {});
     engine = new CheckEngine(resolver, cache, cluster, 8 << 20);
     var _ = timer.scheduleWithFixedDelay(cache::runMaintenance, 0, 100, TimeUnit.MILLISECONDS);

@@ -1,0 +1,373 @@
+package io.roost.query.cache;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.Partitioning;
+import io.roost.query.cache.CacheSettings.Feature;
+import io.roost.query.cache.PageLoader.Fetch;
+import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.storage.SegmentVersion;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+
+/** Everything that changes the cache's content. Confined to the cache thread. */
+final class CacheController {
+  /** Readers may serve a replaced version for 2 s. Then its history is cleared. */
+  private static final int RETIREMENT_TICKS = 2 * Popularity.TICKS_PER_SECOND;
+
+  /** Each version is rated again at least this often. */
+  private static final int SWEEP_TICKS = 4 * Popularity.TICKS_PER_SECOND;
+
+  /** A check does not wait for a prefetch older than this, which the store may be throttling. */
+  private static final int MAX_PREFETCH_WAIT_TICKS = 2;
+
+  /** One part in this many of the metadata budget caches whole directories. */
+  private static final int DIRECTORY_BUDGET_DIVISOR = 5;
+
+  /** An empty key range. */
+  private static final int NO_KEY = -1;
+
+  final VersionIndex index;
+  final Popularity popularity;
+  final EvictionQueue queue;
+  final PageLoader pageLoader;
+  final DirectoryLoader directoryLoader;
+  private final Prefetcher prefetcher;
+  private final CacheSettings settings;
+  private final CacheEnvironment environment;
+  private final PageStore store;
+  private List<CachedVersion> sweepVersions = List.of();
+  private int sweepIndex;
+  private boolean knowsOwnedSlots;
+
+  CacheController(
+      CacheSettings settings,
+      PageStore store,
+      RangeFetcher fetcher,
+      CacheEnvironment environment,
+      Executor cacheThread) {
+    this.settings = settings;
+    this.environment = environment;
+    this.store = store;
+    index = new VersionIndex(environment);
+    popularity = new Popularity(settings, environment);
+    queue = new EvictionQueue(store);
+    pageLoader = new PageLoader(fetcher, cacheThread, () -> popularity.tick, this::admitPage);
+    directoryLoader =
+        new DirectoryLoader(
+            fetcher, cacheThread, settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR);
+    prefetcher = new Prefetcher(settings, popularity, queue, pageLoader);
+  }
+
+  CompletableFuture<Boolean> answerMiss(SegmentVersion version, int id) {
+    return openVersion(version, id >>> 16, id >>> 16, cached -> answerMiss(cached, id));
+  }
+
+  private CompletableFuture<Boolean> answerMiss(CachedVersion cached, int id) {
+    PageTable table = cached.table;
+    int entry = table.findEntry(id >>> 16);
+    if (id >>> 16 < table.getFirstKey(entry)) {
+      return completedFuture(false);
+    }
+    popularity.observeSlot(cached.getSlot(id >>> 16));
+    CachedPage page = table.getOrCreatePage(entry);
+    if (cached.recordHit(page, popularity.tick)) {
+      readAhead(cached, page);
+    }
+    byte answer = store.probe(page, id);
+    Fetch fetch = page.fetch;
+    boolean needsRead =
+        answer == SegmentCache.NOT_CACHED
+            && (fetch == null
+                || (fetch.priority != Priority.CHECK
+                    && popularity.tick - fetch.startTick > MAX_PREFETCH_WAIT_TICKS));
+    if (needsRead) {
+      popularity.detectSurge(cached);
+    }
+    if (cached.estimateTick != popularity.tick) {
+      rateVersion(cached);
+    }
+    var result = new CompletableFuture<Boolean>();
+    if (answer != SegmentCache.NOT_CACHED) {
+      result.complete(answer == SegmentCache.PRESENT);
+    } else {
+      (needsRead || fetch == null ? prefetcher.fetchMissedPage(cached, entry) : fetch)
+          .addWaiter(id, result);
+    }
+    prefetcher.startReads();
+    return result;
+  }
+
+  /** Hints the pages after {@code page} to their owners. */
+  void readAhead(CachedVersion cached, CachedPage page) {
+    if (!settings.isEnabled(Feature.READ_AHEAD)) {
+      return;
+    }
+    var _ =
+        getDirectory(cached.version)
+            .thenAccept(directory -> {
+              for (WarmHint hint :
+                  Hints.planReadAhead(cached, directory, page.lastKey, popularity.tick)) {
+                if (environment.ownsSlot(hint.slot())) {
+                  var _ = applyHint(cached.version, hint);
+                } else {
+                  environment.sendHint(hint);
+                }
+              }
+            });
+  }
+
+  CompletableFuture<Void> applyHint(SegmentVersion version, WarmHint hint) {
+    return openVersion(
+        version,
+        hint.firstKey(),
+        hint.lastKey(),
+        cached -> {
+          PageTable table = cached.table;
+          int firstEntry = table.findEntry(hint.firstKey());
+          int lastEntry = table.findEntry(hint.lastKey());
+          lastEntry -= table.getFirstKey(lastEntry) > hint.lastKey() ? 1 : 0;
+          if (firstEntry > lastEntry) {
+            return CompletableFuture.allOf();
+          }
+          if (hint.hitRate() == Hints.READ_AHEAD_RATE) {
+            popularity.observeSlot(hint.slot());
+            for (int entry = firstEntry; entry <= lastEntry; entry++) {
+              table.getOrCreatePage(entry).reservedUntilTick =
+                  popularity.tick + Hints.RESERVATION_TICKS;
+            }
+          } else {
+            popularity.importHistory(cached, firstEntry, lastEntry, hint);
+          }
+          rateVersion(cached);
+          CompletableFuture<Void> completion =
+              prefetcher.considerRange(cached, firstEntry, lastEntry);
+          prefetcher.startReads();
+          return completion;
+        });
+  }
+
+  void warmNewVersion(SegmentVersion version) {
+    CachedVersion newest = index.findNewest(version.segment());
+    if (newest == null || newest.version.version() >= version.version()) {
+      return;
+    }
+    markReplaced(newest);
+    if (settings.isEnabled(Feature.VERSION_WARMING)
+        && (newest.hitCount > 0 || newest.hitRate > 0)) {
+      var _ =
+          openVersion(
+              version,
+              0,
+              NO_KEY,
+              cached -> {
+                rateVersion(cached);
+                prefetcher.startReads();
+                return CompletableFuture.allOf();
+              });
+    }
+  }
+
+  void removeSegment(String segment) {
+    for (CachedVersion cached; (cached = index.findNewest(segment)) != null; ) {
+      removeVersion(cached);
+    }
+  }
+
+  CompletableFuture<PageDirectory> getDirectory(SegmentVersion version) {
+    return directoryLoader.loadDirectory(
+        version,
+        loaded -> {
+          directoryLoader.retainDirectory(version, loaded.directory());
+          MemorySegment object = loaded.object();
+          for (int i = 0; object != null && i < loaded.directory().getPageCount(); i++) {
+            if (isIntact(object, loaded.directory(), i)) {
+              keepScannedPage(
+                  version, loaded.directory(), i, object.asSlice(loaded.directory().getOffset(i)));
+            }
+          }
+          return completedFuture(loaded.directory());
+        });
+  }
+
+  /** Caches a verified page if it is owned and needs no eviction. */
+  void keepScannedPage(
+      SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment bytes) {
+    int key = directory.getFirstKey(pageIndex);
+    if (queue.getFreeBytes() >= directory.getLength(pageIndex)
+        && index.getHeapBytes() < getTableBudgetBytes() * 0.9
+        && environment.ownsSlot(
+            Partitioning.getSlot(version.segment(), version.getLayout(), key << 16))) {
+      CachedVersion cached = addVersion(version, directory, key, key);
+      admitPage(cached, cached.table.getOrCreatePage(cached.table.findEntry(key)), bytes, 0);
+    }
+  }
+
+  List<WarmHint> exportHints(IntPredicate slots) {
+    return Hints.describeCachedPages(index.listVersions(), popularity, slots);
+  }
+
+  void updateOwnedSlots() {
+    knowsOwnedSlots = true;
+    popularity.updateOwnedSlots();
+  }
+
+  /** Rates the next share of the versions again, and enforces the metadata budget. */
+  void runMaintenance(boolean hadProbes) {
+    if (hadProbes) {
+      popularity.advanceTick();
+      if (popularity.tick % SWEEP_TICKS == 0) {
+        sweepVersions = index.listVersions();
+        sweepIndex = 0;
+      }
+      int endIndex =
+          Math.min(
+              sweepVersions.size(), sweepIndex + Math.ceilDiv(sweepVersions.size(), SWEEP_TICKS));
+      for (; sweepIndex < endIndex; sweepIndex++) {
+        sweepVersion(sweepVersions.get(sweepIndex));
+      }
+      prefetcher.startReads();
+    }
+    if (index.getHeapBytes() > getTableBudgetBytes()) {
+      List<CachedVersion> versions = index.listVersions();
+      versions.sort(Comparator.comparingDouble(CachedVersion::getRetentionValue));
+      for (int i = 0; index.getHeapBytes() > getTableBudgetBytes() * 0.95; i++) {
+        removeVersion(versions.get(i));
+      }
+    }
+  }
+
+  private void sweepVersion(CachedVersion cached) {
+    if (!cached.isRemoved) {
+      rateVersion(cached);
+      if (cached.isReplaced && cached.retirementTick <= popularity.tick && cached.hitRate == 0) {
+        removeVersion(cached);
+      }
+    }
+  }
+
+  private long getTableBudgetBytes() {
+    return settings.metadataBytes() - settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR;
+  }
+
+  /** Runs {@code action} once the version's table covers {@code firstKey..lastKey}. */
+  private <T> CompletableFuture<T> openVersion(
+      SegmentVersion version,
+      int firstKey,
+      int lastKey,
+      Function<CachedVersion, CompletableFuture<T>> action) {
+    CachedVersion known = index.findCovering(version, firstKey, lastKey);
+    if (known != null) {
+      return action.apply(known);
+    }
+    return directoryLoader.loadDirectory(
+        version,
+        loaded -> {
+          PageDirectory directory = loaded.directory();
+          MemorySegment object = loaded.object();
+          if (object == null) {
+            return action.apply(addVersion(version, directory, firstKey, lastKey));
+          }
+          CachedVersion cached = addVersion(version, directory, 0, Character.MAX_VALUE);
+          popularity.observeSlot(cached.getSlot(0));
+          popularity.updateEstimate(cached);
+          for (int i = 0; i < directory.getPageCount(); i++) {
+            if (isIntact(object, directory, i)) {
+              admitPage(cached, cached.table.getOrCreatePage(i), object, directory.getOffset(i));
+            }
+          }
+          return action.apply(cached);
+        });
+  }
+
+  /** A query that needs a page which fails here reads it again, and then reports the corruption. */
+  private static boolean isIntact(MemorySegment object, PageDirectory directory, int pageIndex) {
+    try {
+      Page.verify(
+          object,
+          directory.getOffset(pageIndex),
+          directory.getLength(pageIndex),
+          directory.getChecksum(pageIndex));
+      return true;
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
+  private CachedVersion addVersion(
+      SegmentVersion version, PageDirectory directory, int firstKey, int lastKey) {
+    if (!knowsOwnedSlots) {
+      updateOwnedSlots();
+    }
+    boolean isNew = index.findVersion(version) == null;
+    CachedVersion newest = index.findNewest(version.segment());
+    CachedVersion cached = index.addVersion(version, directory, firstKey, lastKey);
+    if (isNew) {
+      popularity.startHistory(cached);
+      if (newest != null && newest.version.version() < version.version()) {
+        popularity.inheritHistory(cached, newest);
+        markReplaced(newest);
+      }
+    }
+    return cached;
+  }
+
+  private void markReplaced(CachedVersion cached) {
+    if (!cached.isReplaced) {
+      cached.isReplaced = true;
+      cached.retirementTick = popularity.tick + RETIREMENT_TICKS;
+    }
+  }
+
+  private void admitPage(CachedVersion cached, CachedPage page, MemorySegment source, long offset) {
+    if (!page.isCached && !cached.isRemoved) {
+      PageTable table = cached.table;
+      int entry = table.findEntry(page.firstKey);
+      page.cachedLength =
+          (char) popularity.getCachedLength(table, entry, Page.getChunkCount(source, offset));
+      queue.offerPage(page, popularity.getRank(cached, table, entry), source, offset);
+    }
+  }
+
+  private void rateVersion(CachedVersion cached) {
+    popularity.updateEstimate(cached);
+    PageTable table = cached.table;
+    double cachedHitRate = 0;
+    for (int entry = 0; entry < table.getEntryCount(); entry++) {
+      CachedPage page = table.getPage(entry);
+      if (page == null) {
+        continue;
+      }
+      if (page.isCached) {
+        queue.updateRank(page, popularity.getRank(cached, table, entry));
+        cachedHitRate += popularity.getHitRate(cached, table, entry);
+      } else if (page.hitCount == 0
+          && page.fetch == null
+          && page.reservedUntilTick <= popularity.tick
+          && popularity.tick - page.lastHitTick > Hints.RESERVATION_TICKS) {
+        table.removePage(entry);
+      }
+    }
+    cached.cachedHitRate = (float) cachedHitRate;
+    index.updateHeapBytes(cached);
+    prefetcher.considerVersion(cached);
+  }
+
+  private void removeVersion(CachedVersion cached) {
+    cached.table.forEachPage(page -> {
+      if (page.isCached) {
+        queue.evictPage(page);
+      }
+    });
+    index.removeVersion(cached);
+  }
+}
