@@ -48,6 +48,7 @@ public final class Main {
           "rebuild-catalog",
           "check-store",
           "bench",
+          "bench-cache",
           "bench-catalog",
           "bench-scan",
           "simulate-cache",

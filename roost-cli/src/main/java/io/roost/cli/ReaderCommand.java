@@ -134,7 +134,7 @@ final class ReaderCommand implements Callable<Integer> {
         listenAddress, advertisedAddress, memberId, memory, eventLoopCount, peerOptions, identity);
   }
 
-  private static long parseSize(String option, String text) {
+  static long parseSize(String option, String text) {
     Matcher matcher = SIZE.matcher(text);
     if (!matcher.matches()) {
       throw Arguments.createError(

@@ -1,0 +1,115 @@
+package io.roost.bench.simulator;
+
+import io.roost.bench.simulator.DemandReplay.Policy;
+import io.roost.bench.workload.CheckKind;
+import io.roost.bench.workload.Traffic;
+import io.roost.query.cache.CacheSettings;
+import io.roost.query.cache.CacheSettings.Feature;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Compares Roost's cache policy with the lowest possible miss ratio and with other designs. */
+public final class CacheSimulator {
+  private final Traffic traffic;
+  private final SimulationSettings settings;
+  private final List<ModelObject> objects;
+
+  public CacheSimulator(Traffic traffic, SimulationSettings settings) {
+    this.traffic = traffic;
+    this.settings = settings;
+    objects = ModelObject.createAll(traffic.getDataset());
+  }
+
+  public double computeBound() {
+    return MissRatioBound.computeBound(
+        traffic, objects, getFleetBytes(), settings.getWarmUpNanos(), settings.getEndNanos());
+  }
+
+  public Tally simulateFleet(Set<Feature> disabledFeatures) {
+    var cache =
+        new CacheSettings(
+            settings.cache().dataBytes(), settings.cache().metadataBytes(), disabledFeatures);
+    return new FleetReplay(traffic, objects, settings, cache).replayTraffic(1);
+  }
+
+  /** Simulates the designs in parallel and returns a table of their results. */
+  public String createReport(boolean includesRivals, boolean includesAblations) {
+    Map<String, Supplier<Tally>> designs = new LinkedHashMap<>();
+    designs.put("Roost", () -> simulateFleet(Set.of()));
+    for (Feature feature : includesAblations ? Feature.values() : new Feature[0]) {
+      designs.put(
+          "Roost without " + feature.name().toLowerCase(Locale.ROOT),
+          () -> simulateFleet(Set.of(feature)));
+    }
+    if (includesRivals) {
+      designs.put(
+          "LRU per reader",
+          () ->
+              new DemandReplay(
+                      traffic, objects, settings, Policy.LRU, settings.cache().dataBytes(), false)
+                  .replayTraffic(settings.readerCount()));
+      for (Policy policy : Policy.values()) {
+        for (boolean usesEliasFano : List.of(false, true)) {
+          designs.put(
+              "Partitioned " + policy + (usesEliasFano ? ", Elias-Fano" : ""),
+              () ->
+                  new DemandReplay(
+                          traffic, objects, settings, policy, getFleetBytes(), usesEliasFano)
+                      .replayTraffic(1));
+        }
+      }
+    }
+    double bound = computeBound();
+    List<Tally> tallies =
+        List.copyOf(designs.values()).parallelStream().map(Supplier::get).toList();
+    var report =
+        new StringBuilder(
+            "Data %.1f GiB, fleet cache %.2f GiB, lowest possible miss ratio %.3f%%%n%n"
+                .formatted(
+                    objects.stream().mapToLong(object -> object.descriptor.length()).sum() / 0x1p30,
+                    getFleetBytes() / 0x1p30,
+                    100 * bound));
+    report.append(
+        "%-34s %8s %9s %11s %13s %12s%n"
+            .formatted("Design", "Misses", "x lowest", "Worst 10 s", "GETs / 1,000", "MB / 1,000"));
+    int row = 0;
+    for (String name : designs.keySet()) {
+      Tally tally = tallies.get(row++);
+      report.append(
+          "%-34s %7.3f%% %9.2f %10.3f%% %13.2f %12.2f%n"
+              .formatted(
+                  name,
+                  100 * tally.getMissRatio(),
+                  tally.getMissRatio() / bound,
+                  100 * Arrays.stream(tally.getWindowMissRatios()).max().orElseThrow(),
+                  1000 * tally.getReadsPerCheck(),
+                  tally.getReadBytesPerCheck() / 1000));
+    }
+    Tally roost = tallies.getFirst();
+    return report
+        .append(
+            "%nRoost's misses by kind of check, %%: %s%nRoost's misses by 10 s, %%: %s%n"
+                .formatted(
+                    Arrays.stream(CheckKind.values())
+                        .map(kind ->
+                            "%s %.3f"
+                                .formatted(
+                                    kind.name().toLowerCase(Locale.ROOT),
+                                    100 * roost.getMissRatio(kind)))
+                        .collect(Collectors.joining(", ")),
+                    Arrays.stream(roost.getWindowMissRatios())
+                        .mapToObj(ratio -> "%.2f".formatted(100 * ratio))
+                        .collect(Collectors.joining(" "))))
+        .toString();
+  }
+
+  private long getFleetBytes() {
+    return settings.cache().dataBytes() * (settings.readerCount() - settings.killedReaderCount());
+  }
+}

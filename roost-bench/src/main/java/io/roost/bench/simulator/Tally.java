@@ -1,0 +1,73 @@
+package io.roost.bench.simulator;
+
+import io.roost.bench.workload.CheckKind;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The counts of one simulated design after the warm-up. */
+public final class Tally {
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final SimulationSettings settings;
+  private final long[] checksByWindow;
+  private final long[] missesByWindow;
+  private final long[] missesByKind = new long[CheckKind.values().length];
+  private long readCount;
+  private long readBytes;
+
+  Tally(SimulationSettings settings) {
+    this.settings = settings;
+    checksByWindow =
+        new long
+            [(int) Math.ceilDiv(settings.getEndNanos() - settings.getWarmUpNanos(), WINDOW_NANOS)];
+    missesByWindow = new long[checksByWindow.length];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void recordCheck(long timeNanos, CheckKind kind, boolean isMiss) {
+    if (timeNanos >= settings.getWarmUpNanos()) {
+      int window = (int) ((timeNanos - settings.getWarmUpNanos()) / WINDOW_NANOS);
+      checksByWindow[window]++;
+      missesByWindow[window] += isMiss ? 1 : 0;
+      missesByKind[kind.ordinal()] += isMiss ? 1 : 0;
+    }
+  }
+
+  void recordRead(long timeNanos, int byteCount) {
+    if (timeNanos >= settings.getWarmUpNanos()) {
+      readCount++;
+      readBytes += byteCount;
+    }
+  }
+
+  /** Returns the share of checks that waited for the store. */
+  public double getMissRatio() {
+    return dividePerCheck(Arrays.stream(missesByWindow).sum());
+  }
+
+  /** Returns the part of {@link #getMissRatio} that checks of one kind contribute. */
+  @SuppressWarnings("EnumOrdinal")
+  public double getMissRatio(CheckKind kind) {
+    return dividePerCheck(missesByKind[kind.ordinal()]);
+  }
+
+  /** Returns the miss ratio of every 10 s. */
+  public double[] getWindowMissRatios() {
+    return IntStream.range(0, checksByWindow.length)
+        .mapToDouble(i -> (double) missesByWindow[i] / checksByWindow[i])
+        .toArray();
+  }
+
+  public double getReadsPerCheck() {
+    return dividePerCheck(readCount);
+  }
+
+  public double getReadBytesPerCheck() {
+    return dividePerCheck(readBytes);
+  }
+
+  private double dividePerCheck(long count) {
+    return (double) count / Arrays.stream(checksByWindow).sum();
+  }
+}
