@@ -1,28 +1,44 @@
 package io.roost.cli;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /**
- * The run from which {@code bin/roost} creates the JVM's ahead-of-time cache. It sends a query to a
- * socket of its own, which closes the connection; that loads nearly every class of a real query.
+ * The run from which {@code bin/roost} creates the JVM's ahead-of-time cache. It sends queries to a
+ * socket of its own, which closes each connection; that loads nearly every class of a real query.
  */
 final class StartupTraining {
-  private static final int ACCEPT_TIMEOUT_MILLIS = 60_000;
-
   private StartupTraining() {}
 
-  static void main() throws IOException, InterruptedException {
+  static void main() throws IOException {
     try (var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      String[] arguments = {
-        "contains", "a AND b", "1", "--token", "", "--reader", "127.0.0.1:" + server.getLocalPort()
-      };
-      Thread query =
-          Thread.ofPlatform().start(() -> Main.createCommandLine(arguments).execute(arguments));
-      server.setSoTimeout(ACCEPT_TIMEOUT_MILLIS);
-      server.accept().close();
-      query.join();
+      Thread.ofPlatform().daemon().start(() -> closeConnections(server));
+      String reader = "127.0.0.1:" + server.getLocalPort();
+      runCommand("contains", "a AND b", "1", "--token", "", "--reader", reader);
+      runCommand("export", "a", "--token", "", "--reader", reader);
+    }
+    try (JsonGenerator json =
+        new JsonFactory().createGenerator(ObjectWriteContext.empty(), Writer.nullWriter())) {
+      json.writeStartObject().writeNumberProperty("count", 1L).writeEndObject();
+    }
+  }
+
+  private static void runCommand(String... arguments) {
+    Main.createCommandLine(arguments).execute(arguments);
+  }
+
+  private static void closeConnections(ServerSocket server) {
+    try {
+      while (true) {
+        server.accept().close();
+      }
+    } catch (IOException ignored) {
+      // The server socket is closed when the training ends.
     }
   }
 }
