@@ -16,6 +16,7 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SegmentPolicy;
@@ -271,6 +272,7 @@ final class Simulation {
             (int) inspector.listSegments().stream().filter(entry -> entry.data() != null).count());
     assertThat(store.list(SnapshotReference.PREFIX)).hasSize(1);
     assertThat(store.list("gc/")).isEmpty();
+    assertThat(store.list(AnnouncementHint.PREFIX)).isEmpty();
     if (new MetadataReader(store).readHead().orElseThrow().log().baseSequence() > 0) {
       countEvent("trimmed_log");
     }

@@ -71,8 +71,10 @@ public final class Announcer implements AutoCloseable {
   private CatalogHead writeBatch(List<CatalogEntry> entries) {
     CatalogHead head = catalog.announceEntries(entries);
     // Only an incarnation's first announcer scans the pointers, not every job that publishes.
+    String firstSegment = head.log().changes().getFirst().entry().segment();
     boolean ownsRebuild =
-        head.isRebuilding() && entries.contains(head.log().changes().getFirst().entry());
+        head.isRebuilding()
+            && entries.stream().map(CatalogEntry::segment).anyMatch(firstSegment::equals);
     if ((ownsRebuild || catalog.isSnapshotDue(head)) && snapshotPermit.tryAcquire()) {
       executor.execute(() -> writeSnapshot(head));
     }

@@ -10,6 +10,7 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -38,9 +39,22 @@ final class HeadUpdater {
    * by a new, rebuilding incarnation.
    */
   CatalogHead updateHead(UnaryOperator<CatalogHead> change) {
+    return updateHead(change, () -> {});
+  }
+
+  /** As above, and runs {@code beforeRetry} before every attempt but the first. */
+  CatalogHead updateHead(UnaryOperator<CatalogHead> change, Runnable beforeRetry) {
+    AtomicBoolean isRetry = new AtomicBoolean();
     lock.lock();
     try {
-      return Backoff.retryConditionalWrite(environment, () -> attemptUpdate(change));
+      return Backoff.retryConditionalWrite(
+          environment,
+          () -> {
+            if (isRetry.getAndSet(true)) {
+              beforeRetry.run();
+            }
+            return attemptUpdate(change);
+          });
     } finally {
       lock.unlock();
     }

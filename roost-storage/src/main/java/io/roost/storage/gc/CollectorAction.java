@@ -22,6 +22,7 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
     DELETE_LOSING_UPLOAD,
     DELETE_FENCED_UPLOAD,
     DELETE_SNAPSHOT,
+    DELETE_HINT,
     DELETE_MARK
   }
 

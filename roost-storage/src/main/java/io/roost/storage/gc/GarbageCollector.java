@@ -17,6 +17,7 @@ import io.roost.storage.store.PendingUpload;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 public final class GarbageCollector {
   private static final int PARALLELISM = 32;
+  private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
   private final ObjectStore store;
   private final CollectorOptions options;
@@ -116,6 +118,16 @@ public final class GarbageCollector {
       runStep("announcements", this::announcePointers);
       runStep("multipart uploads", this::abortUploads);
       runStep("snapshots", () -> collectSnapshots(head));
+      runStep("announcement hints", this::deleteHints);
+    }
+
+    private void deleteHints() {
+      environment.forEachInParallel(
+          inventory.getHints().stream()
+              .filter(hint -> inventory.hasReachedAge(hint.lastModified(), HINT_LIFETIME))
+              .toList(),
+          PARALLELISM,
+          hint -> deleteObject(new CollectorAction(Kind.DELETE_HINT, hint)));
     }
 
     /** Leaves out segments that are announced and have only their current object, if any. */

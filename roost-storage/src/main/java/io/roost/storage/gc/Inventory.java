@@ -1,6 +1,7 @@
 package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
+import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
@@ -37,6 +38,7 @@ final class Inventory {
   private final Instant storeTime;
   private final Map<String, SegmentObjects> segments = new HashMap<>();
   private final List<ObjectSummary> snapshots = new ArrayList<>();
+  private final List<ObjectSummary> hints = new ArrayList<>();
   private final List<PendingUpload> uploads;
 
   Inventory(ObjectStore store, StoreRetrier retrier) {
@@ -45,6 +47,8 @@ final class Inventory {
     store.forEachObject(MARK_PREFIX, retrier, this::addMark);
     store.forEachObject(SnapshotReference.PREFIX, retrier, snapshots::add);
     snapshots.removeIf(snapshot -> !SnapshotReference.isKey(snapshot.key()));
+    store.forEachObject(AnnouncementHint.PREFIX, retrier, hints::add);
+    hints.removeIf(hint -> AnnouncementHint.decodeKey(hint.key()).isEmpty());
     uploads =
         retrier.call(() -> store.listUploads("")).stream()
             .filter(upload ->
@@ -75,6 +79,10 @@ final class Inventory {
 
   List<ObjectSummary> getSnapshots() {
     return snapshots;
+  }
+
+  List<ObjectSummary> getHints() {
+    return hints;
   }
 
   List<PendingUpload> getUploads() {

@@ -10,6 +10,7 @@ enum Format {
   POINTER("RPTR"),
   HISTORY("RHIS"),
   HEAD("RHED"),
+  HINT("RHNT"),
   SNAPSHOT_BLOCK("RSNP");
 
   static final int VERSION = 1;

@@ -3,8 +3,11 @@ package io.roost.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
@@ -131,6 +134,25 @@ class CatalogTest extends StorageFixture {
     runCollections(1);
 
     assertThat(followed).containsOnlyKeys("vip", "lost", "later").isEqualTo(readCatalog());
+  }
+
+  @Test
+  void contendingPublisherAnnouncesAnotherOnesHintButNotADamagedOne() {
+    String waiting = "w".repeat(SegmentNames.MAX_LENGTH);
+    Publisher starved =
+        new Publisher(
+            interceptAll(Operation.PUT, CatalogHead.KEY, _ -> throwTimeout()),
+            environment.withRetryTimeout(Duration.ZERO));
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> starved.publishSegment(waiting, IdSet.of(1)));
+    String key =
+        AnnouncementHint.encodeKey(
+            new CatalogEntry("damaged", 1, null, 0), time.currentTimeMillis() / 1000);
+    store.put(key.replaceFirst("AAAA", "AABA"), new byte[0], WriteCondition.NONE);
+
+    new Publisher(interceptOnce(Operation.PUT, CatalogHead.KEY, _ -> throwTimeout()), environment)
+        .publishSegment("winner", IdSet.of(1));
+
+    assertThat(readCatalog()).containsOnlyKeys("vip", waiting, "winner");
   }
 
   @Test

@@ -53,7 +53,7 @@ class GarbageCollectorTest extends StorageFixture {
     assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> failing.deleteSegment("vip", LoadOptions.DEFAULT));
     time.sleep(Duration.ofDays(1));
 
-    assertActions(Kind.ANNOUNCE_POINTER);
+    assertActions(Kind.ANNOUNCE_POINTER, Kind.DELETE_HINT);
     assertActions(Kind.START_RETENTION);
     assertThat(readCatalog()).isEqualTo(Map.of("vip", 2L));
   }
