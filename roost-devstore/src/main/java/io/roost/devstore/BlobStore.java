@@ -42,7 +42,7 @@ final class BlobStore implements Closeable {
   private static final Pattern UNSAFE_NAME_CHARACTER = Pattern.compile("[^A-Za-z0-9.-]");
 
   private final Path directory;
-  private final FileChannel directoryChannel;
+  private final DirectorySyncer syncer;
   private final InstantSource clock;
   private final NavigableMap<String, Blob> index = new ConcurrentSkipListMap<>();
   private final StripedLocks keyLocks = new StripedLocks();
@@ -52,9 +52,9 @@ final class BlobStore implements Closeable {
     this.directory = directory;
     this.clock = clock;
     recoverIndex();
-    this.directoryChannel = FileChannel.open(directory, READ);
+    this.syncer = new DirectorySyncer(directory);
     // A killed predecessor may have renamed a file without syncing the directory.
-    directoryChannel.force(true);
+    syncer.syncDirectory();
   }
 
   /** Creates {@code path} and its missing ancestors so that they survive a power loss. */
@@ -156,7 +156,7 @@ final class BlobStore implements Closeable {
       String name = HexFormat.of().toHexDigits(sequence.incrementAndGet()) + "-" + nameHint;
       Path file =
           Files.move(staged.file(), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-      directoryChannel.force(true);
+      syncer.syncDirectory();
       addToIndex(
           new Blob(
               key,
@@ -180,7 +180,7 @@ final class BlobStore implements Closeable {
       Blob blob = index.get(key);
       if (blob != null) {
         Files.deleteIfExists(blob.file());
-        directoryChannel.force(true);
+        syncer.syncDirectory();
         index.remove(key);
       }
     }
@@ -195,6 +195,6 @@ final class BlobStore implements Closeable {
 
   @Override
   public void close() throws IOException {
-    directoryChannel.close();
+    syncer.close();
   }
 }
