@@ -48,9 +48,6 @@ final class BlobStore implements Closeable {
   private final StripedLocks keyLocks = new StripedLocks();
   private final AtomicLong sequence = new AtomicLong();
 
-  /** The kernel serializes changes to a directory anyway, but its waiters spin. */
-  private final Object directoryEntryLock = new Object();
-
   BlobStore(Path directory, InstantSource clock) throws IOException {
     this.directory = directory;
     this.clock = clock;
@@ -130,7 +127,7 @@ final class BlobStore implements Closeable {
 
   private Blob stageFile(ContentWriter writer) throws IOException {
     Path file = directory.resolve(TEMPORARY_PREFIX + sequence.incrementAndGet());
-    try (FileChannel channel = createFile(file)) {
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
       OutputStream output = Channels.newOutputStream(channel);
       Blob blob = writer.writeContent(file, output);
       output.write(blob.encodeTrailer());
@@ -139,12 +136,6 @@ final class BlobStore implements Closeable {
     } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(file);
       throw failure;
-    }
-  }
-
-  private FileChannel createFile(Path file) throws IOException {
-    synchronized (directoryEntryLock) {
-      return FileChannel.open(file, CREATE_NEW, WRITE);
     }
   }
 
@@ -163,10 +154,8 @@ final class BlobStore implements Closeable {
         throw failure;
       }
       String name = HexFormat.of().toHexDigits(sequence.incrementAndGet()) + "-" + nameHint;
-      Path file = directory.resolve(name);
-      synchronized (directoryEntryLock) {
-        Files.move(staged.file(), file, StandardCopyOption.ATOMIC_MOVE);
-      }
+      Path file =
+          Files.move(staged.file(), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
       syncer.syncDirectory();
       addToIndex(
           new Blob(
