@@ -41,7 +41,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
   public static final int ALLOCATION_UNIT = BufferPool.UNIT_LENGTH;
 
   private static final int MAX_BACKGROUND_REQUESTS = 96;
-  private static final int MAX_CONCURRENT_ATTEMPTS = 4;
+  private static final int MAX_CONCURRENT_ATTEMPTS = 8;
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SCAN_STARVATION_NANOS = Duration.ofMillis(200).toNanos();
