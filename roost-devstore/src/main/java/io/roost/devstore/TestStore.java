@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +63,8 @@ public final class TestStore implements AutoCloseable {
     try {
       return new TestStore(dataDirectory, settings, address, token);
     } catch (IOException failure) {
-      throw new UncheckedIOException(
+      throw new RoostException(
+          ErrorCode.INTERNAL,
           "cannot start the store on " + address + " in " + dataDirectory + ": " + failure,
           failure);
     }
