@@ -18,7 +18,7 @@ public final class RoostClientBuilder {
   @Nullable SslContext tlsContext;
   Duration checkTimeout = Duration.ofSeconds(5);
   Duration scanTimeout = Duration.ofMinutes(5);
-  int threadCount = 1;
+  int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   boolean routesToOwners = true;
   boolean sendsLastSeenVersions = true;
 
@@ -64,7 +64,10 @@ public final class RoostClientBuilder {
     return this;
   }
 
-  /** Sets the number of I/O threads, which share the readers between them. The default is 1. */
+  /**
+   * Sets the number of I/O threads, which share the readers between them. The default is half the
+   * processors, from 1 to 4.
+   */
   public RoostClientBuilder setThreadCount(int threadCount) {
     this.threadCount = (int) Arguments.checkRange("threadCount", threadCount, 1, 256);
     return this;
