@@ -36,6 +36,12 @@ final class BenchCacheCommand implements Runnable {
       description = "Readers that die after the warm-up, without a handover.")
   private int killedReaderCount;
 
+  @Option(
+      names = "--sampled-readers",
+      paramLabel = "N",
+      description = "Readers whose Zipf checks stand for the fleet. Default: ${DEFAULT-VALUE}.")
+  private int sampledReaderCount = 16;
+
   @Option(names = "--rivals", description = "Also simulate LRU and W-TinyLFU caches.")
   private boolean includesRivals;
 
@@ -56,10 +62,12 @@ final class BenchCacheCommand implements Runnable {
     int readers = requireNonNullElse(readerCount, scale.getReaderCount());
     Arguments.checkRange("--readers", readers, 1, 10_000);
     Arguments.checkRange("--kill", killedReaderCount, 0, readers - 1L);
+    Arguments.checkRange("--sampled-readers", sampledReaderCount, 1, 10_000);
     long cacheBytes = ReaderCommand.parseSize("--cache", cacheSize);
     var settings =
         new SimulationSettings(
             readers,
+            sampledReaderCount,
             CacheSettings.of(cacheBytes, MemoryPlan.getCacheMetadataBytes(cacheBytes)),
             scale == Scale.FULL ? 20_000 : 5_500,
             workload.warmUpSeconds(),

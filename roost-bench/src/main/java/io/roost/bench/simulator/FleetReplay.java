@@ -3,6 +3,8 @@ package io.roost.bench.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.roost.bench.workload.CheckKind;
+import io.roost.bench.workload.CheckStream;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.Traffic;
 import io.roost.protocol.HostPort;
@@ -16,6 +18,8 @@ import io.roost.query.cache.PageStore;
 import io.roost.query.cache.SegmentCache;
 import io.roost.query.cache.WarmHint;
 import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.query.fetch.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A fleet of real {@link SegmentCache} instances over a modelled store. Pages hold no bytes. */
-final class FleetReplay extends Replay implements RangeFetcher {
+final class FleetReplay extends Replay {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long VERSION_SWITCH_NANOS = MILLISECONDS.toNanos(1200);
   private static final long MIN_LATENCY_NANOS = MILLISECONDS.toNanos(20);
@@ -42,7 +46,7 @@ final class FleetReplay extends Replay implements RangeFetcher {
   private final SegmentVersion[] servedVersions;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final Map<String, ModelObject> objectsByKey = new HashMap<>();
-  private final MemorySegment buffer = MemorySegment.ofArray(new byte[MAX_LENGTH]);
+  private final MemorySegment buffer = MemorySegment.ofArray(new byte[RangeFetcher.MAX_LENGTH]);
   private final SplittableRandom random;
   private Placement placement;
   private long versionCount;
@@ -61,16 +65,31 @@ final class FleetReplay extends Replay implements RangeFetcher {
             .mapToObj(this::createVersion)
             .toArray(SegmentVersion[]::new);
     for (int reader = 0; reader < settings.readerCount(); reader++) {
+      var environment = new Environment(reader);
       caches.add(
           new SegmentCache(
               cache,
               new SizeOnlyStore(cache.dataBytes()),
-              this,
-              new Environment(reader),
+              environment,
+              environment,
               task -> scheduleAt(nowNanos, task)));
     }
     scheduleAt(0, this::runMaintenance);
     scheduleAt(settings.getWarmUpNanos(), this::killReaders);
+  }
+
+  @Override
+  double countMisses(CheckStream checks) {
+    double weight =
+        checks.getKind() == CheckKind.ZIPF
+            ? getWeight(getOwner(getVersion(checks.getQuery(), 0), checks.getId()))
+            : 1;
+    return weight == 0 ? 0 : weight * super.countMisses(checks);
+  }
+
+  private double getWeight(int reader) {
+    int sampledCount = Math.min(settings.sampledReaderCount(), caches.size());
+    return reader < sampledCount ? (double) caches.size() / sampledCount : 0;
   }
 
   @Override
@@ -128,8 +147,8 @@ final class FleetReplay extends Replay implements RangeFetcher {
     scheduleAt(nowNanos + VERSION_SWITCH_NANOS, () -> servedVersions[segmentIndex] = version);
   }
 
-  @Override
-  public CompletableFuture<FetchedRange> fetch(
+  private CompletableFuture<FetchedRange> readRange(
+      double weight,
       String objectKey,
       long offset,
       int length,
@@ -148,10 +167,10 @@ final class FleetReplay extends Replay implements RangeFetcher {
           @Override
           public void close() {}
         };
-    tally.recordRead(nowNanos, length);
+    tally.recordRead(nowNanos, length, weight);
     storeBusyUntilNanos =
         Math.max(storeBusyUntilNanos, nowNanos - SECONDS.toNanos(1))
-            + SECONDS.toNanos(1) / settings.storeReadsPerSecond();
+            + (long) (weight * 1e9 / settings.storeReadsPerSecond());
     long startNanos =
         priority == Priority.CHECK ? nowNanos : Math.max(nowNanos, storeBusyUntilNanos);
     var result = new CompletableFuture<FetchedRange>();
@@ -206,11 +225,21 @@ final class FleetReplay extends Replay implements RangeFetcher {
         Partitioning.getSlot(version.segment(), version.getLayout(), (int) id));
   }
 
-  private final class Environment implements CacheEnvironment {
+  private final class Environment implements CacheEnvironment, RangeFetcher {
     private final int reader;
 
     Environment(int reader) {
       this.reader = reader;
+    }
+
+    @Override
+    public CompletableFuture<FetchedRange> fetch(
+        String objectKey,
+        long offset,
+        int length,
+        Priority priority,
+        Consumer<MemorySegment> verifier) {
+      return readRange(getWeight(reader), objectKey, offset, length, priority, verifier);
     }
 
     @Override

@@ -31,6 +31,11 @@ abstract class Replay {
   /** Returns whether the check has to wait for the store. */
   abstract boolean runCheck(Query query, long id);
 
+  /** Returns the number of misses that the current check stands for. */
+  double countMisses(CheckStream checks) {
+    return runCheck(checks.getQuery(), checks.getId()) ? 1 : 0;
+  }
+
   abstract void publishVersion(int segmentIndex);
 
   /** Replays one of {@code shardCount} equal random shares of the checks. */
@@ -46,7 +51,7 @@ abstract class Replay {
         event.action.run();
       }
       nowNanos = checks.getTimeNanos();
-      tally.recordCheck(nowNanos, checks.getKind(), runCheck(checks.getQuery(), checks.getId()));
+      tally.recordCheck(nowNanos, checks.getKind(), countMisses(checks));
     }
     return tally;
   }

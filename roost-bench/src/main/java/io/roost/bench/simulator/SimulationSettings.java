@@ -6,12 +6,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * The fleet and the period of a simulation.
  *
+ * @param sampledReaderCount the readers whose Zipf checks are simulated and whose store reads are
+ *     counted. They stand for the whole fleet. Campaigns run on all readers, which exchange hints.
  * @param cache the settings of each reader's cache
  * @param storeReadsPerSecond the rate above which prefetch reads wait
  * @param killedReaderCount the readers that die when the warm-up ends
  */
 public record SimulationSettings(
     int readerCount,
+    int sampledReaderCount,
     CacheSettings cache,
     int storeReadsPerSecond,
     int warmUpSeconds,

@@ -11,33 +11,33 @@ public final class Tally {
 
   private final SimulationSettings settings;
   private final long[] checksByWindow;
-  private final long[] missesByWindow;
-  private final long[] missesByKind = new long[CheckKind.values().length];
-  private long readCount;
-  private long readBytes;
+  private final double[] missesByWindow;
+  private final double[] missesByKind = new double[CheckKind.values().length];
+  private double readCount;
+  private double readBytes;
 
   Tally(SimulationSettings settings) {
     this.settings = settings;
     checksByWindow =
         new long
             [(int) Math.ceilDiv(settings.getEndNanos() - settings.getWarmUpNanos(), WINDOW_NANOS)];
-    missesByWindow = new long[checksByWindow.length];
+    missesByWindow = new double[checksByWindow.length];
   }
 
   @SuppressWarnings("EnumOrdinal")
-  void recordCheck(long timeNanos, CheckKind kind, boolean isMiss) {
+  void recordCheck(long timeNanos, CheckKind kind, double missCount) {
     if (timeNanos >= settings.getWarmUpNanos()) {
       int window = (int) ((timeNanos - settings.getWarmUpNanos()) / WINDOW_NANOS);
       checksByWindow[window]++;
-      missesByWindow[window] += isMiss ? 1 : 0;
-      missesByKind[kind.ordinal()] += isMiss ? 1 : 0;
+      missesByWindow[window] += missCount;
+      missesByKind[kind.ordinal()] += missCount;
     }
   }
 
-  void recordRead(long timeNanos, int byteCount) {
+  void recordRead(long timeNanos, int byteCount, double weight) {
     if (timeNanos >= settings.getWarmUpNanos()) {
-      readCount++;
-      readBytes += byteCount;
+      readCount += weight;
+      readBytes += weight * byteCount;
     }
   }
 
@@ -55,7 +55,7 @@ public final class Tally {
   /** Returns the miss ratio of every 10 s. */
   public double[] getWindowMissRatios() {
     return IntStream.range(0, checksByWindow.length)
-        .mapToDouble(i -> (double) missesByWindow[i] / checksByWindow[i])
+        .mapToDouble(i -> missesByWindow[i] / checksByWindow[i])
         .toArray();
   }
 
@@ -67,7 +67,7 @@ public final class Tally {
     return dividePerCheck(readBytes);
   }
 
-  private double dividePerCheck(long count) {
-    return (double) count / Arrays.stream(checksByWindow).sum();
+  private double dividePerCheck(double count) {
+    return count / Arrays.stream(checksByWindow).sum();
   }
 }
