@@ -33,6 +33,11 @@ final class CacheController {
   /** One part in this many of the metadata budget caches whole directories. */
   private static final int DIRECTORY_BUDGET_DIVISOR = 5;
 
+  /** Maintenance keeps the tables between these shares of their budget, leaving room for more. */
+  private static final double TRIMMED_BUDGET_SHARE = 0.85;
+
+  private static final double MAX_UNTRIMMED_BUDGET_SHARE = 0.9;
+
   /** An empty key range. */
   private static final int NO_KEY = -1;
 
@@ -58,13 +63,12 @@ final class CacheController {
     this.settings = settings;
     this.environment = environment;
     this.store = store;
-    index = new VersionIndex(environment);
+    long directoryBytes = settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR;
+    index = new VersionIndex(environment, settings.metadataBytes() - directoryBytes);
     popularity = new Popularity(settings, environment);
     queue = new EvictionQueue(store);
     pageLoader = new PageLoader(fetcher, cacheThread, () -> popularity.tick, this::admitPage);
-    directoryLoader =
-        new DirectoryLoader(
-            fetcher, cacheThread, settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR);
+    directoryLoader = new DirectoryLoader(fetcher, cacheThread, directoryBytes);
     prefetcher = new Prefetcher(settings, popularity, queue, pageLoader);
   }
 
@@ -178,7 +182,8 @@ final class CacheController {
   }
 
   void removeSegment(String segment) {
-    for (CachedVersion cached; (cached = index.findNewest(segment)) != null; ) {
+    for (CachedVersion cached = index.findNewest(segment); cached != null; cached = cached.older) {
+      markReplaced(cached);
       removeVersion(cached);
     }
   }
@@ -204,7 +209,7 @@ final class CacheController {
       SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment bytes) {
     int key = directory.getFirstKey(pageIndex);
     if (queue.getFreeBytes() >= directory.getLength(pageIndex)
-        && index.getHeapBytes() < getTableBudgetBytes() * 0.9
+        && !index.isAboveBudgetShare(TRIMMED_BUDGET_SHARE)
         && environment.ownsSlot(
             Partitioning.getSlot(version.segment(), version.getLayout(), key << 16))) {
       CachedVersion cached = addVersion(version, directory, key, key);
@@ -237,10 +242,10 @@ final class CacheController {
       }
       prefetcher.startReads();
     }
-    if (index.getHeapBytes() > getTableBudgetBytes()) {
+    if (index.isAboveBudgetShare(MAX_UNTRIMMED_BUDGET_SHARE)) {
       List<CachedVersion> versions = index.listVersions();
       versions.sort(Comparator.comparingDouble(CachedVersion::getRetentionValue));
-      for (int i = 0; index.getHeapBytes() > getTableBudgetBytes() * 0.95; i++) {
+      for (int i = 0; i < versions.size() && index.isAboveBudgetShare(TRIMMED_BUDGET_SHARE); i++) {
         removeVersion(versions.get(i));
       }
     }
@@ -253,10 +258,6 @@ final class CacheController {
         removeVersion(cached);
       }
     }
-  }
-
-  private long getTableBudgetBytes() {
-    return settings.metadataBytes() - settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR;
   }
 
   /** Runs {@code action} once the version's table covers {@code firstKey..lastKey}. */
@@ -362,7 +363,11 @@ final class CacheController {
     prefetcher.considerVersion(cached);
   }
 
+  /** Does nothing while a read is in flight. */
   private void removeVersion(CachedVersion cached) {
+    if (cached.pendingReadCount > 0) {
+      return;
+    }
     cached.table.forEachPage(page -> {
       if (page.isCached) {
         queue.evictPage(page);

@@ -31,6 +31,9 @@ final class CachedVersion extends HitHistory {
   /** The size that {@link VersionIndex} has charged to the metadata budget. */
   long chargedHeapBytes;
 
+  /** The page reads in flight. A version is removed only when there is none. */
+  int pendingReadCount;
+
   boolean isRemoved;
   boolean isQueuedForPrefetch;
 

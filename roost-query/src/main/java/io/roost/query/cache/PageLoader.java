@@ -29,43 +29,47 @@ final class PageLoader {
 
   private record Waiter(int id, CompletableFuture<Boolean> result) {}
 
-  /** One read in flight. */
+  /** A page at {@code offset} in a read. */
+  private record PagePart(CachedPage page, int offset, int checksum) {}
+
+  /** One read in flight. It refers to no table, since tables are replaced as they grow. */
   static final class Fetch {
     final Priority priority;
     final int startTick;
     final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final CachedVersion version;
-    private final PageTable table;
-    private final int firstEntry;
-    private final int lastEntry;
+    private final List<PagePart> parts = new ArrayList<>();
     private final List<Waiter> waiters = new ArrayList<>();
 
     private Fetch(
         CachedVersion version, int firstEntry, int lastEntry, Priority priority, int startTick) {
       this.startTick = startTick;
       this.version = version;
-      this.table = version.table;
-      this.firstEntry = firstEntry;
-      this.lastEntry = lastEntry;
       this.priority = priority;
+      PageTable table = version.table;
+      for (int entry = firstEntry; entry <= lastEntry; entry++) {
+        parts.add(
+            new PagePart(
+                table.getOrCreatePage(entry),
+                table.getOffset(entry) - table.getOffset(firstEntry),
+                table.getChecksum(entry)));
+      }
     }
 
     void addWaiter(int id, CompletableFuture<Boolean> result) {
       waiters.add(new Waiter(id, result));
     }
 
-    /** Looks in the version's current table, which may have grown since the read began. */
-    private CachedPage getPage(int entry) {
-      return version.table.getOrCreatePage(version.table.findEntry(table.getFirstKey(entry)));
-    }
-
-    private int getPageOffset(int entry) {
-      return table.getOffset(entry) - table.getOffset(firstEntry);
+    private PagePart findPart(int id) {
+      return parts.stream()
+          .filter(part -> id >>> 16 <= part.page.lastKey)
+          .findFirst()
+          .orElseThrow();
     }
 
     private void verifyPages(MemorySegment bytes) {
-      for (int entry = firstEntry; entry <= lastEntry; entry++) {
-        Page.verify(bytes, getPageOffset(entry), table.getLength(entry), table.getChecksum(entry));
+      for (PagePart part : parts) {
+        Page.verify(bytes, part.offset, part.page.storedLength, part.checksum);
       }
     }
   }
@@ -90,7 +94,8 @@ final class PageLoader {
   /** Starts one read of the entries {@code firstEntry..lastEntry} of the version's table. */
   Fetch fetchPages(CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
     var fetch = new Fetch(version, firstEntry, lastEntry, priority, clock.getAsInt());
-    PageTable table = fetch.table;
+    PageTable table = version.table;
+    version.pendingReadCount++;
     var _ =
         fetcher
             .fetch(
@@ -100,17 +105,15 @@ final class PageLoader {
                 priority,
                 fetch::verifyPages)
             .whenCompleteAsync((range, failure) -> finishFetch(fetch, range, failure), cacheThread);
-    for (int entry = firstEntry; entry <= lastEntry; entry++) {
-      table.getOrCreatePage(entry).fetch = fetch;
-    }
+    fetch.parts.forEach(part -> part.page.fetch = fetch);
     return fetch;
   }
 
   private void finishFetch(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
-    for (int entry = fetch.firstEntry; entry <= fetch.lastEntry; entry++) {
-      CachedPage page = fetch.getPage(entry);
-      if (fetch.equals(page.fetch)) {
-        page.fetch = null;
+    fetch.version.pendingReadCount--;
+    for (PagePart part : fetch.parts) {
+      if (fetch.equals(part.page.fetch)) {
+        part.page.fetch = null;
       }
     }
     if (failure != null) {
@@ -120,11 +123,11 @@ final class PageLoader {
     try (FetchedRange fetched = Objects.requireNonNull(range)) {
       MemorySegment bytes = fetched.getBytes();
       prefetchedBytes.addAndGet(fetch.priority == Priority.PREFETCH ? bytes.byteSize() : 0);
-      for (int entry = fetch.firstEntry; entry <= fetch.lastEntry; entry++) {
-        consumer.acceptPage(fetch.version, fetch.getPage(entry), bytes, fetch.getPageOffset(entry));
+      for (PagePart part : fetch.parts) {
+        consumer.acceptPage(fetch.version, part.page, bytes, part.offset);
       }
       for (Waiter waiter : fetch.waiters) {
-        long offset = fetch.getPageOffset(fetch.table.findEntry(waiter.id >>> 16));
+        long offset = fetch.findPart(waiter.id).offset;
         waiter.result.complete(Page.contains(bytes, offset, waiter.id));
       }
     } catch (RuntimeException error) {
@@ -139,7 +142,7 @@ final class PageLoader {
    */
   private void failFetch(Fetch fetch, RoostException failure) {
     boolean mayBlameNeighbour =
-        fetch.firstEntry < fetch.lastEntry && failure.getCode() == ErrorCode.CORRUPT_DATA;
+        fetch.parts.size() > 1 && failure.getCode() == ErrorCode.CORRUPT_DATA;
     for (Waiter waiter : fetch.waiters) {
       if (fetch.priority == Priority.CHECK && !mayBlameNeighbour) {
         waiter.result.completeExceptionally(failure);

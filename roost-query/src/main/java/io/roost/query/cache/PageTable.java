@@ -28,6 +28,8 @@ final class PageTable {
   /** Stands for every range of empty keys. Its cardinality is 0. */
   private static final CachedPage EMPTY_PAGE = new CachedPage(0, 0, 0, 0);
 
+  static final PageTable ALL_OMITTED = new PageTable();
+
   private final char[] lastKeys;
   private final int[] fields;
   private final @Nullable CachedPage[] pages;
@@ -36,6 +38,13 @@ final class PageTable {
   private final long entryDensity;
 
   private int recordCount;
+
+  private PageTable() {
+    lastKeys = new char[] {MAX_KEY};
+    fields = new int[FIELD_COUNT];
+    pages = new CachedPage[1];
+    entryDensity = 0;
+  }
 
   /** Creates the table of the {@code selected} page indexes of {@code directory}. */
   PageTable(PageDirectory directory, BitSet selected) {

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class VersionIndex {
   private final ConcurrentHashMap<String, CachedVersion> newestVersions = new ConcurrentHashMap<>();
   private final CacheEnvironment environment;
+  private final long budgetBytes;
   private final AtomicLong heapBytes = new AtomicLong();
 
-  VersionIndex(CacheEnvironment environment) {
+  VersionIndex(CacheEnvironment environment, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
     this.environment = environment;
   }
 
@@ -63,7 +65,8 @@ final class VersionIndex {
 
   /**
    * Creates or extends the version's record, so that its table has the pages of every owned
-   * partition and of the partitions that overlap {@code firstKey..lastKey}.
+   * partition and of the partitions that overlap {@code firstKey..lastKey}. While the budget is
+   * exhausted, only the pages of that key range are added.
    */
   CachedVersion addVersion(
       SegmentVersion version, PageDirectory directory, int firstKey, int lastKey) {
@@ -93,6 +96,8 @@ final class VersionIndex {
 
   void removeVersion(CachedVersion cached) {
     cached.isRemoved = true;
+    // Queued jobs may still refer to the version, and must not keep its table alive.
+    cached.table = PageTable.ALL_OMITTED;
     updateHeapBytes(cached);
     newestVersions.compute(cached.version.segment(), (_, newest) -> unlinkRemoved(newest));
   }
@@ -102,6 +107,10 @@ final class VersionIndex {
     long currentBytes = cached.isRemoved ? 0 : cached.getHeapBytes();
     heapBytes.addAndGet(currentBytes - cached.chargedHeapBytes);
     cached.chargedHeapBytes = currentBytes;
+  }
+
+  boolean isAboveBudgetShare(double share) {
+    return heapBytes.get() > share * budgetBytes;
   }
 
   long getHeapBytes() {
@@ -120,6 +129,13 @@ final class VersionIndex {
 
   private BitSet selectPages(
       SegmentVersion version, PageDirectory directory, int firstKey, int lastKey) {
+    var selected = new BitSet();
+    if (isAboveBudgetShare(1)) {
+      selected.set(
+          directory.findCeilingPage(firstKey),
+          Math.min(directory.findCeilingPage(lastKey) + 1, directory.getPageCount()));
+      return selected;
+    }
     int layout = version.getLayout();
     int keyShift = Partitioning.getShift(layout) - 16;
     var partitions = new BitSet();
@@ -130,7 +146,6 @@ final class VersionIndex {
         partitions.set(partition);
       }
     }
-    var selected = new BitSet();
     for (int i = 0; i < directory.getPageCount(); i++) {
       // A page's entry also answers for the empty keys before it.
       int startKey = i == 0 ? 0 : directory.getLastKey(i - 1) + 1;

@@ -6,8 +6,10 @@ import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.Partitioning;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -139,6 +141,20 @@ class CachePolicyTest {
     List<WarmHint> expected = fixture.cache.exportHints(_ -> true);
     runTicks(1000);
     assertThat(fixture.cache.exportHints(_ -> true)).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void concurrentMissesOnLargeSegmentsStayNearTheMetadataBudget() {
+    SegmentVersion template = addObject("large", 1, 4_000_000);
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      var version = new SegmentVersion("large-" + i, 1, 0, 0, template.object());
+      fixture.objects.put(version.getObjectKey(), fixture.objects.get(template.getObjectKey()));
+      answers.add(fixture.cache.load(version, random.nextInt(4_000_000) * ID_STRIDE));
+    }
+    fixture.runTasks();
+    assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
+    assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
   }
 
   @Test
