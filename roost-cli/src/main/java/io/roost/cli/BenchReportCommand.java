@@ -1,5 +1,8 @@
 package io.roost.cli;
 
+import io.roost.bench.simulator.MissRatioBound;
+import io.roost.bench.report.RunSettings;
+import java.util.concurrent.TimeUnit;
 import io.roost.bench.report.LatencyPlot;
 import io.roost.bench.report.ResultFiles;
 import io.roost.bench.report.RunResult;
@@ -51,11 +54,16 @@ final class BenchReportCommand implements Callable<Integer> {
     ResultFiles.writeResult(result, directory.resolve("run.json.gz"));
     ResultFiles.writeTimeline(result, directory.resolve("timeline.csv"));
     Files.writeString(directory.resolve("latency.svg"), LatencyPlot.renderSvg(result));
-    String summary = TextReport.formatSummary(result, OptionalDouble.empty());
+    String summary = TextReport.formatSummary(result, computeLowestMissRatio(result));
     Files.writeString(
         directory.resolve("report.txt"), summary + "\n" + TextReport.formatAllWindows(result));
     System.out.print(summary);
     System.err.println("The report, timeline and plot are in " + directory);
     return result.findDisqualifications().isEmpty() ? 0 : 1;
   }
+
+private static OptionalDouble computeLowestMissRatio(RunResult result) {
+long cacheBytes = result.getFleetCacheBytes();
+RunSettings settings = result.settings();
+return cacheBytes == 0 ? OptionalDouble.empty() : OptionalDouble.of(MissRatioBound.computeBound(settings.createTraffic(), cacheBytes, TimeUnit.SECONDS.toNanos(settings.warmUpSeconds()), TimeUnit.SECONDS.toNanos(settings.countSeconds()))); }
 }

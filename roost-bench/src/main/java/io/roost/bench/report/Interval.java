@@ -50,10 +50,8 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
 
   /** Returns the exact share of the checks that were answered within {@link #SLOW_MICROS}. */
   public double getFastShare() {
-    return 1
-        - Arrays.stream(CheckKind.values())
-            .mapToDouble(kind -> getPerCheck(Metric.getSlowCheckMetric(kind)))
-            .sum();
+    long slowCount = Arrays.stream(CheckKind.values()).map(Metric::getSlowCheckMetric).mapToLong(this::getMetric).sum();
+return (double) (getCheckCount() - slowCount) / getCheckCount();
   }
 
   void addInterval(Interval other) {

@@ -98,7 +98,10 @@ public record RunResult(
     return sumSeconds(settings.warmUpSeconds(), seconds.size());
   }
 
-  public long getCount(Outcome outcome) {
+  /** Returns the cache capacity of all readers, or 0 if no driver monitored them. */
+public long getFleetCacheBytes() { Interval measured = sumMeasuredSeconds(); return measured.getMetric(Metric.READER_COUNT) * measured.getMetric(Metric.READER_CACHE_CAPACITY_BYTES); }
+
+public long getCount(Outcome outcome) {
     return outcomes.getOrDefault(outcome, 0L);
   }
 
