@@ -8,6 +8,7 @@ import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,9 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   private static final int MAX_ATTEMPTS_PER_ROUND = 16;
   private static final int MIN_RETRY_DELAY_MILLIS = 5;
 
+  /** Each refusal for overload doubles the delay, up to 8 times the hint. */
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
   private final QueryDispatcher dispatcher;
   private final TrackedExpression tracked;
   private final Request<Reply<V>> request;
@@ -45,6 +49,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   private @Nullable Attempt lastAttempt;
 
   private int activeAttemptCount;
+  private int refusalCount;
 
   /** The total retry delay for failures other than overload. */
   private long unavailableNanos;
@@ -152,12 +157,20 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
     boolean canRetry;
     synchronized (this) {
       lastAttempt = null;
-      unavailableNanos += failure.getCode() == ErrorCode.OVERLOADED ? 0 : delayNanos;
-      canRetry =
-          deadlineNanos - System.nanoTime() > delayNanos
-              && unavailableNanos <= dispatcher.checkTimeoutNanos;
+      if (failure.getCode() == ErrorCode.OVERLOADED) {
+        delayNanos <<= Math.min(refusalCount++, MAX_BACKOFF_SHIFT);
+      } else {
+        unavailableNanos += delayNanos;
+      }
+      canRetry = unavailableNanos <= dispatcher.checkTimeoutNanos;
     }
-    if (canRetry) {
+    long nowNanos = System.nanoTime();
+    OptionalLong pacingNanos =
+        canRetry
+            ? dispatcher.retryPacer.reserveDelay(nowNanos, deadlineNanos - nowNanos - delayNanos)
+            : OptionalLong.empty();
+    if (pacingNanos.isPresent()) {
+      delayNanos += pacingNanos.getAsLong();
       CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
           .execute(this::startRound);
     } else {

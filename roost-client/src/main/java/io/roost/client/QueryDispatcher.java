@@ -11,6 +11,7 @@ import java.util.function.Function;
 final class QueryDispatcher {
   final Router router;
   final HedgeBudget hedgeBudget = new HedgeBudget();
+  final RetryPacer retryPacer = new RetryPacer(System.nanoTime());
   final long checkTimeoutNanos;
 
   private final long scanTimeoutNanos;

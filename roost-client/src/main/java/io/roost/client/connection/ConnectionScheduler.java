@@ -1,6 +1,8 @@
 package io.roost.client.connection;
 
 import io.netty.channel.EventLoop;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -60,9 +62,10 @@ final class ConnectionScheduler {
     }
   }
 
-  /** Flushes {@code connection} at the end of the current batch. */
+  /** Flushes {@code connection} at the end of the current batch, or of one that it starts. */
   void requestFlush(ReaderConnection connection) {
     unflushedConnections.add(connection);
+    scheduleSend();
   }
 
   /** Calls {@link ReaderConnection#checkTimeouts} on every tick until it returns false. */
@@ -86,9 +89,16 @@ final class ConnectionScheduler {
   }
 
   private void sendBatch() {
+    long nowNanos = System.nanoTime();
     Call<?> call;
     for (int i = 0; i < MAX_BATCH_SIZE && (call = submittedCalls.poll()) != null; i++) {
-      call.connection.send(call);
+      if (call.deadlineNanos - nowNanos > 0 || call.isCancelled) {
+        call.connection.send(call);
+      } else {
+        call.onFailure(
+            new RoostException(
+                ErrorCode.OVERLOADED, "the request timed out in the client's send queue"));
+      }
     }
     unflushedConnections.forEach(ReaderConnection::flush);
     unflushedConnections.clear();

@@ -128,8 +128,10 @@ final class ReaderConnection {
     call.isCancelled = true;
     boolean wasPending = pendingCalls.remove(call.requestId) != null;
     if (wasPending) {
+      if (socket != null && !socket.hasUnflushedRequests()) {
+        scheduler.requestFlush(this);
+      }
       write(call.requestId, Requests.CANCEL);
-      flush();
     }
     return wasPending;
   }
