@@ -1,13 +1,12 @@
 package io.roost.cli;
 
-import io.roost.bench.simulator.MissRatioBound;
-import io.roost.bench.report.RunSettings;
-import java.util.concurrent.TimeUnit;
 import io.roost.bench.report.LatencyPlot;
 import io.roost.bench.report.ResultFiles;
 import io.roost.bench.report.RunResult;
+import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.TextReport;
 import io.roost.bench.report.Window;
+import io.roost.bench.simulator.MissRatioBound;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -62,8 +62,16 @@ final class BenchReportCommand implements Callable<Integer> {
     return result.findDisqualifications().isEmpty() ? 0 : 1;
   }
 
-private static OptionalDouble computeLowestMissRatio(RunResult result) {
-long cacheBytes = result.getFleetCacheBytes();
-RunSettings settings = result.settings();
-return cacheBytes == 0 ? OptionalDouble.empty() : OptionalDouble.of(MissRatioBound.computeBound(settings.createTraffic(), cacheBytes, TimeUnit.SECONDS.toNanos(settings.warmUpSeconds()), TimeUnit.SECONDS.toNanos(settings.countSeconds()))); }
+  private static OptionalDouble computeLowestMissRatio(RunResult result) {
+    long cacheBytes = result.getFleetCacheBytes();
+    RunSettings settings = result.settings();
+    return cacheBytes == 0
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(
+            MissRatioBound.computeBound(
+                settings.createTraffic(),
+                cacheBytes,
+                TimeUnit.SECONDS.toNanos(settings.warmUpSeconds()),
+                TimeUnit.SECONDS.toNanos(settings.countSeconds())));
+  }
 }

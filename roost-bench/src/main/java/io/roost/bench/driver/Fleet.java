@@ -18,10 +18,12 @@ public record Fleet(
     List<HostPort> readers,
     @Nullable String token,
     @Nullable String storeToken) {
-  RoostClient connectClient() {
+  RoostClient connectClient(int threadCount) {
     RoostClientBuilder builder =
         RoostClient.builder(readers.stream().map(HostPort::toString).toList());
-    return (token == null ? builder : builder.setToken(token)).connect();
+    return (token == null ? builder : builder.setToken(token))
+        .setThreadCount(threadCount)
+        .connect();
   }
 
   @Override

@@ -24,7 +24,12 @@ final class FleetMonitor {
     readers.forEach(reader -> startSampler(() -> readReaderMetrics(reader)));
     storeMonitor.getSources().forEach(this::startSampler);
     var system = ManagementFactory.getOperatingSystemMXBean();
-    startSampler(() -> Map.of(Metric.READER_COUNT, (long) readers.size(), Metric.LOAD_AVERAGE, Math.round(system.getSystemLoadAverage())));
+    startSampler(() ->
+        Map.of(
+            Metric.READER_COUNT,
+            (long) readers.size(),
+            Metric.LOAD_AVERAGE,
+            Math.round(system.getSystemLoadAverage())));
   }
 
   private void startSampler(Supplier<Map<Metric, Long>> source) {

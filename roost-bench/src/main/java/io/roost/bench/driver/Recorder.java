@@ -99,7 +99,7 @@ final class Recorder {
               + " at "
               + RunClock.toSecond(timeNanos)
               + " s: "
-              + description);
+              + description.strip());
     }
   }
 

@@ -50,8 +50,12 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
 
   /** Returns the exact share of the checks that were answered within {@link #SLOW_MICROS}. */
   public double getFastShare() {
-    long slowCount = Arrays.stream(CheckKind.values()).map(Metric::getSlowCheckMetric).mapToLong(this::getMetric).sum();
-return (double) (getCheckCount() - slowCount) / getCheckCount();
+    long slowCount =
+        Arrays.stream(CheckKind.values())
+            .map(Metric::getSlowCheckMetric)
+            .mapToLong(this::getMetric)
+            .sum();
+    return (double) (getCheckCount() - slowCount) / getCheckCount();
   }
 
   void addInterval(Interval other) {

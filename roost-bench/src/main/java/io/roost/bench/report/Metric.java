@@ -19,8 +19,8 @@ public enum Metric {
   STORE_READ_BYTES,
   READER_PEAK_RSS_BYTES,
   READER_CACHE_CAPACITY_BYTES,
-/** The number of monitored readers, running or not. */
-READER_COUNT,
+  /** The number of monitored readers, running or not. */
+  READER_COUNT,
   LOAD_AVERAGE;
 
   /** Returns the metric that counts checks of {@code kind} that failed or took over 5 ms. */
@@ -37,7 +37,8 @@ READER_COUNT,
   public boolean isGauge() {
     return this == READER_PEAK_RSS_BYTES
         || this == READER_CACHE_CAPACITY_BYTES
-        || this == READER_COUNT || this == LOAD_AVERAGE;
+        || this == READER_COUNT
+        || this == LOAD_AVERAGE;
   }
 
   /** Combines the values of two seconds, readers or shards. */

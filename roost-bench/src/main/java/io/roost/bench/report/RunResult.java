@@ -99,9 +99,13 @@ public record RunResult(
   }
 
   /** Returns the cache capacity of all readers, or 0 if no driver monitored them. */
-public long getFleetCacheBytes() { Interval measured = sumMeasuredSeconds(); return measured.getMetric(Metric.READER_COUNT) * measured.getMetric(Metric.READER_CACHE_CAPACITY_BYTES); }
+  public long getFleetCacheBytes() {
+    Interval measured = sumMeasuredSeconds();
+    return measured.getMetric(Metric.READER_COUNT)
+        * measured.getMetric(Metric.READER_CACHE_CAPACITY_BYTES);
+  }
 
-public long getCount(Outcome outcome) {
+  public long getCount(Outcome outcome) {
     return outcomes.getOrDefault(outcome, 0L);
   }
 
