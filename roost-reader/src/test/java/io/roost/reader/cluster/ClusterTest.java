@@ -3,6 +3,12 @@ package io.roost.reader.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.Member;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.Placement;
+import io.roost.query.cache.SegmentCache;
+import io.roost.query.check.CheckEngine;
+import io.roost.query.version.RequestedVersions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -109,6 +115,62 @@ class ClusterTest {
     assertThat(store.list(Registration.PREFIX)).hasSize(2);
     waitForMembers(first, "a", "b");
     assertAllAnswers(third);
+  }
+
+  @Test
+  void rollingRestartCausesNoMiss() throws InterruptedException {
+    warmCaches();
+    third.cluster.drain();
+    third.close();
+    assertAllAnswersAreCached();
+
+    startNode("c", third.getPort(), store);
+    waitForMembers(first, "a", "b", "c");
+    assertAllAnswersAreCached();
+  }
+
+  @Test
+  void survivorsLoadTheDataOfACrashedReaderWithoutTraffic() throws InterruptedException {
+    warmCaches();
+    third.cluster.sendStandbyHints();
+    third.crash();
+    waitUntil(() ->
+        first.cache.getStatistics().pageCount() + second.cache.getStatistics().pageCount()
+            >= SEGMENT_COUNT);
+    waitForMembers(first, "a", "b");
+    assertAllAnswersAreCached();
+  }
+
+  /** Loads each segment on its owner alone, whatever the timing of peer requests. */
+  private void warmCaches() throws InterruptedException {
+    for (int round = 0; round < 20; round++) {
+      for (int i = 0; i < SEGMENT_COUNT; i++) {
+        CheckEngine owner = findOwner("s" + i).engine;
+        owner.check(owner.prepare("s" + i), RequestedVersions.NONE, new int[] {i}, false).join();
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private void assertAllAnswersAreCached() {
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      TestNode owner = findOwner("s" + i);
+      assertThat(owner.cache.probe(owner.resolver.findLatestVersion("s" + i), i))
+          .as("s%d on %s", i, owner.cluster.getSelf())
+          .isEqualTo(SegmentCache.PRESENT);
+    }
+  }
+
+  private TestNode findOwner(String segment) {
+    Placement placement = first.cluster.getPlacement();
+    Member owner =
+        placement.getMember(
+            placement.getOwnerIndex(
+                Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0)));
+    return nodes.reversed().stream()
+        .filter(node -> node.cluster.getSelf().equals(owner))
+        .findFirst()
+        .orElseThrow();
   }
 
   private TestNode startNode(String id, int port, ObjectStore nodeStore) {
