@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -340,7 +339,8 @@ final class S3ObjectStore implements ObjectStore {
   private <T> T send(String operation, String key, Supplier<T> request) {
     try {
       return request.get();
-    } catch (SdkException | UncheckedIOException | CancellationException failure) {
+    } catch (SdkException | UncheckedIOException | IllegalStateException failure) {
+      // The HTTP client throws IllegalStateException for a request that was aborted meanwhile.
       String message = operation + " " + location + key + " failed: " + failure.getMessage();
       throw new StoreException(classifyFailure(failure), message, failure);
     }
