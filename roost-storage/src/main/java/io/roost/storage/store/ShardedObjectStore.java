@@ -22,7 +22,7 @@ import java.util.Optional;
  *
  * <p>One machine cannot serve a hot object at S3's bandwidth, so multipart objects are striped.
  * Part 1 becomes the object on the primary shard, and part n is stored on the shard n - 1 after it
- * as {@code "stripes/KEY n-1"}. An empty marker {@code "KEY length=N"}, which sorts directly after
+ * as {@code "striped-KEY n-1"}. An empty marker {@code "KEY length=N"}, which sorts directly after
  * the key, gives listings the total length. Stripes and marker are written before the primary
  * object and deleted after it. This relies on what {@link UploadStream} guarantees: a fixed part
  * length and a key that is never reused.
@@ -30,7 +30,7 @@ import java.util.Optional;
 final class ShardedObjectStore implements ObjectStore {
   private static final int STRIPE_LENGTH = UploadStream.PART_LENGTH;
   private static final String HASHED_PREFIX = "data/";
-  private static final String STRIPE_PREFIX = "stripes/";
+  private static final String STRIPE_PREFIX = "striped-";
   private static final String LENGTH_MARKER = " length=";
   private static final Thread UNSTARTED_THREAD = Thread.ofVirtual().unstarted(() -> {});
 
