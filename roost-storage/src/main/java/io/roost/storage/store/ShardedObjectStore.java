@@ -22,7 +22,7 @@ import java.util.Optional;
  *
  * <p>One machine cannot serve a hot object at S3's bandwidth, so multipart objects are striped.
  * Part 1 becomes the object on the primary shard, and part n is stored on the shard n - 1 after it
- * as {@code "striped-KEY n-1"}. An empty marker {@code "KEY length=N"}, which sorts directly after
+ * as {@code "KEY stripe=n-1"}. An empty marker {@code "KEY length=N"}, which sorts directly after
  * the key, gives listings the total length. Stripes and marker are written before the primary
  * object and deleted after it. This relies on what {@link UploadStream} guarantees: a fixed part
  * length and a key that is never reused.
@@ -30,7 +30,7 @@ import java.util.Optional;
 final class ShardedObjectStore implements ObjectStore {
   private static final int STRIPE_LENGTH = UploadStream.PART_LENGTH;
   private static final String HASHED_PREFIX = "data/";
-  private static final String STRIPE_PREFIX = "striped-";
+  private static final String STRIPE_MARKER = " stripe=";
   private static final String LENGTH_MARKER = " length=";
   private static final Thread UNSTARTED_THREAD = Thread.ofVirtual().unstarted(() -> {});
 
@@ -132,7 +132,7 @@ final class ShardedObjectStore implements ObjectStore {
 
   private void deleteStripes(String key) {
     ParallelRequests.callAll(
-        shards.size(), i -> deleteByPrefix(shards.get(i), STRIPE_PREFIX + key + " "));
+        shards.size(), i -> deleteByPrefix(shards.get(i), key + STRIPE_MARKER));
     deleteByPrefix(getPrimary(key), key + LENGTH_MARKER);
   }
 
@@ -182,7 +182,7 @@ final class ShardedObjectStore implements ObjectStore {
   private static void addEntry(List<ObjectSummary> objects, ObjectSummary entry) {
     int markerIndex = entry.key().indexOf(LENGTH_MARKER);
     if (markerIndex < 0) {
-      if (!entry.key().startsWith(STRIPE_PREFIX)) {
+      if (!entry.key().contains(STRIPE_MARKER)) {
         objects.add(entry);
       }
     } else if (!objects.isEmpty()
@@ -270,7 +270,7 @@ final class ShardedObjectStore implements ObjectStore {
   }
 
   private static String getStripeKey(String key, int stripe) {
-    return stripe == 0 ? key : STRIPE_PREFIX + key + " " + stripe;
+    return stripe == 0 ? key : key + STRIPE_MARKER + stripe;
   }
 
   private static int countStripes(long length) {
