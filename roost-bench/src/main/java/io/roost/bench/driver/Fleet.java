@@ -18,12 +18,10 @@ public record Fleet(
     List<HostPort> readers,
     @Nullable String token,
     @Nullable String storeToken) {
-  RoostClient connectClient(int threadCount) {
+  RoostClient connectClient() {
     RoostClientBuilder builder =
         RoostClient.builder(readers.stream().map(HostPort::toString).toList());
-    return (token == null ? builder : builder.setToken(token))
-        .setThreadCount(threadCount)
-        .connect();
+    return (token == null ? builder : builder.setToken(token)).connect();
   }
 
   @Override

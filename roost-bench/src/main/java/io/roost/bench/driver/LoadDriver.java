@@ -19,14 +19,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One process's share of a run against a fleet that holds the dataset. */
 public final class LoadDriver implements AutoCloseable {
   private static final int PROGRESS_SECONDS = 10;
   private static final int COLD_START_SECONDS = 60;
-  private static final int CHECKS_PER_SECOND_PER_THREAD = 50_000;
 
   private final RunSettings settings;
   private final Traffic traffic;
@@ -55,7 +53,7 @@ public final class LoadDriver implements AutoCloseable {
     if (scenarios.stream().anyMatch(scenario -> scenario.kind().needsColdSegments())) {
       coldCounts.publishSegments(publisher);
     }
-    client = fleet.connectClient(chooseClientThreadCount());
+    client = fleet.connectClient();
     http = new ReaderHttpClient(fleet.token());
   }
 
@@ -101,7 +99,9 @@ public final class LoadDriver implements AutoCloseable {
     RunResult result =
         run.recorder.getResult(
             start, tasks.contains(Task.CHECKS) ? List.of(shardIndex) : List.of());
-    reportProgress(run, result);
+    if (tasks.contains(Task.CHECKS)) {
+      reportProgress(run, result);
+    }
     run.waitForTasks();
     for (ManagedProcess reader : readerProcesses) {
       if (!reader.isAlive()) {
@@ -111,13 +111,6 @@ public final class LoadDriver implements AutoCloseable {
     }
     run.verifier.finishCounts();
     return result;
-  }
-
-  private int chooseClientThreadCount() {
-    long burstStartNanos = TimeUnit.SECONDS.toNanos(settings.traffic().burstStartSeconds());
-    double peakRate = traffic.getChecksPerSecond(burstStartNanos) / settings.shardCount();
-    int maxThreadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    return Math.min(maxThreadCount, (int) Math.ceil(peakRate / CHECKS_PER_SECOND_PER_THREAD));
   }
 
   private void sendChecks(RunContext run, int shardIndex) {
