@@ -13,7 +13,7 @@ import java.util.function.Function;
  * The ids of a query result in ascending order, all from the same segment versions. Not
  * thread-safe.
  *
- * <p>It reads up to 16 pages of 1 MiB ahead, from different readers, and a page that a reader
+ * <p>It reads up to 24 pages of 512 KiB ahead, from different readers, and a page that a reader
  * cannot deliver is requested from another. If that fails, {@link #hasNext} throws a {@link
  * RoostException} from then on: it returns false only after the result's last id.
  *
@@ -25,7 +25,7 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
   static final int FIRST_PAGE_BYTES = 128 << 10;
 
   /** Enough to hide the store's latency when no page is cached. */
-  private static final int MAX_PENDING_PAGES = 16;
+  private static final int MAX_PENDING_PAGES = 24;
 
   /** Below the limit of a page, so that a range seldom needs a second request. */
   private static final long TARGET_PAGE_BYTES = ResultPage.MAX_REQUEST_BYTES * 3L / 4;

@@ -59,7 +59,7 @@ class ResultIteratorTest {
   void closeCancelsReadAhead() {
     ResultIterator ids = createIterator(range -> new CompletableFuture<>());
     ids.close();
-    assertThat(replies).hasSize(16).allMatch(Future::isCancelled);
+    assertThat(replies).hasSize(24).allMatch(Future::isCancelled);
     assertThatThrownBy(() -> ids.forEachRemaining((long id) -> {}))
         .isInstanceOf(IllegalStateException.class);
   }

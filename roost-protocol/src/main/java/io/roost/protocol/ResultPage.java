@@ -16,8 +16,8 @@ public final class ResultPage {
   /** The next id of a page that completes the requested range. */
   public static final long NO_NEXT_ID = -1;
 
-  /** The largest {@code maxBytes} of a page request. */
-  public static final int MAX_REQUEST_BYTES = 1 << 20;
+  /** The largest page. Larger ones would let a few iterators fill a reader's connection buffers. */
+  public static final int MAX_REQUEST_BYTES = 512 << 10;
 
   public static final int CHUNK_HEADER_LENGTH = 4;
   public static final int MAX_ARRAY_CARDINALITY = 4096;
