@@ -21,7 +21,7 @@ public final class Partitioning {
   public static final int COLOCATED = COLOCATED_FLAG | MIN_SHIFT;
 
   /** An object of this size spans at least 256 colocated partitions, enough for an even load. */
-  private static final long MIN_COLOCATED_BYTES = Long.MAX_VALUE;
+  private static final long MIN_COLOCATED_BYTES = 64L << 20;
 
   private static final long MAX_PARTITION_BYTES = 2L << 20;
 
