@@ -1,0 +1,80 @@
+# Count kernels
+
+## Problem
+
+`A AND B EXCLUDING C` over 2^32 ids should count at least twice as fast as RoaringBitmap at its best
+operand order, and reach 80% of DRAM bandwidth on dense data.
+
+All times are in ms on one thread of a shared 32-core AMD EPYC VM (AVX-512, Temurin 25), from
+`bin/jmh CountBenchmark` unless noted. Other work ran throughout, so each figure has its load
+average. The roofline, `readMemory`, sums the same 1.61 GB in three streams.
+
+## One pass per operand, then three operands per loop
+
+| Densities in percent | 47/47/47 | 47/10/1 | 1/1/0.1 | Load |
+| --- | ---: | ---: | ---: | ---: |
+| RoaringBitmap, A and B first | 213 | 1,716 | **576** | 5-13 |
+| RoaringBitmap, A and C first | **192** | 256 | 674 | 5-13 |
+| RoaringBitmap, B and C first | 221 | **252** | 600 | 5-13 |
+| RoaringBitmap, difference of two counts | 216 | 281 | 674 | 5-13 |
+| One pass per operand into an L1 accumulator (commit 9677089) | 204 | 147 | 111 | 5-13 |
+| Three bitmaps per loop, no store for a count (commit d93aeba) | **109** | **116** | **110** | 10-26 |
+| Roofline | 51-63 | 40-54 | 6 | 5-26 |
+| `A OR B OR C`: RoaringBitmap | 185 | 222 | 964 | 5-13 |
+| `A OR B OR C`: one pass per operand | 181 | 138 | 80 | 5-13 |
+| `A OR B OR C`: three bitmaps per loop | 92 | 146 | 124 | 10-26 |
+
+The first design assumed that the hardware prefetcher would saturate a core from one sequential
+stream. It reached 31% of the roofline and only matched RoaringBitmap. Reading three containers in one
+loop gained 1.9x by itself on dense data. It does not touch the sparse mix, so 80 against 124 there
+shows the noise.
+
+Three alternating runs of the final code, at load 117-220:
+
+| Densities | RoaringBitmap | Roost | Ratio | Roofline |
+| --- | --- | --- | --- | --- |
+| 47/47/47 | 244, 225, 221 | 102, 159, 155 | 2.4, 1.4, 1.4 | 76, 77, 82 |
+| 47/10/1 | 275, 279, 268 | 171, 140, 142 | 1.6, 2.0, 1.9 | |
+| 1/1/0.1 | 610, 1,386, 576 | 517, 153, 97 | 1.2, 9.1, 5.9 | |
+
+The sparse mix meets the goal. The other two have not reliably shown 2x, and the dense one reaches
+47-74% of the roofline in JMH. The final code has not been measured on an idle machine.
+
+## What did not close the dense gap
+
+These ran in scratch harnesses that alternate with the roofline inside one process, at load 13-165.
+Each was a few changed lines and was not committed.
+
+| Guess | Experiment | Result |
+| --- | --- | --- |
+| Three XOR masks defeat auto-vectorization | The same number of chunks from cache | 21-37 against 19 for a plain read: vectorized. One mask from DRAM: 93-116 against 115-127. |
+| Planning per chunk is slow | Kernel cut to one word | 7-18 in all |
+| Page headers stall the stream | The kernel alone, with computed offsets and with offsets read from headers | 59-70 against 62-77; roofline 57-64 |
+| The driver reads the next header too early | Advance cursors after the count | 115-126 against 120-127 |
+| Too few loads are in flight | Touch every cache line first | 108-123 against 120-127 |
+| | Six streams (both halves of each container) | 110-132 against 88-119: worse |
+| TLB misses | Touch the next two 4 KiB pages of each stream | 85-127 against 111-122, with no better ratio to the roofline |
+| The Vector API schedules loads better | Same process and data, lower quartile of 21 | 105, 105, 90 against 119, 118, 88 |
+| An `int` accumulator costs a narrowing step | `long` accumulator, same method | 121, 111, 78 |
+
+Identical code varies more between processes (75 to 127) than between any of these variants, and the
+cause was not found. The Vector API gains about 10% here, but lost to the plain loop in three of four
+runs of the kernel alone at load 7-13 (54-70 against 43-51; once 57 against 82). It also needs an
+incubator module, which prints a warning in every process. The plain loop stays.
+
+For 47/10/1, clearing C's bits in four interleaved quarters (208, 164, 122), from a heap copy (190,
+143, 118), or only probing them (167, 125, 102) did not clearly beat the simple loop (172, 134, 107).
+
+## Real sets
+
+`bin/jmh RealDataBenchmark`, commit 9677089, load about 6. Each archive has 200 sets.
+
+| Count | census1881: RoaringBitmap | Roost | wikileaks-noquotes: RoaringBitmap | Roost |
+| --- | ---: | ---: | ---: | ---: |
+| AND of 199 adjacent pairs | 0.010 | 0.121 | 0.173 | 0.667 |
+| OR of 199 adjacent pairs | 0.015 | 0.391 | 0.187 | 0.512 |
+| OR of all | 1.18 | 1.31 | 0.287 | 0.432 |
+
+Roost loses on these small sets. The benchmark's driver visits every key of either operand, which a
+planner would skip, and runs are expanded to words, where RoaringBitmap merges run lists. A pair still
+takes under 4 microseconds, so kernels for each pair of container types were not written.
