@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers membership checks. Thread-safe; no method blocks.
@@ -34,6 +34,7 @@ public final class CheckEngine {
 
   final VersionResolver resolver;
   final SegmentCache cache;
+  final HotCopies hotCopies;
   final LongAdder peerRequestCount = new LongAdder();
   final LongAdder peerFailureCount = new LongAdder();
 
@@ -56,6 +57,7 @@ public final class CheckEngine {
       VersionResolver resolver, SegmentCache cache, PeerRouter peers, long heapBytes) {
     this.resolver = resolver;
     this.cache = cache;
+    this.hotCopies = new HotCopies(cache, resolver.getTimeSource());
     this.peers = peers;
     this.expressions = new ExpressionCache(heapBytes / 2);
     this.maxPendingBytes = heapBytes / 2;
@@ -89,24 +91,15 @@ public final class CheckEngine {
    */
   public CompletableFuture<CheckResult> check(
       PreparedExpression prepared, RequestedVersions requested, int[] ids, boolean mayForward) {
-    Expression expression = prepared.getExpression();
-    return runReserved(
-        PendingCheck.estimateBytes(expression, ids.length),
-        () ->
-            resolveVersions(prepared, requested)
-                .thenCompose(versions -> {
-                  byte[] values = new byte[ids.length * expression.getSegmentCount()];
-                  Arrays.fill(values, Expression.UNKNOWN);
-                  return new PendingCheck(
-                          this, getRouter(mayForward), expression, versions, ids, values)
-                      .start();
-                }));
+    return resolveVersions(prepared, requested, ids.length)
+        .thenCompose(versions ->
+            startCheck(getRouter(mayForward), prepared.getExpression(), versions, ids, null));
   }
 
   /** Checks one id against every segment of the expression, without short-circuiting. */
   public CompletableFuture<Explanation> explain(
       PreparedExpression prepared, RequestedVersions requested, int id) {
-    return resolveVersions(prepared, requested)
+    return resolveVersions(prepared, requested, 1)
         .thenCompose(versions -> explainVersions(prepared.getExpression(), versions, id));
   }
 
@@ -118,42 +111,61 @@ public final class CheckEngine {
     return mayForward ? peers : PeerRouter.LOCAL;
   }
 
-  /** Probes the cache unless a peer serves the slot, so that only the owner's copy stays hot. */
+  /** Probes the cache for a slot that this reader serves, or for a segment that it copies. */
   byte probeLocally(PeerRouter router, ResolvedVersions versions, int segmentIndex, int id) {
     return router.findPeer(versions.getSlot(segmentIndex, id)) == null
         ? cache.probe(versions.getVersion(segmentIndex), id)
-        : Expression.UNKNOWN;
+        : hotCopies.probeCopy(versions.getVersion(segmentIndex), id);
   }
 
-  /** Runs {@code task} with {@code byteCount} reserved until it ends, or refuses it. */
-  <T> CompletableFuture<T> runReserved(long byteCount, Supplier<CompletableFuture<T>> task) {
-    CompletableFuture<T> work;
-    try {
-      if (pendingBytes.addAndGet(byteCount) > maxPendingBytes) {
-        throw new RoostException(
-            ErrorCode.OVERLOADED,
-            "checks that wait for the store or a peer exceed their budget of "
-                + maxPendingBytes
-                + " bytes");
-      }
-      work = task.get();
-    } catch (RuntimeException failure) {
-      work = CompletableFuture.failedFuture(failure);
+  /**
+   * Starts or refuses a check that may wait. {@code knownValues} holds its cells so far, if any.
+   */
+  CompletableFuture<CheckResult> startCheck(
+      PeerRouter router,
+      Expression expression,
+      ResolvedVersions versions,
+      int[] ids,
+      byte @Nullable [] knownValues) {
+    if (!tryReserveBytes(PendingCheck.estimateBytes(expression, ids.length))) {
+      return CompletableFuture.failedFuture(createOverloadError());
     }
-    // The caller gets a separate future: cancelling a dependent stage would skip the release.
-    CompletableFuture<T> result = new CompletableFuture<>();
-    var _ =
-        work.handle((value, failure) -> {
-          pendingBytes.addAndGet(-byteCount);
-          return failure == null
-              ? result.complete(value)
-              : result.completeExceptionally(RoostException.from(failure));
-        });
-    return result;
+    byte[] values = new byte[ids.length * expression.getSegmentCount()];
+    if (knownValues == null) {
+      Arrays.fill(values, Expression.UNKNOWN);
+    } else {
+      System.arraycopy(knownValues, 0, values, 0, values.length);
+    }
+    return new PendingCheck(this, router, expression, versions, ids, values).start();
+  }
+
+  void releaseBytes(long byteCount) {
+    pendingBytes.addAndGet(-byteCount);
+  }
+
+  /** Misses leave a quarter of the budget to checks that peers can answer from their caches. */
+  boolean admitsMiss(long reservedBytes) {
+    return pendingBytes.get() - reservedBytes < maxPendingBytes * 3 / 4;
+  }
+
+  RoostException createOverloadError() {
+    return new RoostException(
+        ErrorCode.OVERLOADED,
+        "checks that wait for the store or a peer exhaust their budget of "
+            + maxPendingBytes
+            + " bytes");
+  }
+
+  private boolean tryReserveBytes(long byteCount) {
+    if (pendingBytes.addAndGet(byteCount) <= maxPendingBytes) {
+      return true;
+    }
+    releaseBytes(byteCount);
+    return false;
   }
 
   private CompletableFuture<ResolvedVersions> resolveVersions(
-      PreparedExpression prepared, RequestedVersions requested) {
+      PreparedExpression prepared, RequestedVersions requested, int idCount) {
     try {
       ResolvedVersions versions = resolver.tryResolve(prepared, requested);
       if (versions != null) {
@@ -163,10 +175,13 @@ public final class CheckEngine {
       return CompletableFuture.failedFuture(refusal);
     }
     Expression expression = prepared.getExpression();
-    return runReserved(
+    long byteCount =
         (long) RESOLUTION_BYTES_PER_SEGMENT * expression.getSegmentCount()
-            + expression.getText().length(),
-        () -> resolver.resolve(expression, requested));
+            + PendingCheck.estimateBytes(expression, 0)
+            + (long) Integer.BYTES * idCount;
+    return tryReserveBytes(byteCount)
+        ? resolver.resolve(expression, requested).whenComplete((_, _) -> releaseBytes(byteCount))
+        : CompletableFuture.failedFuture(createOverloadError());
   }
 
   private CompletableFuture<Explanation> explainVersions(

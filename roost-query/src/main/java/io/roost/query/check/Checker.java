@@ -79,7 +79,7 @@ public final class Checker {
     lastVersions = versions;
     return isDecided
         ? null
-        : continueCheck(router, expression, versions, Arrays.copyOf(ids, idCount));
+        : engine.startCheck(router, expression, versions, Arrays.copyOf(ids, idCount), values);
   }
 
   /** Returns the answers of the last synchronous check by id index. The array may be longer. */
@@ -158,15 +158,5 @@ public final class Checker {
       values[offset + i] = engine.probeLocally(router, versions, i, id);
     }
     return expression.evaluate(values, offset);
-  }
-
-  private CompletableFuture<CheckResult> continueCheck(
-      PeerRouter router, Expression expression, ResolvedVersions versions, int[] ids) {
-    return engine.runReserved(
-        PendingCheck.estimateBytes(expression, ids.length),
-        () -> {
-          byte[] knownValues = Arrays.copyOf(values, ids.length * versions.getSegmentCount());
-          return new PendingCheck(engine, router, expression, versions, ids, knownValues).start();
-        });
   }
 }

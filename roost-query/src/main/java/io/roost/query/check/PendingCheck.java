@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code values} has one row per id and one column per segment. After the local probes, every
  * unknown cell that can still affect its row is requested from its owner or loaded, in parallel
  * within a window. The check completes as soon as every row is decided, even with requests in
- * flight, and fails only if a failed request leaves a row undecided.
+ * flight, and fails only if a failed request leaves a row undecided. Its memory reservation lasts
+ * until the last request has ended, because requests retain it.
  *
  * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
  * thread delivered an event. No thread waits for another, and futures that are already complete do
@@ -45,8 +46,8 @@ final class PendingCheck {
   /** A row of a batch with fewer unknown cells than this is evaluated after every reply. */
   private static final int EAGER_CELL_COUNT = 8;
 
-  private static final int BASE_BYTES = 500;
-  private static final int REQUEST_BYTES = 200;
+  private static final int BASE_BYTES = 700;
+  private static final int REQUEST_BYTES = 400;
   private static final int ROUTED_ID_BYTES = 16;
 
   /** The rows of one segment that go to the same peer, or to the local cache if that is null. */
@@ -92,6 +93,7 @@ final class PendingCheck {
   private int nextSegmentIndex;
   private int routedIdCount;
   private int requestsInFlight;
+  private long reservedBytes;
   private @Nullable RoostException failure;
 
   /** Creates a check that owns {@code ids} and {@code values}, the cells known so far. */
@@ -114,6 +116,7 @@ final class PendingCheck {
     this.relevantCells = new BitSet(values.length);
     this.unknownCellCounts = new int[ids.length];
     this.undecidedCount = ids.length;
+    this.reservedBytes = estimateBytes(expression, ids.length);
   }
 
   /** Returns an upper estimate of the heap that a check retains while it waits. */
@@ -152,12 +155,16 @@ final class PendingCheck {
     do {
       Runnable task = tasks.remove();
       try {
+        task.run();
         if (!result.isDone()) {
-          task.run();
           advance();
         }
       } catch (RuntimeException | OutOfMemoryError unexpected) {
         result.completeExceptionally(unexpected);
+      }
+      if (requestsInFlight == 0) {
+        engine.releaseBytes(reservedBytes);
+        reservedBytes = 0;
       }
     } while (taskCount.decrementAndGet() != 0);
   }
@@ -254,6 +261,7 @@ final class PendingCheck {
     int[] peerIds = new int[lookup.rowCount];
     Arrays.setAll(peerIds, i -> ids[lookup.rows[i]]);
     engine.peerRequestCount.increment();
+    engine.hotCopies.recordPeerRequest(versions.getVersion(lookup.segmentIndex));
     awaitReply(
         peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
         answers -> {
@@ -283,6 +291,10 @@ final class PendingCheck {
     byte value = engine.cache.probe(version, ids[row]);
     if (value != UNKNOWN) {
       setCell(row, segmentIndex, value);
+      return;
+    }
+    if (!engine.admitsMiss(reservedBytes)) {
+      failure = engine.createOverloadError();
       return;
     }
     awaitReply(

@@ -1,5 +1,6 @@
 package io.roost.query.version;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogFollower;
@@ -87,7 +88,17 @@ final class CatalogPoller {
         state.confirmCatalog(sentAt);
       }
     } catch (RuntimeException failure) {
-      recordFailure(RoostException.from(failure));
+      recordFailure(
+          Thread.currentThread().isInterrupted()
+              ? new RoostException(
+                  ErrorCode.STORE_UNAVAILABLE,
+                  "GET "
+                      + CatalogHead.KEY
+                      + " got no answer in "
+                      + CatalogState.FRESHNESS_MILLIS
+                      + " ms",
+                  failure)
+              : RoostException.from(failure));
     }
   }
 

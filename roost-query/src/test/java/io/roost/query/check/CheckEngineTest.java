@@ -89,8 +89,11 @@ class CheckEngineTest {
   }
 
   @AfterEach
-  void assertNoReservationRemains() {
+  void assertNoReservationRemains() throws InterruptedException {
     storeAvailability.complete(true);
+    for (int i = 0; i < 3000 && engine.getStatistics().pendingBytes() > 0; i++) {
+      Thread.sleep(10);
+    }
     fetcher.close();
     assertThat(engine.getStatistics().pendingBytes()).isZero();
   }
@@ -209,6 +212,35 @@ class CheckEngineTest {
     storeAvailability = new CompletableFuture<>();
     assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("a AND b", 1)).containsExactly(false);
+    assertThat(engine.getStatistics().pendingBytes()).as("retained by the fetch").isPositive();
+  }
+
+  @Test
+  void shedsMissesBeforeChecksThatAPeerCanAnswer() {
+    storeAvailability = new CompletableFuture<>();
+    for (int i = 0; i < 20_000; i++) {
+      var _ = engine.check(engine.prepare("a"), 1);
+    }
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
+    assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assertThat(checkIds("b", 1)).containsExactly(false);
+  }
+
+  @Test
+  void copiesAPeersSmallSegmentOnlyWhileItIsHot() {
+    assignOwner("b", (_, _) -> CompletableFuture.completedFuture(new boolean[] {true}));
+    assertThat(countPeerRequests(20)).as("at 50 checks/s").isEqualTo(1000);
+    assertThat(cache.getStatistics().missCount()).isZero();
+
+    countPeerRequests(5);
+    assertThat(cache.getStatistics().missCount())
+        .as("background loads at 200 checks/s")
+        .isPositive();
+    cache.load(fixture.resolver.findLatestVersion("b"), 2).join();
+    assertThat(countPeerRequests(15)).as("at 67 checks/s, once copied").isZero();
+
+    countPeerRequests(100);
+    assertThat(countPeerRequests(100)).as("at 10 checks/s").isEqualTo(1000);
   }
 
   @Test
@@ -241,16 +273,13 @@ class CheckEngineTest {
   }
 
   @Test
-  void cancellingTheFirstWaiterOfASharedFetchLeavesTheOthers() throws InterruptedException {
+  void cancellingTheFirstWaiterOfASharedFetchLeavesTheOthers() {
     storeAvailability = new CompletableFuture<>();
     CompletableFuture<CheckResult> first = engine.check(engine.prepare("a"), 1);
     CompletableFuture<CheckResult> second = engine.check(engine.prepare("a"), 2);
     first.cancel(true);
     storeAvailability.complete(true);
     assertThat(second.join().members()).containsExactly(true);
-    for (int i = 0; i < 1000 && engine.getStatistics().pendingBytes() > 0; i++) {
-      Thread.sleep(10);
-    }
   }
 
   @Test
@@ -284,6 +313,16 @@ class CheckEngineTest {
         engine.explain(engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
     assertThat(explanation.member()).isFalse();
     assertThat(explanation.segmentMembers()).containsExactly(false, true);
+  }
+
+  private long countPeerRequests(int intervalMillis) {
+    long countBefore = engine.getStatistics().peerRequestCount();
+    for (int i = 0; i < 1000; i++) {
+      fixture.advanceMillis(intervalMillis);
+      fixture.resolver.pollCatalog();
+      assertThat(checkIds("b", 2)).containsExactly(true);
+    }
+    return engine.getStatistics().peerRequestCount() - countBefore;
   }
 
   private boolean[] checkIds(String text, int... ids) {

@@ -151,10 +151,7 @@ final class Membership {
             state == MemberState.JOINING || state == MemberState.ACTIVE);
     boolean hasSameMembers = members.equals(view.getPlacement().getMembers());
     if (!hasSameMembers) {
-      LOGGER.info(
-          "The member list changed from {} to {} readers",
-          view.getPlacement().getMemberCount(),
-          members.size());
+      LOGGER.info("The member list changed; reader count: {}", members.size());
     }
     if (!hasSameMembers || !nextMembers.equals(view.getNextPlacement().getMembers())) {
       view = new FleetView(self, members, nextMembers, pool);

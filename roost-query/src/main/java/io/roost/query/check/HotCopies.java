@@ -1,0 +1,105 @@
+package io.roost.query.check;
+
+import io.roost.query.cache.SegmentCache;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.TimeSource;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Caches small segments that this reader probes very often but does not own. Otherwise a segment
+ * that appears in every expression would send the whole fleet's checks to one owner.
+ *
+ * <p>A copy fills in the background while the owner keeps answering, so no check waits for it.
+ * Counters race and names may collide, which affects only what is copied.
+ */
+final class HotCopies {
+  private static final int INDEX_BITS = 10;
+  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int PROBES_PER_CLOCK_READ = 32;
+  private static final double BASE_PROBE_RATE = 100;
+  private static final double PROBE_RATE_PER_BYTE = 25.0 / (1 << 20);
+  private static final double MAX_CACHE_SHARE = 0.01;
+  private static final int MAX_LOADS_IN_FLIGHT = 8;
+  private static final int MAX_VOTE_COUNT = 64;
+
+  /** Tracks the segment that has the majority among the names with one hash index. */
+  private static final class Counter {
+    int nameHash;
+    int voteCount;
+    int probeCount;
+    long windowStartNanos;
+    boolean isCopied;
+  }
+
+  private final SegmentCache cache;
+  private final TimeSource time;
+  private final double maxObjectBytes;
+  private final Counter[] counters = new Counter[1 << INDEX_BITS];
+  private final Semaphore loadPermits = new Semaphore(MAX_LOADS_IN_FLIGHT);
+
+  HotCopies(SegmentCache cache, TimeSource time) {
+    this.cache = cache;
+    this.time = time;
+    this.maxObjectBytes = MAX_CACHE_SHARE * cache.getStatistics().capacityBytes();
+    Arrays.setAll(counters, _ -> new Counter());
+  }
+
+  /** Counts a request to the segment's owner. */
+  void recordPeerRequest(SegmentVersion version) {
+    if (version.object().length() > maxObjectBytes) {
+      return;
+    }
+    int nameHash = version.segment().hashCode();
+    Counter counter = getCounter(nameHash);
+    if (counter.nameHash == nameHash) {
+      recordProbe(counter, version);
+    } else if (--counter.voteCount < 0) {
+      counter.isCopied = false;
+      counter.nameHash = nameHash;
+      counter.voteCount = 0;
+      counter.probeCount = 0;
+      counter.windowStartNanos = time.nanoTime();
+    }
+  }
+
+  /**
+   * Probes this reader's copy. Returns {@link SegmentCache#NOT_CACHED} if the owner must answer.
+   */
+  byte probeCopy(SegmentVersion version, int id) {
+    int nameHash = version.segment().hashCode();
+    Counter counter = getCounter(nameHash);
+    if (!counter.isCopied || counter.nameHash != nameHash) {
+      return SegmentCache.NOT_CACHED;
+    }
+    recordProbe(counter, version);
+    byte value = cache.probe(version, id);
+    if (value == SegmentCache.NOT_CACHED && loadPermits.tryAcquire()) {
+      var _ = cache.load(version, id).whenComplete((_, _) -> loadPermits.release());
+    }
+    return value;
+  }
+
+  private void recordProbe(Counter counter, SegmentVersion version) {
+    counter.voteCount = Math.min(counter.voteCount + 1, MAX_VOTE_COUNT);
+    if (++counter.probeCount % PROBES_PER_CLOCK_READ != 0) {
+      return;
+    }
+    long nowNanos = time.nanoTime();
+    long elapsedNanos = nowNanos - counter.windowStartNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      int objectBytes = version.object().length();
+      double requiredRate =
+          (BASE_PROBE_RATE + PROBE_RATE_PER_BYTE * objectBytes) / (counter.isCopied ? 2 : 1);
+      counter.isCopied =
+          objectBytes <= maxObjectBytes && counter.probeCount * 1e9 / elapsedNanos >= requiredRate;
+      counter.probeCount = 0;
+      counter.windowStartNanos = nowNanos;
+    }
+  }
+
+  private Counter getCounter(int nameHash) {
+    return counters[(nameHash * 0x9E3779B9) >>> (Integer.SIZE - INDEX_BITS)];
+  }
+}
