@@ -1,0 +1,100 @@
+package io.roost.writer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.bitmap.IdSet;
+import io.roost.client.QueryResult;
+import io.roost.client.ResultIterator;
+import io.roost.client.RoostClient;
+import io.roost.protocol.Expression;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.ObjectStore;
+import io.roost.writer.input.InputIds;
+import io.roost.writer.input.InputReader;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares the publish of a query's result. */
+public final class QueryLoad {
+  private static final Pattern OPERAND = Pattern.compile("([\\w.:-]+)(@(>=)?\\d+)?");
+  private static final int POINTER_READ_PARALLELISM = 32;
+
+  private QueryLoad() {}
+
+  /**
+   * Starts {@code query} on {@code client}, which must stay open until the load ends. The history
+   * gets the notes {@code query} and {@code source_versions}.
+   */
+  public static LoadRequest createRequest(
+      ObjectStore store,
+      RoostClient client,
+      String segment,
+      String query,
+      LoadOptions options,
+      @Nullable Long expectedRowCount) {
+    Expression expression = Expression.parse(query);
+    var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
+    Pointer target = metadata.readPointer(SegmentNames.checkName(segment)).pointer();
+    LoadOptions annotated =
+        options
+            .withBaseVersion(Objects.requireNonNullElse(options.baseVersion(), target.getVersion()))
+            .withNote("query", query);
+    Optional<VersionRecord> published =
+        Optional.ofNullable(options.loadId())
+            .flatMap(loadId -> metadata.findLoad(target, loadId))
+            .filter(record -> query.equals(record.notes().get("query")) && !record.isDeleted());
+    IdSource source;
+    if (published.isPresent()) {
+      // A repeated load id has its original result, although the operands may have changed since.
+      IdSet ids =
+          new ObjectLoader(store, StorageEnvironment.SYSTEM)
+              .loadObject(requireNonNull(published.get().data()));
+      source = _ -> new InputIds(ids, ids.getCardinality());
+    } else {
+      QueryResult<ResultIterator> result =
+          client.iterateMembers(requireCurrentVersions(metadata, expression));
+      source = listener -> InputReader.readIterator(result.getValue(), listener);
+      annotated =
+          annotated.withNote(
+              "source_versions",
+              result.getVersions().entrySet().stream()
+                  .map(entry -> entry.getKey() + "@" + entry.getValue())
+                  .collect(Collectors.joining(" ")));
+    }
+    return new LoadRequest(segment, new SegmentChange.Replace(source), annotated, expectedRowCount);
+  }
+
+  /**
+   * Gives each unpinned operand its current version as a minimum. A reader may be 2 s behind, so
+   * publishing {@code a OR b} as {@code a} could otherwise undo the base version's changes.
+   */
+  static String requireCurrentVersions(MetadataReader metadata, Expression expression) {
+    Map<String, String> operands = new ConcurrentHashMap<>();
+    StorageEnvironment.SYSTEM.forEachInParallel(
+        IntStream.range(0, expression.getSegmentCount())
+            .filter(index -> expression.getPinnedVersion(index) == 0)
+            .boxed()
+            .toList(),
+        POINTER_READ_PARALLELISM,
+        index -> {
+          String name = expression.getSegment(index);
+          long version = metadata.readExistingPointer(name).pointer().getVersion();
+          operands.put(name, name + "@>=" + Math.max(version, expression.getMinimumVersion(index)));
+        });
+    return OPERAND
+        .matcher(expression.getText())
+        .replaceAll(match -> operands.getOrDefault(match.group(1), match.group()));
+  }
+}

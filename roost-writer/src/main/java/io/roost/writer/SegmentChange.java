@@ -1,0 +1,12 @@
+package io.roost.writer;
+
+import org.jspecify.annotations.Nullable;
+
+/** How a new version is derived. */
+public sealed interface SegmentChange {
+  /** The new version has exactly the ids of {@code source}. */
+  record Replace(IdSource source) implements SegmentChange {}
+
+  /** The new version is the base version plus {@code added}, then minus {@code removed}. */
+  record Update(@Nullable IdSource added, @Nullable IdSource removed) implements SegmentChange {}
+}

@@ -1,0 +1,69 @@
+package io.roost.writer.input;
+
+import io.roost.storage.StorageEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Processes the blocks of one part on the calling thread and on the process's idle cores. */
+final class BlockWorkers {
+  static final int THREAD_COUNT = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  private static final Semaphore THREAD_PERMITS = new Semaphore(THREAD_COUNT - 1);
+
+  /** The state of one thread. */
+  interface Worker {
+    /**
+     * Takes the next block from the shared source and processes it. Returns false if none remains.
+     */
+    boolean processBlock() throws IOException;
+  }
+
+  private final Supplier<Worker> factory;
+  private final List<CompletableFuture<Void>> threads = new ArrayList<>();
+  private volatile boolean isFinished;
+
+  private BlockWorkers(Supplier<Worker> factory) {
+    this.factory = factory;
+  }
+
+  /** Returns or throws only after every worker has completed the block that it took. */
+  static void processAll(Supplier<Worker> factory) {
+    var workers = new BlockWorkers(factory);
+    try {
+      workers.runWorker(workers::startThreads);
+    } finally {
+      StorageEnvironment.joinFuture(
+          CompletableFuture.allOf(workers.threads.toArray(CompletableFuture<?>[]::new)));
+    }
+  }
+
+  private void runWorker(Runnable afterBlock) {
+    try {
+      Worker worker = factory.get();
+      for (long blockCount = 1; !isFinished && worker.processBlock(); blockCount++) {
+        if (blockCount > 2) {
+          afterBlock.run();
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      isFinished = true;
+    }
+  }
+
+  private void startThreads() {
+    while (!isFinished && THREAD_PERMITS.tryAcquire()) {
+      threads.add(
+          CompletableFuture.runAsync(
+                  () -> runWorker(() -> {}),
+                  Thread.ofPlatform().daemon().name("roost-input")::start)
+              .whenComplete((_, _) -> THREAD_PERMITS.release()));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.roost.writer.input;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.regex.Pattern;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
+
+/** Decompresses gzip and zstd, whose signatures cannot start a valid uncompressed input. */
+final class Compression {
+  private static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|zstd?)$");
+  private static final int SIGNATURE_LENGTH = 4;
+
+  private Compression() {}
+
+  static String removeExtension(String fileName) {
+    return EXTENSION.matcher(fileName).replaceFirst("");
+  }
+
+  /** Returns the decompressed content, or {@code input} itself if it is not compressed. */
+  static InputStream decompress(String fileName, BufferedInputStream input) throws IOException {
+    input.mark(SIGNATURE_LENGTH);
+    byte[] signature = input.readNBytes(SIGNATURE_LENGTH);
+    input.reset();
+    if (GzipCompressorInputStream.matches(signature, signature.length)) {
+      // The JDK's GZIPInputStream reports a damaged header of a later member as the end of input.
+      return GzipCompressorInputStream.builder()
+          .setInputStream(input)
+          .setDecompressConcatenated(true)
+          .get();
+    }
+    if (ZstdUtils.matches(signature, signature.length)) {
+      return new ZstdInputStreamNoFinalizer(input);
+    }
+    if (EXTENSION.matcher(fileName).find()) {
+      throw new IOException("the content has no gzip or zstd signature");
+    }
+    return input;
+  }
+}

@@ -1,0 +1,48 @@
+package io.roost.writer.input;
+
+import io.roost.bitmap.ChunkSink;
+import io.roost.bitmap.Chunks;
+import io.roost.bitmap.IdSetBuilder;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Receives the ids of all parts of one read. Thread-safe. */
+final class IdCollector implements ChunkSink {
+  private final IdSetBuilder builder = new IdSetBuilder();
+  private final AtomicLong rowCount = new AtomicLong();
+  private final ReadListener listener;
+
+  IdCollector(ReadListener listener) {
+    this.listener = listener;
+  }
+
+  void reserveBuffers(long byteCount) {
+    listener.addBuffers(byteCount);
+  }
+
+  void addIds(int[] ids, int count) {
+    countRows(count);
+    builder.addAll(ids, 0, count);
+  }
+
+  @Override
+  public void writeWords(int key, long[] words) throws IOException {
+    countRows(Chunks.countBits(words));
+    builder.asSink().writeWords(key, words);
+  }
+
+  @Override
+  public void writeValues(int key, char[] values, int count) throws IOException {
+    countRows(count);
+    builder.asSink().writeValues(key, values, count);
+  }
+
+  private void countRows(int count) {
+    listener.addRows(count);
+    rowCount.addAndGet(count);
+  }
+
+  InputIds build() {
+    return new InputIds(builder.build(), rowCount.get());
+  }
+}

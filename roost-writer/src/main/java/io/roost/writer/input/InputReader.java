@@ -1,0 +1,136 @@
+package io.roost.writer.input;
+
+import io.roost.bitmap.ChunkSink;
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.IdSetBuilder;
+import io.roost.bitmap.RoaringDecoder;
+import io.roost.protocol.Ids;
+import io.roost.storage.StorageEnvironment;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Reads inputs into a set. Every row is either read or reported: a failure is {@code
+ * invalid_argument} and names the part and, where there is one, the line or row.
+ */
+public final class InputReader {
+  /** Each part holds its own read buffers, and can use all cores when it is the only one left. */
+  private static final int MAX_OPEN_PARTS = 8;
+
+  private interface ContentReader {
+    void readContent(InputStream content, boolean isCompressed) throws IOException;
+  }
+
+  private InputReader() {}
+
+  /** Reads a file, or a directory of parts. */
+  public static InputIds readPath(Path path, InputOptions options) {
+    return readInputs(List.of(InputResolver.resolvePath(path)), options, _ -> {});
+  }
+
+  /**
+   * Returns the union of {@code inputs}. A single Roaring file is not held in memory: each
+   * iteration of the set reads and validates it.
+   */
+  public static InputIds readInputs(
+      List<Input> inputs, InputOptions options, ReadListener listener) {
+    List<InputPart> parts = inputs.stream().flatMap(input -> input.parts().stream()).toList();
+    List<InputFormat> formats = parts.stream().map(options::getFormat).toList();
+    if (formats.equals(List.of(InputFormat.ROARING)) && parts.getFirst() instanceof FilePart file) {
+      return openRoaringFile(file, listener);
+    }
+    var collector = new IdCollector(listener);
+    Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
+    Consumer<InputPart> readAction =
+        part -> readPart(part, options, collector, row -> firstRows.put(part, row));
+    if (parts.size() == 1) {
+      readAction.accept(parts.getFirst());
+    } else {
+      StorageEnvironment.SYSTEM.forEachInParallel(parts, MAX_OPEN_PARTS, readAction);
+    }
+    for (Input input : inputs) {
+      FirstRow.checkHeaders(
+          input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
+    }
+    return collector.build();
+  }
+
+  /** Collects the ids of {@code iterator}, such as a query's result. */
+  public static InputIds readIterator(PrimitiveIterator.OfLong iterator, ReadListener listener) {
+    var collector = new IdCollector(listener);
+    int[] ids = new int[IdSetBuilder.BATCH_SIZE];
+    while (iterator.hasNext()) {
+      int count = 0;
+      while (count < ids.length && iterator.hasNext()) {
+        ids[count++] = Ids.checkId("id", iterator.nextLong());
+      }
+      collector.addIds(ids, count);
+    }
+    return collector.build();
+  }
+
+  private static void readPart(
+      InputPart part,
+      InputOptions options,
+      IdCollector collector,
+      Consumer<FirstRow> firstRowConsumer) {
+    InputFormat format = options.getFormat(part);
+    String name = part.getName();
+    openContent(
+        part,
+        (content, isCompressed) -> {
+          switch (format) {
+            case TEXT, CSV, TSV ->
+                TextReader.readIds(name, content, format, options.column(), collector)
+                    .ifPresent(firstRowConsumer);
+            case ROARING -> RoaringDecoder.decode(content, collector);
+            case PARQUET -> {
+              if (!isCompressed && part instanceof SeekablePart seekable) {
+                ParquetReader.readFile(name, seekable, options.column(), collector);
+              } else {
+                ParquetReader.readStream(name, content, options.column(), collector);
+              }
+            }
+          }
+        });
+  }
+
+  private static InputIds openRoaringFile(FilePart file, ReadListener listener) {
+    var cardinality = new AtomicLong();
+    openContent(
+        file, (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality()));
+    listener.addRows(cardinality.get());
+    var ids =
+        new IdSet() {
+          @Override
+          public long getCardinality() {
+            return cardinality.get();
+          }
+
+          @Override
+          public void writeTo(ChunkSink sink) {
+            openContent(file, (content, _) -> RoaringDecoder.decode(content, sink));
+          }
+        };
+    return new InputIds(ids, cardinality.get());
+  }
+
+  private static void openContent(InputPart part, ContentReader reader) {
+    try (var stored = new BufferedInputStream(part.openStream());
+        InputStream content = Compression.decompress(part.getName(), stored)) {
+      reader.readContent(content, !content.equals(stored));
+      part.verifyComplete();
+    } catch (IOException | RuntimeException failure) {
+      throw InputErrors.describeFailure(part.getName(), failure);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.roost.writer.input;
+
+import io.roost.protocol.RoostException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a stream with one id per line on several threads.
+ *
+ * <p>Invariant: blocks are taken in stream order under this object's monitor and end at a line
+ * break, never between CR and LF. Every block that was taken is parsed. So the first invalid line
+ * and its number are known when all workers have stopped, whichever worker failed first.
+ */
+final class LineReader {
+  /** Also the length of the first block, which keeps small files cheap. */
+  static final int MAX_LINE_LENGTH = 64 << 10;
+
+  /** About {@link IdSetBuilder#BATCH_SIZE} ids of ten digits. */
+  private static final int BLOCK_LENGTH = 640 << 10;
+
+  private static final class Block {
+    int length;
+    int lineCount;
+    @Nullable RoostException error;
+  }
+
+  private final InputStream input;
+  private final List<Block> blocks = new ArrayList<>();
+  private byte[] partialLine = new byte[0];
+  private boolean isAtEnd;
+
+  private LineReader(InputStream input) {
+    this.input = input;
+  }
+
+  /** Reads {@code input}, which starts at line {@code firstLineNumber} of the part {@code name}. */
+  static void readIds(String name, InputStream input, long firstLineNumber, IdCollector collector) {
+    var reader = new LineReader(input);
+    BlockWorkers.processAll(() -> reader.new LineWorker(collector));
+    long lineNumber = firstLineNumber;
+    for (Block block : reader.blocks) {
+      lineNumber += block.lineCount;
+      if (block.error != null) {
+        throw InputErrors.createLineError(name, lineNumber, block.error.getMessage());
+      }
+    }
+  }
+
+  private synchronized @Nullable Block readBlock(LineWorker worker) throws IOException {
+    if (isAtEnd) {
+      return null;
+    }
+    int capacity = blocks.isEmpty() ? MAX_LINE_LENGTH : BLOCK_LENGTH;
+    byte[] buffer = worker.getBuffer(capacity + LineParser.PADDING_LENGTH);
+    System.arraycopy(partialLine, 0, buffer, 0, partialLine.length);
+    isAtEnd = true; // Remains set if the read fails.
+    int length =
+        partialLine.length
+            + input.readNBytes(buffer, partialLine.length, capacity - partialLine.length);
+    var block = new Block();
+    blocks.add(block);
+    int lastIndex = length < capacity ? length : findLastLineBreak(buffer, length);
+    if (length - lastIndex > MAX_LINE_LENGTH) {
+      // The parser reports this line as an invalid id, with its number.
+      buffer[length - 2] = '.';
+      lastIndex = length - 1;
+    } else if (length == capacity) {
+      partialLine = Arrays.copyOfRange(buffer, lastIndex + 1, length);
+      isAtEnd = false;
+    }
+    buffer[lastIndex] = '\n';
+    block.length = lastIndex + 1;
+    return block;
+  }
+
+  private static int findLastLineBreak(byte[] buffer, int length) {
+    int index = buffer[length - 1] == '\r' ? length - 2 : length - 1;
+    while (index >= 0 && buffer[index] != '\n' && buffer[index] != '\r') {
+      index--;
+    }
+    return index;
+  }
+
+  private final class LineWorker implements BlockWorkers.Worker {
+    private final LineParser parser;
+    private byte[] buffer = new byte[0];
+
+    LineWorker(IdCollector collector) {
+      parser = new LineParser(collector);
+    }
+
+    byte[] getBuffer(int length) {
+      if (buffer.length < length) {
+        buffer = new byte[length];
+      }
+      return buffer;
+    }
+
+    @Override
+    public boolean processBlock() throws IOException {
+      Block block = readBlock(this);
+      if (block == null) {
+        return false;
+      }
+      try {
+        parser.parseBlock(buffer, block.length);
+      } catch (RoostException error) {
+        block.error = error;
+        return false;
+      } finally {
+        block.lineCount = parser.getLineCount();
+      }
+      parser.flushIds();
+      return true;
+    }
+  }
+}

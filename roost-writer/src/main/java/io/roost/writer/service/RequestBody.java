@@ -1,0 +1,103 @@
+package io.roost.writer.service;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request body that an event loop fills and a blocking thread reads.
+ *
+ * <p>Invariant: a read returns -1 only after the HTTP decoder has seen the body's last byte. A
+ * closed connection, a framing error or a timeout is an {@link IOException}, so a truncated upload
+ * never looks like a complete one. The socket is read only on demand, which bounds the buffer.
+ */
+final class RequestBody extends InputStream {
+  private static final int READ_AHEAD_BYTES = 256 << 10;
+
+  private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
+  private final Runnable demand;
+  private final Duration timeout;
+  private long bufferedBytes;
+  private boolean hasPendingDemand;
+  private boolean isComplete;
+  private @Nullable String failure;
+
+  /** Creates a body that runs {@code demand} to request more bytes. */
+  RequestBody(Runnable demand, Duration timeout) {
+    this.demand = demand;
+    this.timeout = timeout;
+  }
+
+  synchronized void appendBytes(byte[] bytes, boolean isLast) {
+    if (failure == null) {
+      buffers.add(ByteBuffer.wrap(bytes));
+      bufferedBytes += bytes.length;
+      isComplete = isLast;
+      hasPendingDemand = false;
+      notifyAll();
+    }
+  }
+
+  /** Fails later reads and discards later bytes, unless the body is already complete. */
+  synchronized void abortUpload(String reason) {
+    if (!isComplete && failure == null) {
+      failure = reason;
+      notifyAll();
+    }
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] single = new byte[1];
+    return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+  }
+
+  @Override
+  public synchronized int read(byte[] destination, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    awaitBytes();
+    if (bufferedBytes == 0) {
+      return -1;
+    }
+    while (!buffers.element().hasRemaining()) {
+      buffers.remove();
+    }
+    int count = Math.min(length, buffers.element().remaining());
+    buffers.element().get(destination, offset, count);
+    bufferedBytes -= count;
+    return count;
+  }
+
+  private void awaitBytes() throws IOException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (!isComplete) {
+      if (failure != null) {
+        throw new IOException(failure);
+      }
+      if (!hasPendingDemand && bufferedBytes < READ_AHEAD_BYTES) {
+        hasPendingDemand = true;
+        demand.run();
+      }
+      if (bufferedBytes > 0) {
+        return;
+      }
+      long remainingNanos = deadline - System.nanoTime();
+      if (remainingNanos <= 0) {
+        abortUpload("no bytes arrived for " + timeout.toMillis() + " ms");
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        abortUpload("the read was interrupted");
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.roost.writer.service;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.RoostException;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.writer.SegmentLoader;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** The writer service: publishes request bodies and collects garbage. The caller owns the store. */
+public final class WriterServer implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final int EVENT_LOOP_COUNT = 2;
+  private static final int MAX_HEADER_LENGTH = 16 << 10;
+  private static final int MAX_CHUNK_LENGTH = 64 << 10;
+
+  private final WriterSettings settings;
+  private final Publisher publisher;
+  private final LoadAdmission admission;
+  private final Maintenance maintenance;
+  private final WriterApi api;
+  private final EventLoopGroup eventLoops;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+  private final HostPort address;
+
+  /** Binds the listen address and starts serving. */
+  public WriterServer(WriterSettings settings, ObjectStore store) {
+    HostPort requested = settings.listenAddress();
+    var socketAddress = new InetSocketAddress(requested.host(), requested.port());
+    settings.token().validateListenAddress(socketAddress);
+    this.settings = settings;
+    publisher = new Publisher(store);
+    admission = new LoadAdmission(settings.maxLoadCount());
+    var metrics = new WriterMetrics(admission);
+    maintenance = new Maintenance(store, metrics);
+    api =
+        new WriterApi(
+            settings.token(),
+            new SegmentLoader(publisher, metrics.rows::inc),
+            admission,
+            maintenance,
+            metrics);
+    eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(Transports.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(socketAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "Cannot listen on " + requested + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    address =
+        new HostPort(
+            requested.host(), ((InetSocketAddress) binding.channel().localAddress()).getPort());
+    maintenance.startTasks(settings.collector(), settings.collectionInterval());
+  }
+
+  public HostPort getAddress() {
+    return address;
+  }
+
+  /**
+   * Refuses new loads and waits for the others. Returns whether all ended within {@code timeout}.
+   */
+  public boolean drainLoads(Duration timeout) throws InterruptedException {
+    return admission.drainLoads(timeout);
+  }
+
+  private void acceptConnection(Channel channel) {
+    if (!connectionPermits.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> connectionPermits.release());
+    if (settings.tls() != null) {
+      channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH, MAX_CHUNK_LENGTH),
+            new WriterConnection(channel, api, settings.readTimeout()));
+  }
+
+  /** Sends the queued responses and closes all connections. */
+  @Override
+  public void close() {
+    maintenance.close();
+    eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    publisher.close();
+  }
+}
