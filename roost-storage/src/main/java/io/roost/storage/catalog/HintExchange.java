@@ -24,7 +24,7 @@ final class HintExchange {
   /** A larger batch is already combined, and posting it would cost more than retrying it. */
   private static final int MAX_POSTED_COUNT = 16;
 
-  /** Below the time for which the head keeps changes, so that no hint is announced twice. */
+  /** Below the time for which the head keeps changes, so that a hint is seldom announced twice. */
   private static final int MAX_AGE_SECONDS = 4;
 
   private final ObjectStore store;
