@@ -1,0 +1,44 @@
+# Placement of large segments
+
+## Problem
+
+Placing a partition by segment name and id range spreads load evenly, but the three operands of
+`a AND b EXCLUDING c` then have three owners at almost every id. A check needs peer requests, and a
+count finds only one operand in the cache of the reader that evaluates a range. The rival places
+large segments by id range alone (colocation). Its partitions must be narrow for an even load, 32
+chunks or 256 KiB of bitmaps, so reading by owner takes four times the GETs.
+
+## Measurement
+
+Three segments of 2 billion ids (328 MB each), 8 readers of 512 MiB with `--cache-limit 250MiB`,
+store latency 20-80 ms. The builds alternated, three times each, on fresh readers. Each run made one
+cold count, one check per page to fill the caches, 5,000 sequential expression checks through the
+Java client, and four counts. Peer bytes are the readers' TCP counters and include membership probes.
+
+The 32-core machine had a load average of 117-183 from other jobs. Requests and bytes are reliable;
+times are useful only as ratios.
+
+| | Colocated from 64 MiB | By name and range (commit `27a3229`) |
+| --- | --- | --- |
+| Check p50, µs | 333, 511, 330 | 839, 1,012, 1,008 |
+| Check p99, ms | 6.8, 4.5, 6.3 | 5.5, 5.7, 6.0 |
+| Peer bytes per check | 31, 22, 20 | 102, 97, 97 |
+| First cold count, s | 5.7, 2.3, 2.4 | 3.6, 2.5, 1.8 |
+| Its GETs | 929, 869, 878 | 881, 876, 864 |
+| Counts with full caches, ms | 128-381, 75-175, 105-401 | 837-1,377, 919-1,125, 642-989 |
+| Their GETs and store bytes | 0 | 539-554, 566 MB |
+| Peer bytes per count | 45-57 KB | 37-50 KB |
+
+Without colocation a count follows the owners of its largest operand and reads the other two from
+the store. Fetching them from their owners was not built: it would move the same 566 MB between
+readers, over the event loops that answer checks.
+
+## Decision
+
+Colocate. The p50 of an expression check falls by half or more, and a cached count reads nothing.
+The p99 and the cold times do not separate the two at this noise level.
+
+The expected cost, more GETs for a cold count, is real only if a cold count follows the owners: 2,888
+and 2,963 GETs measured. A cold count therefore ignores placement and gives each reader one
+contiguous range (864-877 GETs). In exchange it leaves only an eighth of its pages at their owners,
+so a repeated count follows the owners once if the caches have free space.
