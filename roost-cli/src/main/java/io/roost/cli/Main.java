@@ -51,6 +51,7 @@ public final class Main {
           "bench-cache",
           "bench-catalog",
           "bench-scan",
+          "bench-overload",
           "simulate-cache",
           "faults");
 

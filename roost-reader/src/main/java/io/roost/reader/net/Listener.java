@@ -31,6 +31,9 @@ public final class Listener implements AutoCloseable {
   private static final int REFUSED_CONNECTION_MILLIS = 1000;
   private static final int MAX_READ_BYTES = 32 << 10;
 
+  /** Autotuning would let each connection queue up to 32 MiB of requests in the kernel. */
+  private static final int SOCKET_RECEIVE_BUFFER_BYTES = 96 << 10;
+
   /**
    * The limits and the TLS identity of all connections.
    *
@@ -56,6 +59,7 @@ public final class Listener implements AutoCloseable {
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
             .option(ChannelOption.AUTO_READ, false)
+            .option(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BUFFER_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
