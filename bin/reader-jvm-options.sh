@@ -20,14 +20,23 @@ get_memory_limit_mib() {
 }
 
 memory_limit_mib=$(get_memory_limit_mib "$@")
-heap_mib=$(((52 + memory_limit_mib / 18) / 2 * 2))
+heap_mib=$(((84 + memory_limit_mib / 18) / 2 * 2))
 network_mib=$((8 + memory_limit_mib / 128))
 
 # shellcheck disable=SC2034
 reader_jvm_options=(
-  "-Xms${heap_mib}m" "-Xmx${heap_mib}m" "-Xmn$((heap_mib / 5))m"
+  "-Xms${heap_mib}m" "-Xmx${heap_mib}m" -XX:NewRatio=3
   -XX:+UseSerialGC -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
-  -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k
+  -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k -XX:MetaspaceSize=64m
+  -XX:CompileCommand=quiet '-XX:CompileCommand=MemLimit,*.*,24m'
+  -XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000
+  '-XX:CompileCommand=dontinline,software.amazon.*::*' '-XX:CompileCommand=dontinline,org.apache.hc.*::*'
+  '-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture*::*'
+  '-XX:CompileCommand=dontinline,io.roost.reader.net.Connection::processInput'
+  '-XX:CompileCommand=dontinline,io.roost.query.check.PendingCheck::*'
+  '-XX:CompileCommand=dontinline,io.roost.query.check.CheckEngine::runReserved'
+  '-XX:CompileCommand=dontinline,io.roost.query.check.ExpressionCache::parseExpression'
+  '-XX:CompileCommand=dontinline,io.roost.query.version.CatalogState::resolveExpression'
   -XX:TrimNativeHeapInterval=1000 -XX:+PerfDisableSharedMem
   "-XX:MaxDirectMemorySize=$((memory_limit_mib + network_mib))m"
   "-Dio.netty.maxDirectMemory=$((network_mib * 1024 * 1024))"
@@ -35,6 +44,10 @@ reader_jvm_options=(
   -Dio.netty.leakDetection.level=disabled -Dio.netty.jfr.enabled=false
   -Djdk.nio.maxCachedBufferSize=131072
 )
+
+# Unlike ROOST_JAVA_OPTS, this reaches only the readers of `roost dev` and the benchmarks.
+read -ra extra_options <<<"${ROOST_JAVA_READER_OPTS:-}"
+reader_jvm_options+=(${extra_options[@]+"${extra_options[@]}"})
 
 # glibc otherwise keeps freed memory in up to eight arenas per core.
 export MALLOC_ARENA_MAX=2
