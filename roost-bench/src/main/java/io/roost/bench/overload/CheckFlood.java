@@ -55,7 +55,7 @@ final class CheckFlood implements AutoCloseable {
     }
   }
 
-  /** Keeps a fixed number of checks in flight on every connection until closed. */
+  /** Sends a new block whenever the reader has decoded one, without waiting for its misses. */
   void startClosedLoop() {
     isClosedLoop = true;
     for (FloodConnection connection : connections) {
@@ -95,7 +95,6 @@ final class CheckFlood implements AutoCloseable {
   private final class FloodConnection {
     private final EventLoop eventLoop;
     private @Nullable Channel channel;
-    private long replyCount;
 
     FloodConnection(EventLoop eventLoop) {
       this.eventLoop = eventLoop;
@@ -147,7 +146,7 @@ final class CheckFlood implements AutoCloseable {
                 input.getBoolean(offset + length - 1) == blocks.getExpectedAnswer(requestId);
             (isCorrect ? answerCount : violationCount).increment();
           }
-          if (isClosedLoop && ++replyCount % RequestBlocks.CHECKS_PER_BLOCK == 0) {
+          if (isClosedLoop && requestId == 0) {
             offerBlock();
           }
         }

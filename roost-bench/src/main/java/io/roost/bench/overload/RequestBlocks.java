@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Single-id checks, encoded in advance so that sending one costs far less than serving it. A
- * request id identifies its expected answer.
+ * request id identifies its expected answer. Each block ends in a PING with request id 0.
  */
 final class RequestBlocks {
   static final int CHECKS_PER_BLOCK = 64;
@@ -49,6 +49,7 @@ final class RequestBlocks {
           index + 1,
           Requests.createContains(Query.withMinimumVersions(segment.getName()), (int) id));
     }
+    blocks.forEach(block -> Frames.writeRequest(block, 0, Requests.PING));
   }
 
   ByteBuf selectBlock() {

@@ -37,6 +37,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private final SocketChannel channel;
   private final BufferBudget budget;
+  private final BacklogShedder shedder;
   private final Session.Factory sessionFactory;
   private final @Nullable RoostException refusal;
 
@@ -53,10 +54,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   Connection(
       SocketChannel channel,
       BufferBudget budget,
+      BacklogShedder shedder,
       Session.Factory sessionFactory,
       @Nullable RoostException refusal) {
     this.channel = channel;
     this.budget = budget;
+    this.shedder = shedder;
     this.sessionFactory = sessionFactory;
     this.refusal = refusal;
   }
@@ -68,7 +71,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Returns the buffer to append replies to. It is sent at the end of the current event. */
   public ByteBuf getOutput() {
     if (output == null) {
-      output = channel.alloc().ioBuffer(outputCapacity);
+      // Thousands of connections can hold a late reply at once, so those start small.
+      output = channel.alloc().ioBuffer(input == null ? MIN_OUTPUT_CAPACITY : outputCapacity);
     }
     return output;
   }
@@ -169,6 +173,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf received = (ByteBuf) message;
+    RoostException overload = isClosing ? null : shedder.checkRead(received.readableBytes());
     if (input == null) {
       input = received;
     } else {
@@ -177,6 +182,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       } finally {
         received.release();
       }
+    }
+    if (overload != null) {
+      abort(overload);
     }
     processInput();
   }

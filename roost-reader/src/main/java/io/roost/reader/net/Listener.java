@@ -42,7 +42,8 @@ public final class Listener implements AutoCloseable {
   public record Settings(
       int maxConnections, long bufferBytesPerEventLoop, @Nullable SslContext tlsContext) {}
 
-  private record EventLoopState(BufferBudget budget, Session.Factory sessions) {}
+  private record EventLoopState(
+      BufferBudget budget, BacklogShedder shedder, Session.Factory sessions) {}
 
   private final Settings settings;
   private final EventLoopGroup eventLoops;
@@ -91,7 +92,10 @@ public final class Listener implements AutoCloseable {
   public void startAccepting(Supplier<Session.Factory> sessionFactories) {
     for (EventExecutor eventLoop : eventLoops) {
       var budget = new BufferBudget(settings.bufferBytesPerEventLoop());
-      eventLoopStates.put(eventLoop, new EventLoopState(budget, sessionFactories.get()));
+      eventLoopStates.put(
+          eventLoop,
+          new EventLoopState(
+              budget, new BacklogShedder(eventLoop, System::nanoTime), sessionFactories.get()));
     }
     serverChannel.config().setAutoRead(true);
   }
@@ -130,7 +134,8 @@ public final class Listener implements AutoCloseable {
                 Map.of(),
                 null);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
-    var connection = new Connection(channel, state.budget(), state.sessions(), refusal);
+    var connection =
+        new Connection(channel, state.budget(), state.shedder(), state.sessions(), refusal);
     channel.pipeline().addLast(connection);
     if (refusal != null) {
       connection.closeAfter(REFUSED_CONNECTION_MILLIS);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplyQueue {
   private static final int ENTRY_BYTES = 8;
 
+  /** The futures and callbacks of a reply, which outlive the reservation of its work. */
+  private static final int PENDING_REPLY_BYTES = 256;
+
   /** A reply's bytes, or the work that will produce them. */
   private static final class Reply {
     byte @Nullable [] bytes;
@@ -64,6 +67,7 @@ final class ReplyQueue {
     long startNanos = System.nanoTime();
     var reply = new Reply(null, work);
     addEntry(reply);
+    queuedBytes += PENDING_REPLY_BYTES;
     connection.whenComplete(
         work,
         result -> {
@@ -102,7 +106,7 @@ final class ReplyQueue {
 
   private void completeReply(Reply reply, byte[] bytes) {
     reply.bytes = bytes;
-    queuedBytes += bytes.length;
+    queuedBytes += bytes.length - PENDING_REPLY_BYTES;
     for (byte[] next; queue != null && (next = queue.getFirst().bytes) != null; ) {
       connection.getOutput().writeBytes(next);
       queuedBytes -= next.length;

@@ -11,6 +11,7 @@ import io.roost.query.version.RequestedVersions;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
+import java.util.concurrent.Semaphore;
 
 /** The scratch state that the native connections of one event loop share. */
 public final class NativeFrontEnd {
@@ -19,6 +20,9 @@ public final class NativeFrontEnd {
   final ReplyWriter replies;
   final RequestFrame frame = new RequestFrame();
   final int[] singleId = new int[1];
+
+  /** Bounds the replies that are complete but wait for this event loop, as well as running ones. */
+  final Semaphore pendingReplies = new Semaphore(8192);
 
   private final byte[] expressionBytes = new byte[Expression.MAX_LENGTH];
   private final long[] versions = new long[Expression.MAX_OPERANDS];

@@ -35,6 +35,9 @@ final class NativeSession implements Session {
   /** Larger pages would let a few result iterators fill the connection buffer budget. */
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
+  private static final RoostException TOO_MANY_PENDING_REPLIES =
+      new RoostException(ErrorCode.OVERLOADED, "Too many requests wait for the store or a peer");
+
   private final NativeFrontEnd frontEnd;
   private final Connection connection;
   private final ReaderServices services;
@@ -43,6 +46,7 @@ final class NativeSession implements Session {
   private boolean isAuthenticated;
   private long decodeStartNanos;
   private int hitCount;
+  private int pendingReplyCount;
 
   NativeSession(NativeFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
@@ -229,18 +233,30 @@ final class NativeSession implements Session {
       Operation operation,
       CompletableFuture<T> work,
       BiConsumer<ByteBuf, T> replyWriter) {
+    if (!frontEnd.pendingReplies.tryAcquire()) {
+      cancelScan(requestId);
+      throw TOO_MANY_PENDING_REPLIES;
+    }
+    pendingReplyCount++;
     long startNanos = decodeStartNanos;
     connection.whenComplete(
         work,
         result -> {
+          releasePendingReplies(1);
           services.requestMetrics().recordLatency(operation, startNanos, 1);
           replyWriter.accept(connection.getOutput(), result);
         },
         error -> {
+          releasePendingReplies(1);
           if (!work.isCancelled()) {
             writeError(requestId, error);
           }
         });
+  }
+
+  private void releasePendingReplies(int count) {
+    pendingReplyCount -= count;
+    frontEnd.pendingReplies.release(count);
   }
 
   private void writeError(int requestId, RoostException error) {
@@ -265,6 +281,7 @@ final class NativeSession implements Session {
 
   @Override
   public void close() {
+    releasePendingReplies(pendingReplyCount);
     scansByRequestId.values().forEach(scan -> scan.cancel(false));
   }
 }

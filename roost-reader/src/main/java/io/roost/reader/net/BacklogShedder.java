@@ -1,0 +1,65 @@
+package io.roost.reader.net;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the time that one event loop spends on one round over its readable sockets.
+ *
+ * <p>Refusing a cache hit costs about as much as answering it, so a backlog of hits cannot be shed
+ * request by request. Instead, once a round has taken too long, each further connection with a deep
+ * backlog is refused whole. Connections with few requests waiting are always served. Only the event
+ * loop uses an instance.
+ */
+final class BacklogShedder {
+  private static final int DEEP_BACKLOG_BYTES = 8 << 10;
+  private static final long MAX_ROUND_MILLIS = 200;
+
+  /** A round with fewer deep backlogs is slow because the process was paused, not overloaded. */
+  private static final int MIN_DEEP_BACKLOG_COUNT = 256;
+
+  /** Long and spread out, so that accepting the refused connections again takes little CPU. */
+  private static final int MIN_RETRY_AFTER_MILLIS = 2000;
+
+  private final Executor eventLoop;
+  private final LongSupplier nanoClock;
+  private int deepBacklogCount;
+  private long roundStartNanos;
+  private final Runnable endRound = () -> deepBacklogCount = 0;
+
+  BacklogShedder(Executor eventLoop, LongSupplier nanoClock) {
+    this.eventLoop = eventLoop;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Returns the refusal for a connection that has just read {@code byteCount} bytes, or null. */
+  @Nullable RoostException checkRead(int byteCount) {
+    if (byteCount < DEEP_BACKLOG_BYTES) {
+      return null;
+    }
+    if (deepBacklogCount++ == 0) {
+      roundStartNanos = nanoClock.getAsLong();
+      // An event loop runs tasks between rounds.
+      eventLoop.execute(endRound);
+    }
+    if (deepBacklogCount <= MIN_DEEP_BACKLOG_COUNT
+        || TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - roundStartNanos)
+            < MAX_ROUND_MILLIS) {
+      return null;
+    }
+    int retryAfterMillis =
+        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, 2 * MIN_RETRY_AFTER_MILLIS);
+    return new RoostException(
+        ErrorCode.OVERLOADED,
+        "Requests have waited over " + MAX_ROUND_MILLIS + " ms for a saturated reader",
+        retryAfterMillis,
+        Map.of(),
+        null);
+  }
+}
