@@ -13,7 +13,6 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <added.modules>java.base</added.modules>
   </properties>
 
   <dependencies>

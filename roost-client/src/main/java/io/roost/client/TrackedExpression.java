@@ -51,10 +51,13 @@ final class TrackedExpression {
     int bestSlot = 0;
     int bestScore = 0;
     for (int i = 0; i < operandCount; i++) {
-      int slot = getSlot(i, id);
-      int score = getLayout(i) == Partitioning.COLOCATED ? 2 : 1;
+      int slot = getSlot(placement, i, id);
+      int score = Partitioning.isColocated(getLayout(i), placement.getMemberCount()) ? 2 : 1;
       for (int j = i + 1; j < operandCount; j++) {
-        score += placement.getOwnerIndex(getSlot(j, id)) == placement.getOwnerIndex(slot) ? 2 : 0;
+        score +=
+            placement.getOwnerIndex(getSlot(placement, j, id)) == placement.getOwnerIndex(slot)
+                ? 2
+                : 0;
       }
       if (score > bestScore) {
         bestScore = score;
@@ -64,8 +67,12 @@ final class TrackedExpression {
     return bestSlot;
   }
 
-  private int getSlot(int segmentIndex, int id) {
-    return Partitioning.getSlot(expression.getSegment(segmentIndex), getLayout(segmentIndex), id);
+  private int getSlot(Placement placement, int segmentIndex, int id) {
+    return Partitioning.getSlot(
+        expression.getSegment(segmentIndex),
+        getLayout(segmentIndex),
+        placement.getMemberCount(),
+        id);
   }
 
   private int getLayout(int segmentIndex) {

@@ -29,7 +29,8 @@ class FailoverTest {
       IntStream.range(0, 100)
           .mapToObj(i -> "segment-" + i)
           .filter(name ->
-              placement.getOwnerIndex(Partitioning.getSlot(name, Partitioning.SINGLE_PARTITION, 0))
+              placement.getOwnerIndex(
+                      Partitioning.getSlot(name, Partitioning.SINGLE_PARTITION, 1, 0))
                   == 0)
           .findFirst()
           .orElseThrow();
@@ -89,13 +90,16 @@ class FailoverTest {
   @Test
   void prefersTheOwnerOfColocatedOperands() {
     TrackedExpression tracked = new SegmentTracker(true).prepareExpression(segment + " AND global");
-    byte[] layouts = {Partitioning.SINGLE_PARTITION, Partitioning.COLOCATED};
+    byte[] layouts = {
+      Partitioning.SINGLE_PARTITION, (byte) Partitioning.chooseLayout(300 << 20, 0, 39_999)
+    };
     tracked.recordVersions(new Reply<>(new long[] {1, 1}, layouts, true));
     for (int partition = 0; partition < 100; partition++) {
-      int id = partition << Partitioning.getShift(Partitioning.COLOCATED);
+      int id = partition << Partitioning.COLOCATED_SHIFT;
       assertThat(placement.getOwnerIndex(tracked.chooseSlot(placement, id)))
           .isEqualTo(
-              placement.getOwnerIndex(Partitioning.getSlot("global", Partitioning.COLOCATED, id)));
+              placement.getOwnerIndex(
+                  Partitioning.getSlot("global", layouts[1], placement.getMemberCount(), id)));
     }
   }
 

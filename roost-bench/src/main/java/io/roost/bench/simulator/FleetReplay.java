@@ -222,7 +222,8 @@ final class FleetReplay extends Replay {
 
   private int getOwner(SegmentVersion version, long id) {
     return placement.getOwnerIndex(
-        Partitioning.getSlot(version.segment(), version.getLayout(), (int) id));
+        Partitioning.getSlot(
+            version.segment(), version.getLayout(), placement.getMemberCount(), (int) id));
   }
 
   private final class Environment implements CacheEnvironment, RangeFetcher {
@@ -240,6 +241,11 @@ final class FleetReplay extends Replay {
         Priority priority,
         Consumer<MemorySegment> verifier) {
       return readRange(getWeight(reader), objectKey, offset, length, priority, verifier);
+    }
+
+    @Override
+    public int getReaderCount() {
+      return placement.getMemberCount();
     }
 
     @Override

@@ -211,7 +211,8 @@ final class CacheController {
     if (queue.getFreeBytes() >= directory.getLength(pageIndex)
         && !index.isAboveBudgetShare(TRIMMED_BUDGET_SHARE)
         && environment.ownsSlot(
-            Partitioning.getSlot(version.segment(), version.getLayout(), key << 16))) {
+            Partitioning.getSlot(
+                version.segment(), version.getLayout(), environment.getReaderCount(), key << 16))) {
       CachedVersion cached = addVersion(version, directory, key, key);
       admitPage(cached, cached.table.getOrCreatePage(cached.table.findEntry(key)), bytes, 0);
     }

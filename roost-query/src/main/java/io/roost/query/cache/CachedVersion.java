@@ -22,6 +22,7 @@ final class CachedVersion extends HitHistory {
 
   final SegmentVersion version;
   private final int layout;
+  private final CacheEnvironment environment;
 
   volatile PageTable table;
 
@@ -70,7 +71,8 @@ final class CachedVersion extends HitHistory {
 
   int readAheadTick;
 
-  CachedVersion(SegmentVersion version, PageTable table) {
+  CachedVersion(SegmentVersion version, PageTable table, CacheEnvironment environment) {
+    this.environment = environment;
     this.version = version;
     this.layout = version.getLayout();
     this.table = table;
@@ -82,12 +84,12 @@ final class CachedVersion extends HitHistory {
   }
 
   int getSlot(int key) {
-    return Partitioning.getSlot(version.segment(), layout, key << 16);
+    return Partitioning.getSlot(version.segment(), layout, environment.getReaderCount(), key << 16);
   }
 
   /** Returns the last chunk key of the partition that holds {@code key}. */
   int getPartitionEnd(int key) {
-    return key | ((1 << (Partitioning.getShift(layout) - 16)) - 1);
+    return key | ((1 << (Partitioning.getShift(layout, environment.getReaderCount()) - 16)) - 1);
   }
 
   /** Counts a probe. Returns whether it shows that a campaign has just reached the page. */

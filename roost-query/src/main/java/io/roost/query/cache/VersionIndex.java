@@ -77,7 +77,7 @@ final class VersionIndex {
     BitSet selected = selectPages(version, directory, firstKey, lastKey);
     cached = findVersion(version);
     if (cached == null) {
-      cached = new CachedVersion(version, new PageTable(directory, selected));
+      cached = new CachedVersion(version, new PageTable(directory, selected), environment);
       newestVersions.put(version.segment(), insertVersion(findNewest(version.segment()), cached));
     } else {
       PageTable previous = cached.table;
@@ -137,12 +137,14 @@ final class VersionIndex {
       return selected;
     }
     int layout = version.getLayout();
-    int keyShift = Partitioning.getShift(layout) - 16;
+    int readerCount = environment.getReaderCount();
+    int keyShift = Partitioning.getShift(layout, readerCount) - 16;
     var partitions = new BitSet();
     partitions.set(firstKey >> keyShift, (lastKey >> keyShift) + 1);
     for (int partition = 0; partition <= version.object().lastKey() >>> keyShift; partition++) {
       if (environment.ownsSlot(
-          Partitioning.getSlot(version.segment(), layout, partition << keyShift << 16))) {
+          Partitioning.getSlot(
+              version.segment(), layout, readerCount, partition << keyShift << 16))) {
         partitions.set(partition);
       }
     }

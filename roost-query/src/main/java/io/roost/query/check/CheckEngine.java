@@ -113,7 +113,7 @@ public final class CheckEngine {
 
   /** Probes the cache for a slot that this reader serves, or for a segment that it copies. */
   byte probeLocally(PeerRouter router, ResolvedVersions versions, int segmentIndex, int id) {
-    return router.findPeer(versions.getSlot(segmentIndex, id)) == null
+    return router.findPeer(versions.getSlot(segmentIndex, router.getReaderCount(), id)) == null
         ? cache.probe(versions.getVersion(segmentIndex), id)
         : hotCopies.probeCopy(versions.getVersion(segmentIndex), id);
   }

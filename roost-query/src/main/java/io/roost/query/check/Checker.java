@@ -116,7 +116,7 @@ public final class Checker {
         results[i] = UNKNOWN;
       } else if (!prepared.isSingleOperand()) {
         results[i] = probeSegments(router, prepared.getExpression(), versions, ids[i], 0);
-      } else if (router.findPeer(versions.getSlot(0, ids[i])) != null) {
+      } else if (router.findPeer(versions.getSlot(0, router.getReaderCount(), ids[i])) != null) {
         results[i] = UNKNOWN;
       } else {
         probeVersions[probeCount] = versions.getVersion(0);

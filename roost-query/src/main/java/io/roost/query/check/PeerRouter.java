@@ -20,6 +20,11 @@ public interface PeerRouter {
   /** Returns the first responsive choice for {@code slot}, or null if that is this reader. */
   @Nullable Peer findPeer(int slot);
 
+  /** Returns the number of readers that own slots. */
+  default int getReaderCount() {
+    return 1;
+  }
+
   /** As {@link #findPeer}, but skips {@code failedPeer}. */
   default @Nullable Peer findOtherPeer(int slot, Peer failedPeer) {
     return null;

@@ -236,7 +236,9 @@ final class PendingCheck {
       if (isDecided[row]) {
         continue;
       }
-      Peer peer = choosePeer(previous, versions.getSlot(previous.segmentIndex, ids[row]));
+      Peer peer =
+          choosePeer(
+              previous, versions.getSlot(previous.segmentIndex, router.getReaderCount(), ids[row]));
       Lookup lookup = lookupByPeer.get(peer);
       if (lookup == null) {
         lookup = new Lookup(previous.segmentIndex, peer, previous.attemptCount + 1);

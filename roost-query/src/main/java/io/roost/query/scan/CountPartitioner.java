@@ -53,8 +53,20 @@ final class CountPartitioner {
       return new Readers(placement, selfIndex, available);
     }
 
+    boolean hasSameOwners(SegmentVersion left, SegmentVersion right) {
+      return left.equals(right)
+          || (Partitioning.isColocated(left.getLayout(), placement.getMemberCount())
+              && Partitioning.isColocated(right.getLayout(), placement.getMemberCount()));
+    }
+
+    int getPartitionKeyCount(SegmentVersion version) {
+      return 1 << (Partitioning.getShift(version.getLayout(), placement.getMemberCount()) - 16);
+    }
+
     int findOwner(SegmentVersion version, int key) {
-      int slot = Partitioning.getSlot(version.segment(), version.getLayout(), key << 16);
+      int slot =
+          Partitioning.getSlot(
+              version.segment(), version.getLayout(), placement.getMemberCount(), key << 16);
       return placement.chooseMemberIndex(slot, available::get);
     }
   }
@@ -111,7 +123,7 @@ final class CountPartitioner {
       SegmentVersion version = entry.getKey();
       double bytes = entry.getValue();
       contiguousCost += bytes * (1 + REQUEST_COST_BYTES / OperandStream.MAX_READ_BYTES);
-      if (hasSameOwners(version, largest)) {
+      if (readers.hasSameOwners(version, largest)) {
         bytes *= 1 - sampleCachedShare(version, readers);
         // An operand that is counted again is worth loading into free cache space at its owners.
         boolean repeated = recentOperands.asMap().put(version, true) != null;
@@ -120,7 +132,10 @@ final class CountPartitioner {
           bytes = 0;
         }
       }
-      double partitionBytes = getBytesPerKey(version.object()) * getPartitionKeyCount(largest);
+      double partitionBytes =
+          Math.min(
+              OperandStream.MAX_READ_BYTES,
+              getBytesPerKey(version.object()) * readers.getPartitionKeyCount(largest));
       ownerCost += bytes * Math.min(readerCount, 1 + REQUEST_COST_BYTES / partitionBytes);
     }
     return ownerCost < contiguousCost;
@@ -128,7 +143,7 @@ final class CountPartitioner {
 
   /** Returns the share of this reader's partitions of {@code version} that start in the cache. */
   private double sampleCachedShare(SegmentVersion version, Readers readers) {
-    int keyCount = getPartitionKeyCount(version);
+    int keyCount = readers.getPartitionKeyCount(version);
     int ownedCount = 0;
     int cachedCount = 0;
     for (int key = version.object().firstKey();
@@ -140,16 +155,6 @@ final class CountPartitioner {
       }
     }
     return (double) cachedCount / Math.max(1, ownedCount);
-  }
-
-  private static boolean hasSameOwners(SegmentVersion left, SegmentVersion right) {
-    return left.equals(right)
-        || (left.getLayout() == Partitioning.COLOCATED
-            && right.getLayout() == Partitioning.COLOCATED);
-  }
-
-  private static int getPartitionKeyCount(SegmentVersion version) {
-    return 1 << (Partitioning.getShift(version.getLayout()) - 16);
   }
 
   private static double getBytesPerKey(ObjectDescriptor object) {

@@ -31,8 +31,7 @@ import java.util.function.IntUnaryOperator;
  */
 final class DistributedCount {
   /** Keys are assigned in aligned blocks of this size, the width of the narrowest partition. */
-  private static final int BLOCK_KEY_COUNT =
-      1 << (Partitioning.getShift(Partitioning.COLOCATED) - 16);
+  private static final int BLOCK_KEY_COUNT = 1 << (Partitioning.COLOCATED_SHIFT - 16);
 
   /** The assigned reader, another reader, and finally this reader. */
   private static final int MAX_ATTEMPTS = 3;

@@ -54,8 +54,9 @@ public final class ResolvedVersions implements ReplyVersions {
   }
 
   /** Returns the placement slot of the unsigned {@code id} in the segment. */
-  public int getSlot(int segmentIndex, int id) {
-    return Partitioning.getSlot(versions[segmentIndex].segment(), layouts[segmentIndex], id);
+  public int getSlot(int segmentIndex, int readerCount, int id) {
+    return Partitioning.getSlot(
+        versions[segmentIndex].segment(), layouts[segmentIndex], readerCount, id);
   }
 
   public List<SegmentVersion> toList() {

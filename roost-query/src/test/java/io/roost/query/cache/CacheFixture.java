@@ -136,6 +136,11 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
   }
 
   @Override
+  public int getReaderCount() {
+    return 1;
+  }
+
+  @Override
   public boolean ownsSlot(int slot) {
     return ownedSlots.test(slot);
   }

@@ -85,11 +85,11 @@ class CachePolicyTest {
 
   @Test
   void hintsTheNextPartitionToItsOwner() {
-    SegmentVersion audience = addObject("audience", 1, 2_000_000);
-    int firstSlot = Partitioning.getSlot("audience", audience.getLayout(), 0);
-    int partitionWidth = 1 << Partitioning.getShift(audience.getLayout());
+    SegmentVersion audience = addObject("audience", 1, 4_200_000);
+    int firstSlot = Partitioning.getSlot("audience", audience.getLayout(), 1, 0);
+    long partitionWidth = 1L << Partitioning.getShift(audience.getLayout(), 1);
     fixture.ownedSlots = slot -> slot == firstSlot;
-    walkInOrder(audience, partitionWidth / ID_STRIDE);
+    walkInOrder(audience, (int) (partitionWidth / ID_STRIDE));
     assertThat(fixture.sentHints.getFirst().firstKey()).isEqualTo(partitionWidth >>> 16);
     assertThat(fixture.sentHints).allMatch(hint -> hint.slot() == firstSlot + 1);
   }

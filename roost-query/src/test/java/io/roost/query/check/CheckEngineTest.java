@@ -52,6 +52,11 @@ class CheckEngineTest {
     }
 
     @Override
+    public int getReaderCount() {
+      return 1;
+    }
+
+    @Override
     public boolean ownsSlot(int slot) {
       return true;
     }
@@ -334,7 +339,7 @@ class CheckEngineTest {
   }
 
   private void assignOwner(String segment, Peer peer) {
-    peerBySlot[Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0)] = peer;
+    peerBySlot[Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 1, 0)] = peer;
   }
 
   private static Peer createFailingPeer(ErrorCode code) {

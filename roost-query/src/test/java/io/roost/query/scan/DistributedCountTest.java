@@ -66,7 +66,8 @@ class DistributedCountTest extends ScanFixture {
               .allMatch(key ->
                   assignment.applyAsInt(key)
                       == placement.getOwnerIndex(
-                          Partitioning.getSlot("b", Partitioning.COLOCATED, key << 16)));
+                          Partitioning.getSlot(
+                              "b", Partitioning.chooseLayout(300 << 20, 0, 39_999), 1, key << 16)));
         };
 
     storage.freeBytes = 300_000_000;

@@ -102,6 +102,11 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
   }
 
   @Override
+  public int getReaderCount() {
+    return membership.getView().getReaderCount();
+  }
+
+  @Override
   public boolean ownsSlot(int slot) {
     FleetView view = membership.getView();
     return view.ownsSlotNow(slot) || view.ownsSlotNext(slot);

@@ -43,6 +43,11 @@ final class FleetView implements PeerRouter {
     return next;
   }
 
+  @Override
+  public int getReaderCount() {
+    return readers.length;
+  }
+
   boolean ownsSlotNow(int slot) {
     return current.getOwnerIndex(slot) == selfIndex;
   }

@@ -166,7 +166,7 @@ class ClusterTest {
     Member owner =
         placement.getMember(
             placement.getOwnerIndex(
-                Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 0)));
+                Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 1, 0)));
     return nodes.reversed().stream()
         .filter(node -> node.cluster.getSelf().equals(owner))
         .findFirst()
