@@ -1,0 +1,45 @@
+# Membership and failover
+
+## Problem
+
+The bucket is the only shared state. A new reader must be found in 5 s, a dead one must leave the
+placement within seconds, and both must stay cheap at 1,000 readers.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Assessment |
+| --- | --- |
+| Heartbeat PUT and LIST every 2 s | 200 readers send 200 requests/s, about $2,600 a month. A store outage makes everyone look dead. |
+| Ring neighbours probe and delete a dead reader's registration | Cheap, but a reader cut off from its peers would evict healthy ones. |
+| Register once; every reader probes peers and decides for itself | 0.30 membership requests/s per reader, measured with 8 readers. Costs up to 100 probes/s per reader. |
+
+Writing the test for a reused address showed a flaw in the first version: any process that answered a
+ping brought a lost member back. Now only a status reply from the registered incarnation does.
+
+## Runs
+
+Both were `bin/roost bench --scale local` with the `kill`, `pause` and `rolling-restart` scenarios, once
+each, on 32 cores shared with other fleets. They show behaviour, not achievable latency.
+
+**100,000 checks/s, load average 64-250.** Readers exited with `OutOfMemoryError` from the 16th second
+of the cold start. No heap dump was taken. Reading the code showed memory outside any budget: a check
+that a peer's reply decided early released its reservation, but its own unfinished fetch still
+retained it. The reservation now lasts until the last request ends (`a8450d3`). Page tables were bounded
+separately (`a80567a`). The next run had no exit, but also a fifth of the rate, so it does not prove
+either fix sufficient.
+
+**20,000 checks/s at `a8450d3`, load average up to 236.** 5.8 million answers were verified; none was
+wrong or stale. The run is invalid as a benchmark, because resident memory reached 629 MiB.
+
+| Window | Failed | Slowest | Within 5 ms | Misses |
+| --- | ---: | ---: | ---: | ---: |
+| 10 s before the kill | 0 | not reported | 97.9% | 1.8% |
+| 15 s after a kill | 0 | 627 ms | 90.9% | 2.3% |
+| 15 s after a pause | 0 | 354 ms | 97.8% | 1.5% |
+| Rolling restart, 5 of 8 readers in 160 s | 20,477 | failed | 37.1% | 15.0% |
+
+The cause of the last row was not isolated. One hypothesis is that readers starved of CPU look silent,
+so that their peers fetch the same data again and add to the load. The gains of standby hints and of
+hot copies have not been measured on real processes.
