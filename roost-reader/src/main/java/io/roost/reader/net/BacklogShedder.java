@@ -31,7 +31,6 @@ final class BacklogShedder {
   private final LongSupplier nanoClock;
   private int deepBacklogCount;
   private long roundStartNanos;
-  private final Runnable endRound = () -> deepBacklogCount = 0;
 
   BacklogShedder(Executor eventLoop, LongSupplier nanoClock) {
     this.eventLoop = eventLoop;
@@ -46,7 +45,7 @@ final class BacklogShedder {
     if (deepBacklogCount++ == 0) {
       roundStartNanos = nanoClock.getAsLong();
       // An event loop runs tasks between rounds.
-      eventLoop.execute(endRound);
+      eventLoop.execute(() -> deepBacklogCount = 0);
     }
     if (deepBacklogCount <= MIN_DEEP_BACKLOG_COUNT
         || TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - roundStartNanos)

@@ -15,6 +15,8 @@ import java.util.concurrent.Semaphore;
 
 /** The scratch state that the native connections of one event loop share. */
 public final class NativeFrontEnd {
+  static final int MAX_PENDING_REPLIES = 8192;
+
   final ReaderServices services;
   final Checker checker;
   final ReplyWriter replies;
@@ -22,7 +24,7 @@ public final class NativeFrontEnd {
   final int[] singleId = new int[1];
 
   /** Bounds the replies that are complete but wait for this event loop, as well as running ones. */
-  final Semaphore pendingReplies = new Semaphore(8192);
+  final Semaphore pendingReplies = new Semaphore(MAX_PENDING_REPLIES);
 
   private final byte[] expressionBytes = new byte[Expression.MAX_LENGTH];
   private final long[] versions = new long[Expression.MAX_OPERANDS];

@@ -35,9 +35,6 @@ final class NativeSession implements Session {
   /** Larger pages would let a few result iterators fill the connection buffer budget. */
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
-  private static final RoostException TOO_MANY_PENDING_REPLIES =
-      new RoostException(ErrorCode.OVERLOADED, "Too many requests wait for the store or a peer");
-
   private final NativeFrontEnd frontEnd;
   private final Connection connection;
   private final ReaderServices services;
@@ -235,7 +232,9 @@ final class NativeSession implements Session {
       BiConsumer<ByteBuf, T> replyWriter) {
     if (!frontEnd.pendingReplies.tryAcquire()) {
       cancelScan(requestId);
-      throw TOO_MANY_PENDING_REPLIES;
+      throw new RoostException(
+          ErrorCode.OVERLOADED,
+          "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
     pendingReplyCount++;
     long startNanos = decodeStartNanos;
