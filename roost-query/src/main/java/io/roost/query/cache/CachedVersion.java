@@ -17,9 +17,6 @@ final class CachedVersion extends HitHistory {
 
   private static final int MAX_ARRIVAL_GAP_TICKS = 2;
 
-  /** Smaller objects are loaded whole after a few misses, so they need no read-ahead. */
-  private static final int MIN_READ_AHEAD_OBJECT_BYTES = 128 << 10;
-
   final SegmentVersion version;
   private final int layout;
   private final CacheEnvironment environment;
@@ -101,7 +98,7 @@ final class CachedVersion extends HitHistory {
     page.recordHitTime(tick);
     return ++page.hitCount == ARRIVAL_HIT_COUNT
         && page.longestGapTicks <= MAX_ARRIVAL_GAP_TICKS
-        && version.object().length() > MIN_READ_AHEAD_OBJECT_BYTES;
+        && !DirectoryLoader.isReadWhole(version);
   }
 
   /** Orders versions for the metadata budget. A table alone only shortens misses. */

@@ -49,6 +49,10 @@ final class DirectoryLoader {
             .build();
   }
 
+  static boolean isReadWhole(SegmentVersion version) {
+    return version.object().length() <= MAX_WHOLE_OBJECT_BYTES;
+  }
+
   /** Returns the directory if it is cached. Any thread may call this. */
   @Nullable PageDirectory findDirectory(SegmentVersion version) {
     return directories.getIfPresent(version);
@@ -71,7 +75,7 @@ final class DirectoryLoader {
 
   private CompletableFuture<LoadedDirectory> readDirectory(SegmentVersion version) {
     ObjectDescriptor object = version.object();
-    boolean isWhole = object.length() <= MAX_WHOLE_OBJECT_BYTES;
+    boolean isWhole = isReadWhole(version);
     int start = isWhole ? 0 : object.directoryOffset();
     int prefixLength = object.directoryOffset() - start;
     var parsed = new AtomicReference<PageDirectory>();

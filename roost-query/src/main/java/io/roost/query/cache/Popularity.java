@@ -4,6 +4,8 @@ import io.roost.protocol.Partitioning;
 import io.roost.query.cache.CacheSettings.Feature;
 import io.roost.query.fetch.RangeFetcher;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates each page's hits per byte. Confined to the cache thread, except for {@link #tick}.
@@ -28,6 +30,9 @@ final class Popularity {
   /** The exposure that a handover is taken to represent. */
   private static final int HANDOVER_TICKS = 120 * TICKS_PER_SECOND;
 
+  /** A page of another reader keeps its value this long after a hit. */
+  private static final int FOREIGN_PAGE_TICKS = 10 * TICKS_PER_SECOND;
+
   /** Jeffreys' prior for a Poisson rate. */
   private static final double PRIOR_COUNT = 0.5;
 
@@ -40,6 +45,10 @@ final class Popularity {
   volatile int tick;
 
   private final int[] slotStartTicks = new int[Partitioning.SLOT_COUNT];
+
+  /** The observed slots that another reader owns. */
+  private final BitSet foreignSlots = new BitSet();
+
   private final CacheEnvironment environment;
   private final boolean detectsChanges;
   private final CacheSettings settings;
@@ -59,6 +68,7 @@ final class Popularity {
   /** A version that is probed for the first time has had no hit for as long as history reaches. */
   void startHistory(CachedVersion version) {
     version.historyStartTick = tick - MAX_HALVING_TICKS / 2;
+    version.lastHitTick = tick;
     version.estimateTick = tick - 1;
   }
 
@@ -75,6 +85,7 @@ final class Popularity {
 
   /** Notes that checks for {@code slot} arrive here, as they do when its owner is silent. */
   void observeSlot(int slot) {
+    foreignSlots.set(slot, !environment.ownsSlot(slot));
     if (slotStartTicks[slot] == NOT_OBSERVED) {
       slotStartTicks[slot] = tick;
     }
@@ -86,13 +97,21 @@ final class Popularity {
     for (int key = table.getFirstKey(entry);
         key <= table.getLastKey(entry) && exposure == 0;
         key = version.getPartitionEnd(key) + 1) {
-      int startTick = slotStartTicks[version.getSlot(key)];
+      int slot = version.getSlot(key);
+      int startTick = slotStartTicks[slot];
       exposure =
           startTick == NOT_OBSERVED
+                  || (foreignSlots.get(slot) && !isRecentlyHit(version, table.getPage(entry)))
               ? 0
               : Math.min(tick - startTick, tick - version.historyStartTick) + 1;
     }
     return exposure;
+  }
+
+  /** An object that is read whole counts as one page. */
+  private boolean isRecentlyHit(CachedVersion version, @Nullable CachedPage page) {
+    HitHistory history = DirectoryLoader.isReadWhole(version.version) ? version : page;
+    return history != null && tick - history.lastHitTick < FOREIGN_PAGE_TICKS;
   }
 
   /** Returns the page's expected hits per tick, as of the last {@link #updateEstimate}. */

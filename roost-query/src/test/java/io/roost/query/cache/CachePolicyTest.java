@@ -95,6 +95,19 @@ class CachePolicyTest {
   }
 
   @Test
+  void pagesServedForASilentOwnerLoseTheirValue() {
+    SegmentVersion version = addObject("global", 1, 4_200_000);
+    int firstSlot = Partitioning.getSlot("global", version.getLayout(), 1, 0);
+    fixture.ownedSlots = slot -> slot == firstSlot;
+    for (int i = 0; i < 5; i++) {
+      assertThat(fixture.checkId(version, (4_000_000 + i) * ID_STRIDE)).isTrue();
+    }
+    assertThat(fixture.cache.exportHints(slot -> slot != firstSlot)).isNotEmpty();
+    walkInOrder(version, 300_000);
+    assertThat(fixture.cache.exportHints(slot -> slot != firstSlot)).isEmpty();
+  }
+
+  @Test
   void answersWhenPrefetchIsRefused() {
     fixture.refusesPrefetch = true;
     walkInOrder(addObject("audience", 1, 1_000_000), 1_000_000);
