@@ -53,7 +53,7 @@ public final class Main {
           "bench-scan",
           "bench-overload",
           "simulate-cache",
-          "faults");
+          "fault-test");
 
   private Main() {}
 

@@ -1,0 +1,19 @@
+package io.roost.faults.check;
+
+/** What a violation breaks. P1 to P10 are listed in docs/guarantees.md. */
+public enum Promise {
+  P1,
+  P2,
+  P3,
+  P4,
+  P5,
+  P6,
+  P7,
+  P8,
+  P9,
+  P10,
+  /** An error code has only its documented causes. */
+  ERROR_CODES,
+  /** Reads recover from an outage in time, and survive lost or throttled responses. */
+  AVAILABILITY
+}

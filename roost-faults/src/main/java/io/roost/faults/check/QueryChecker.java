@@ -1,0 +1,228 @@
+package io.roost.faults.check;
+
+import io.roost.faults.model.Content;
+import io.roost.faults.model.Operand;
+import io.roost.faults.model.Oracle;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.QueryEvent;
+import io.roost.faults.trace.Trace;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Checks each response against the segments' histories and the injected faults.
+ *
+ * <p>A reader acts at an unknown instant between a query's start and end. Every rule uses the bound
+ * under which a violation is certain, so a slow machine cannot cause a false report, and no limit
+ * has a tolerance.
+ */
+final class QueryChecker {
+  static final long FRESHNESS_MICROS = 2_000_000;
+  private static final long RETENTION_MICROS = 600_000_000;
+
+  /** libfaketime rereads its offset once a second, so an older offset may still be in effect. */
+  private static final long CLOCK_UPDATE_MICROS = 2_000_000;
+
+  /** A query can join a shared fetch whose earlier attempts were damaged before it started. */
+  private static final long SHARED_FETCH_MICROS = 10_000_000;
+
+  private final Report report;
+  private final List<SegmentHistory> histories;
+  private final Map<Event.Effect, List<Event.Injection>> injectionsByEffect;
+  private final List<Event.StoreClock> storeClockChanges;
+  private long maxVisibilityDelayMicros;
+  private long maxOutageAnswerMicros;
+  private long minExpiryAgeMicros = SegmentHistory.NEVER;
+  private long missingHintCount;
+
+  QueryChecker(Trace trace, List<SegmentHistory> histories, Report report) throws IOException {
+    this.report = report;
+    this.histories = histories;
+    injectionsByEffect =
+        trace.readEvents(Event.Injection.class).stream()
+            .collect(Collectors.groupingBy(Event.Injection::effect));
+    storeClockChanges = trace.readEvents(Event.StoreClock.class);
+  }
+
+  void checkQuery(QueryEvent event) {
+    List<Operand> operands = event.query().operands();
+    switch (event.response().outcome()) {
+      case SUCCESS -> {
+        checkAnswer(event);
+        checkOutages(event);
+      }
+      case SEGMENT_NOT_FOUND -> {
+        if (operands.stream().noneMatch(operand -> canBeDeleted(event, operand))) {
+          report.addViolation(Promise.P6, "segment_not_found for existing segments", event);
+        }
+        checkOutages(event);
+      }
+      case VERSION_NOT_FOUND -> {
+        if (operands.stream().noneMatch(operand -> canBeUnpublished(event, operand))) {
+          report.addViolation(Promise.P7, "version_not_found for existing versions", event);
+        }
+      }
+      case VERSION_EXPIRED -> checkExpiry(event);
+      case OVERLOADED, STORE_UNAVAILABLE, READER_UNAVAILABLE -> {
+        if (event.response().value() <= 0) {
+          missingHintCount++;
+          report.addViolation(Promise.P9, "refusal without a retry hint", event);
+        }
+      }
+      case CORRUPT_DATA -> {
+        if (!overlapsFault(event, Event.Effect.CORRUPTION, SHARED_FETCH_MICROS)) {
+          report.addViolation(Promise.P2, "corrupt_data although no bytes were damaged", event);
+        }
+      }
+      case DISCONNECTED -> {}
+      case MALFORMED -> report.addViolation(Promise.P4, "malformed response", event);
+      default -> report.addViolation(Promise.ERROR_CODES, "unexpected query error", event);
+    }
+  }
+
+  void reportMeasurements() {
+    report.addMeasurement(
+        "Largest delay from acknowledgement to visibility (ms)", maxVisibilityDelayMicros / 1000.0);
+    report.addMeasurement(
+        "Latest start of an answered query in an outage (ms)", maxOutageAnswerMicros / 1000.0);
+    report.addMeasurement(
+        "Shortest time from replacement to version_expired (s, store clock)",
+        minExpiryAgeMicros == SegmentHistory.NEVER
+            ? "none expired"
+            : minExpiryAgeMicros / 1_000_000);
+    report.addMeasurement("Refusals without a retry hint", missingHintCount);
+  }
+
+  private void checkAnswer(QueryEvent event) {
+    List<Content> contents = new ArrayList<>();
+    for (Operand operand : event.query().operands()) {
+      long version = event.response().versions().get(contents.size());
+      SegmentHistory history = getHistory(operand);
+      Content content = history.getContent(version);
+      if (content == null || history.getStartMicros(version) > event.endMicros()) {
+        report.addViolation(Promise.P2, "answer from an unpublished or deleted version", event);
+        return;
+      }
+      contents.add(content);
+      checkVersion(event, operand, version);
+    }
+    if (Oracle.computeAnswer(event.query(), contents) != event.response().value()) {
+      if (overlapsFault(event, Event.Effect.CORRUPTION, SHARED_FETCH_MICROS)) {
+        report.addViolation(Promise.P5, "wrong answer while bytes were damaged", event);
+      } else {
+        report.addViolation(Promise.P4, "wrong answer", event);
+      }
+    }
+  }
+
+  private void checkVersion(QueryEvent event, Operand operand, long version) {
+    if (operand.constraint() == Operand.Constraint.PINNED) {
+      if (version != operand.version()) {
+        report.addViolation(Promise.P4, "answer from another version than the pinned one", event);
+      }
+      return;
+    }
+    long staleMicros =
+        event.startMicros() - getHistory(operand).getAcknowledgementMicros(version + 1);
+    maxVisibilityDelayMicros = Math.max(maxVisibilityDelayMicros, staleMicros);
+    if (staleMicros > FRESHNESS_MICROS) {
+      report.addViolation(Promise.P6, "stale version over 2 s after an acknowledgement", event);
+    }
+    if (version >= operand.version()) {
+      return;
+    }
+    if (operand.constraint() != Operand.Constraint.SERVED_BY_READER) {
+      report.addViolation(Promise.P7, "version is older than the last-seen one", event);
+    } else if (!overlapsFault(event, Event.Effect.RESTART, 0)) {
+      report.addViolation(Promise.P2, "reader moved a segment backward", event);
+    }
+  }
+
+  private void checkOutages(QueryEvent event) {
+    for (Event.Injection outage : injectionsByEffect.getOrDefault(Event.Effect.OUTAGE, List.of())) {
+      if (outage.affectsReader(event.readerIndex()) && event.endMicros() < outage.endMicros()) {
+        long elapsedMicros = event.startMicros() - outage.startMicros();
+        maxOutageAnswerMicros = Math.max(maxOutageAnswerMicros, elapsedMicros);
+        if (elapsedMicros > FRESHNESS_MICROS) {
+          report.addViolation(Promise.P8, "answer over 2 s into an outage", List.of(outage, event));
+        }
+      }
+    }
+  }
+
+  private void checkExpiry(QueryEvent event) {
+    long replacementMicros = SegmentHistory.NEVER;
+    for (Operand operand : event.query().operands()) {
+      long successor = findOldestAllowedVersion(event, operand) + 1;
+      replacementMicros =
+          Math.min(replacementMicros, getHistory(operand).getStartMicros(successor));
+    }
+    long ageMicros = measureStoreMicros(replacementMicros, event.endMicros());
+    minExpiryAgeMicros = Math.min(minExpiryAgeMicros, ageMicros);
+    if (ageMicros < RETENTION_MICROS) {
+      report.addViolation(
+          Promise.P10, "version expired within 10 minutes of its replacement", event);
+    }
+  }
+
+  /** Returns the most that the store's clock can have advanced within an interval. */
+  private long measureStoreMicros(long startMicros, long endMicros) {
+    long minOffsetSeconds = 0;
+    long maxGainSeconds = 0;
+    for (Event.StoreClock change : storeClockChanges) {
+      if (change.timeMicros() < startMicros - CLOCK_UPDATE_MICROS) {
+        minOffsetSeconds = change.offsetSeconds();
+      } else if (change.timeMicros() <= endMicros) {
+        minOffsetSeconds = Math.min(minOffsetSeconds, change.offsetSeconds());
+        maxGainSeconds = Math.max(maxGainSeconds, change.offsetSeconds() - minOffsetSeconds);
+      }
+    }
+    return Math.max(0, endMicros - startMicros) + maxGainSeconds * 1_000_000;
+  }
+
+  private long findOldestAllowedVersion(QueryEvent event, Operand operand) {
+    long freshVersion =
+        getHistory(operand).findAcknowledgedVersion(event.startMicros() - FRESHNESS_MICROS);
+    return switch (operand.constraint()) {
+      case PINNED -> operand.version();
+      case MINIMUM, SEEN_BY_CLIENT -> Math.max(freshVersion, operand.version());
+      case NONE, SERVED_BY_READER -> freshVersion;
+    };
+  }
+
+  private boolean canBeDeleted(QueryEvent event, Operand operand) {
+    SegmentHistory history = getHistory(operand);
+    long lastVersion =
+        operand.constraint() == Operand.Constraint.PINNED
+            ? operand.version()
+            : history.getLatestVersion();
+    return LongStream.rangeClosed(findOldestAllowedVersion(event, operand), lastVersion)
+        .anyMatch(version ->
+            history.getContent(version) == null
+                && history.getStartMicros(version) <= event.endMicros());
+  }
+
+  private boolean canBeUnpublished(QueryEvent event, Operand operand) {
+    return switch (operand.constraint()) {
+      case PINNED, MINIMUM ->
+          getHistory(operand).getAcknowledgementMicros(operand.version()) >= event.startMicros();
+      case NONE, SEEN_BY_CLIENT, SERVED_BY_READER -> false;
+    };
+  }
+
+  private boolean overlapsFault(QueryEvent event, Event.Effect effect, long extensionMicros) {
+    return injectionsByEffect.getOrDefault(effect, List.of()).stream()
+        .anyMatch(fault ->
+            fault.affectsReader(event.readerIndex())
+                && fault.startMicros() <= event.endMicros()
+                && event.startMicros() <= fault.endMicros() + extensionMicros);
+  }
+
+  private SegmentHistory getHistory(Operand operand) {
+    return histories.get(operand.segment().index());
+  }
+}

@@ -1,0 +1,71 @@
+package io.roost.faults.check;
+
+import io.roost.faults.model.Content;
+import io.roost.faults.trace.Event;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One segment's versions, with bounds on when each was committed: not before the first attempt of
+ * its load began, and not after it or a later version was acknowledged.
+ */
+final class SegmentHistory {
+  /** The time of something that did not happen. Small enough to add to. */
+  static final long NEVER = Long.MAX_VALUE / 2;
+
+  /** A version whose {@code content} is null is a tombstone. */
+  private record Version(@Nullable Content content, long startMicros) {}
+
+  /** Indexed by version number. Version 0 is the segment before its first publish. */
+  private final List<Version> versions = new ArrayList<>(List.of(new Version(null, 0)));
+
+  private final List<Long> acknowledgementMicros = new ArrayList<>(List.of(0L));
+
+  void appendVersion(Event.Load load, long startMicros) {
+    Content content =
+        switch (load.kind()) {
+          case REPLACE -> new Content(load.findSegment(), load.argument());
+          case ROLLBACK -> getContent(load.argument());
+          case DELETE -> null;
+        };
+    versions.add(new Version(content, startMicros));
+    acknowledgementMicros.add(NEVER);
+  }
+
+  void addAcknowledgement(long version, long timeMicros) {
+    for (int index = (int) Math.min(version, getLatestVersion());
+        index > 0 && acknowledgementMicros.get(index) > timeMicros;
+        index--) {
+      acknowledgementMicros.set(index, timeMicros);
+    }
+  }
+
+  int getLatestVersion() {
+    return versions.size() - 1;
+  }
+
+  /** Returns null for a tombstone or a version that does not exist. */
+  @Nullable Content getContent(long version) {
+    return version > getLatestVersion() ? null : versions.get((int) version).content();
+  }
+
+  /** Returns the earliest time at which {@code version} can have existed. */
+  long getStartMicros(long version) {
+    return version > getLatestVersion() ? NEVER : versions.get((int) version).startMicros();
+  }
+
+  /** Returns when {@code version} or a later one was first acknowledged. */
+  long getAcknowledgementMicros(long version) {
+    return version > getLatestVersion() ? NEVER : acknowledgementMicros.get((int) version);
+  }
+
+  /** Returns the highest version that was acknowledged before {@code timeMicros}, or 0. */
+  long findAcknowledgedVersion(long timeMicros) {
+    int version = getLatestVersion();
+    while (version > 0 && acknowledgementMicros.get(version) >= timeMicros) {
+      version--;
+    }
+    return version;
+  }
+}

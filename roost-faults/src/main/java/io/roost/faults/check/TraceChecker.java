@@ -1,0 +1,85 @@
+package io.roost.faults.check;
+
+import io.roost.faults.model.Query;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.QueryEvent;
+import io.roost.faults.trace.Trace;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Checks a whole trace against every promise. */
+public final class TraceChecker {
+  private final Report report = new Report();
+  private final Map<Outcome, Long> countByOutcome = new EnumMap<>(Outcome.class);
+  private final Map<Query.Kind, Long> answerCountByKind = new EnumMap<>(Query.Kind.class);
+  private final Map<QueryEvent.Protocol, Long> answerCountByProtocol =
+      new EnumMap<>(QueryEvent.Protocol.class);
+  private long maxAnswerMicros;
+
+  private TraceChecker() {}
+
+  public static Report checkTrace(Trace trace) throws IOException {
+    var checker = new TraceChecker();
+    checker.checkRequests(trace);
+    checker.checkProcesses(trace);
+    return checker.report;
+  }
+
+  private void checkRequests(Trace trace) throws IOException {
+    report.addMeasurement(
+        "Faults", countByKey(trace.readEvents(Event.Injection.class), Event.Injection::name));
+    var queryChecker =
+        new QueryChecker(trace, new PublishChecker(report).checkPublishes(trace), report);
+    var availabilityChecker = new AvailabilityChecker(trace);
+    trace.forEachQuery(event -> {
+      countQuery(event);
+      queryChecker.checkQuery(event);
+      availabilityChecker.addQuery(event);
+    });
+    if (answerCountByKind.isEmpty()) {
+      report.addViolation(Promise.AVAILABILITY, "no query was answered", countByOutcome);
+    }
+    report.addMeasurement("Checked queries", countByOutcome);
+    report.addMeasurement("Answers by kind", answerCountByKind);
+    report.addMeasurement("Answers by protocol", answerCountByProtocol);
+    report.addMeasurement("Longest answered query (s)", maxAnswerMicros / 1_000_000);
+    queryChecker.reportMeasurements();
+    availabilityChecker.reportResults(report);
+  }
+
+  private void countQuery(QueryEvent event) {
+    countByOutcome.merge(event.response().outcome(), 1L, Long::sum);
+    if (event.response().outcome() == Outcome.SUCCESS) {
+      answerCountByKind.merge(event.query().kind(), 1L, Long::sum);
+      answerCountByProtocol.merge(event.protocol(), 1L, Long::sum);
+      maxAnswerMicros = Math.max(maxAnswerMicros, event.endMicros() - event.startMicros());
+    }
+  }
+
+  private void checkProcesses(Trace trace) throws IOException {
+    Map<String, Long> peakMibByProcess = new TreeMap<>();
+    for (Event.Memory memory : trace.readEvents(Event.Memory.class)) {
+      peakMibByProcess.merge(
+          memory.process(), Math.ceilDiv(memory.peakBytes(), 1 << 20), Math::max);
+      if (memory.peakBytes() > memory.limitBytes()) {
+        report.addViolation(Promise.P9, "resident memory exceeds the limit", memory);
+      }
+    }
+    report.addMeasurement("Peak resident memory (MiB)", peakMibByProcess);
+    trace
+        .readEvents(Event.Crash.class)
+        .forEach(
+            crash -> report.addViolation(Promise.P9, "service crashed or did not recover", crash));
+  }
+
+  static <T> Map<String, Long> countByKey(List<T> items, Function<T, Object> keyFunction) {
+    Map<String, Long> counts = new TreeMap<>();
+    items.forEach(item -> counts.merge(keyFunction.apply(item).toString(), 1L, Long::sum));
+    return counts;
+  }
+}

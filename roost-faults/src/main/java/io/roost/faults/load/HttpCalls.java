@@ -1,0 +1,48 @@
+package io.roost.faults.load;
+
+import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.Response;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Blocking HTTP requests to readers and writers. */
+public final class HttpCalls {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder()
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .version(HttpClient.Version.HTTP_1_1)
+          .build();
+
+  private HttpCalls() {}
+
+  public static HttpResponse<byte[]> sendRequest(String method, URI uri, byte... body)
+      throws IOException, InterruptedException {
+    var publisher = body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body);
+    return CLIENT.send(
+        HttpRequest.newBuilder(uri).timeout(TIMEOUT).method(method, publisher).build(),
+        BodyHandlers.ofByteArray());
+  }
+
+  static JsonNode parseBody(HttpResponse<byte[]> response) {
+    return JsonMapper.shared().readTree(response.body());
+  }
+
+  /** A retry hint counts only if both the body and the header have it. */
+  static Response parseError(HttpResponse<byte[]> response) {
+    JsonNode body = parseBody(response);
+    boolean hasHeader = response.headers().firstValue("Retry-After").isPresent();
+    return Response.ofError(
+        Outcome.parseCode(body.required("code").asString()),
+        hasHeader ? body.path("retry_after_ms").asLong(0) : 0,
+        body.required("message").asString());
+  }
+}

@@ -1,0 +1,192 @@
+package io.roost.faults.load;
+
+import io.roost.client.RoostClient;
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.model.Formula;
+import io.roost.faults.model.Operand;
+import io.roost.faults.model.Query;
+import io.roost.faults.model.Segment;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Trace;
+import io.roost.faults.trace.TraceWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+
+/** The set of clients that query a cluster. */
+public final class QueryLoad {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** One batch per 99 single checks. */
+  private static final List<Query.Kind> CHECK_KINDS =
+      IntStream.range(0, 100)
+          .mapToObj(index -> index == 0 ? Query.Kind.BATCH : Query.Kind.CHECK)
+          .toList();
+
+  private static final List<Query.Kind> SCAN_KINDS =
+      List.of(
+          Query.Kind.COUNT, Query.Kind.PAGES, Query.Kind.TEXT_EXPORT, Query.Kind.ROARING_EXPORT);
+
+  private final List<ManagedProcess> readers;
+  private final TraceWriter trace;
+  private final AtomicLongArray publishedVersions;
+  private final SplittableRandom random;
+
+  public QueryLoad(
+      List<ManagedProcess> readers,
+      TraceWriter trace,
+      AtomicLongArray publishedVersions,
+      long seed) {
+    this.readers = readers;
+    this.trace = trace;
+    this.publishedVersions = publishedVersions;
+    this.random = new SplittableRandom(seed);
+  }
+
+  /**
+   * Starts checks and batches over every protocol. Few pass last-seen versions, because those force
+   * readers to switch and would hide a reader that stays stale.
+   */
+  public void startChecks(TaskGroup tasks, int checksPerSecond, QueryGenerator.Mix mix) {
+    var unconstrained = new QueryGenerator.Mix(mix.coldShare(), 0);
+    startClient(
+        tasks, connectToFleet(false), CHECK_KINDS, unconstrained, 0.84 * checksPerSecond, 16_384);
+    double readerRate = (double) checksPerSecond / readers.size();
+    for (int index = 0; index < readers.size(); index++) {
+      RoostClient client =
+          RoostClient.builder(readers.get(index).getAddress())
+              .setThreadCount(1)
+              .setOwnerRouting(false)
+              .setLastSeenVersions(false)
+              .connect();
+      startClient(
+          tasks,
+          createTarget(index, new JavaTransport(client)),
+          CHECK_KINDS,
+          unconstrained,
+          0.1 * readerRate,
+          1024);
+      startClient(
+          tasks, createRespTarget(index), CHECK_KINDS, unconstrained, 0.05 * readerRate, 256);
+      startClient(
+          tasks,
+          createHttpTarget(index, Duration.ZERO, tasks),
+          CHECK_KINDS,
+          mix,
+          0.01 * readerRate,
+          32);
+    }
+    tasks.startLoop(
+        "last-seen-clients",
+        Duration.ofSeconds(8),
+        () -> {
+          try (var phase = new TaskGroup()) {
+            startClient(phase, connectToFleet(true), CHECK_KINDS, mix, 0.2 * checksPerSecond, 2048);
+            tasks.awaitStop(Duration.ofSeconds(8));
+          }
+        });
+  }
+
+  /** Starts counts, pages and exports, and cursors that pause for up to {@code maxPagePause}. */
+  public void startScans(TaskGroup tasks, Duration maxPagePause) {
+    var mix = new QueryGenerator.Mix(0.15, 0.2);
+    startClient(
+        tasks, connectToFleet(true), List.of(Query.Kind.COUNT, Query.Kind.PAGES), mix, 6, 8);
+    for (int index = 0; index < readers.size(); index++) {
+      QueryClient.Target httpTarget = createHttpTarget(index, maxPagePause, tasks);
+      startClient(tasks, httpTarget, SCAN_KINDS, mix, 3, 4);
+      startClient(tasks, httpTarget, List.of(Query.Kind.SLOW_PAGES), mix, 0.3, 256);
+      startClient(tasks, createRespTarget(index), List.of(Query.Kind.COUNT), mix, 0.5, 2);
+    }
+  }
+
+  /** Starts more cold checks, scans and unpublished versions than one reader can serve. */
+  public void startFlood(TaskGroup tasks, int readerIndex) {
+    var mix = new QueryGenerator.Mix(1, 1);
+    startClient(
+        tasks,
+        createHttpTarget(readerIndex, Duration.ZERO, tasks),
+        List.of(Query.Kind.COUNT, Query.Kind.BATCH),
+        mix,
+        500,
+        256);
+    for (int connection = 0; connection < 8; connection++) {
+      startClient(tasks, createRespTarget(readerIndex), CHECK_KINDS, mix, 2000, 512);
+    }
+  }
+
+  /** Reads every id of every segment. Each must end in an answer or a definite error. */
+  public void readAllSegments() throws InterruptedException {
+    for (Segment segment : Segment.ALL) {
+      int readerIndex = segment.index() % readers.size();
+      var client =
+          new QueryClient(trace, createHttpTarget(readerIndex, Duration.ZERO, new TaskGroup()));
+      List<Operand> operands = List.of(new Operand(segment, Operand.Constraint.NONE, 0));
+      var query =
+          new Query(Query.Kind.ROARING_EXPORT, Formula.SINGLE, operands, 0, Query.MAX_ID, 0);
+      long deadlineMicros = trace.getTimeMicros() + RECOVERY_TIMEOUT.toMillis() * 1000;
+      while (client.sendQuery(_ -> query).join().allowsRetry()) {
+        if (trace.getTimeMicros() > deadlineMicros) {
+          trace.writeEvent(
+              new Event.Crash(
+                  readers.get(readerIndex).getName(),
+                  trace.getTimeMicros(),
+                  "cannot export " + segment.name() + " after the last fault"));
+          return;
+        }
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  private synchronized void startClient(
+      TaskGroup tasks,
+      QueryClient.Target target,
+      List<Query.Kind> kinds,
+      QueryGenerator.Mix mix,
+      double queriesPerSecond,
+      int maxPendingCount) {
+    var generator = new QueryGenerator(random.split(), kinds, mix, publishedVersions);
+    tasks.startTask(
+        "client-" + target.transport().getProtocol() + "-" + kinds.getLast(),
+        () ->
+            new QueryClient(trace, target)
+                .sendQueries(generator, queriesPerSecond, maxPendingCount, tasks));
+  }
+
+  private QueryClient.Target connectToFleet(boolean sendsLastSeenVersions) {
+    RoostClient client =
+        RoostClient.builder(readers.stream().map(ManagedProcess::getAddress).toList())
+            .setThreadCount(1)
+            .setConnectTimeout(RECOVERY_TIMEOUT)
+            .setScanTimeout(Duration.ofMinutes(1))
+            .setLastSeenVersions(sendsLastSeenVersions)
+            .connect();
+    Operand.Constraint expectation =
+        sendsLastSeenVersions ? Operand.Constraint.SEEN_BY_CLIENT : Operand.Constraint.NONE;
+    return new QueryClient.Target(
+        new JavaTransport(client), Trace.ANY_READER, expectation, () -> 0);
+  }
+
+  private QueryClient.Target createHttpTarget(
+      int readerIndex, Duration maxPagePause, TaskGroup tasks) {
+    List<URI> addresses = readers.stream().map(ManagedProcess::getUri).toList();
+    return createTarget(
+        readerIndex, new HttpTransport(addresses, readerIndex, maxPagePause, tasks));
+  }
+
+  private QueryClient.Target createRespTarget(int readerIndex) {
+    return createTarget(readerIndex, new RespTransport(readers.get(readerIndex).getUri()));
+  }
+
+  private QueryClient.Target createTarget(int readerIndex, Transport transport) {
+    return new QueryClient.Target(
+        transport,
+        readerIndex,
+        Operand.Constraint.SERVED_BY_READER,
+        readers.get(readerIndex)::getPid);
+  }
+}

@@ -1,0 +1,47 @@
+package io.roost.faults.model;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A request over the inclusive id range {@code from..to}.
+ *
+ * @param idCount the number of ids in a check or batch, or the limit of a page
+ */
+public record Query(
+    Kind kind, Formula formula, List<Operand> operands, long from, long to, int idCount) {
+  public static final long MAX_ID = 0xFFFF_FFFFL;
+
+  /** The operation. */
+  public enum Kind {
+    CHECK,
+    BATCH,
+    COUNT,
+    PAGES,
+    /** Pages with a pause after the first that can exceed the retention time. */
+    SLOW_PAGES,
+    TEXT_EXPORT,
+    ROARING_EXPORT
+  }
+
+  public String formatExpression() {
+    return formula.formatExpression(operands);
+  }
+
+  /** Returns the ids of a check or batch, which are unsorted and may repeat. */
+  public long[] getIds() {
+    long[] ids = new long[idCount];
+    Arrays.setAll(
+        ids, index -> from + Math.floorMod(Oracle.updateDigest(from, index), to - from + 1));
+    return ids;
+  }
+
+  /** Returns each operand's version, given a response's look-up by segment name. */
+  public List<Long> collectVersions(Function<String, Long> versionByName) {
+    List<Long> versions = new ArrayList<>(operands.size());
+    operands.forEach(operand -> versions.add(versionByName.apply(operand.segment().name())));
+    return versions;
+  }
+}

@@ -1,0 +1,209 @@
+package io.roost.faults.run;
+
+import io.roost.devstore.Fault;
+import io.roost.devstore.FaultRule;
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.devstore.cluster.TemporaryCluster;
+import io.roost.faults.load.PublishLoad;
+import io.roost.faults.load.Publishers;
+import io.roost.faults.load.QueryGenerator;
+import io.roost.faults.load.QueryLoad;
+import io.roost.faults.load.TaskGroup;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Trace;
+import io.roost.faults.trace.TraceWriter;
+import io.roost.storage.publish.Publisher;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+
+/** Runs one scenario on a new local cluster and writes its trace. */
+public final class FaultRun {
+  /**
+   * A run this long reaches garbage collection in real time. A shorter one speeds up the store's
+   * clock.
+   */
+  private static final Duration REAL_TIME_DURATION = Duration.ofMinutes(20);
+
+  private static final Duration MAX_PAGE_PAUSE = Duration.ofMinutes(14);
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
+
+  /** Which faults a run injects. */
+  public enum Scenario {
+    /** Every fault, up to four at once, under every kind of query and publish. */
+    MIXED,
+    /** Total store outages under checks that the caches hold. */
+    OUTAGE,
+    /** 5% of store responses lost, then 5% throttled, under checks and publishes. */
+    LOSSY
+  }
+
+  /**
+   * A run's parameters.
+   *
+   * @param seed fixes the data, the queries and the order of faults, but not their interleaving
+   * @param duration the minimum; a run also lasts until it has injected each of its faults once
+   */
+  public record Settings(Scenario scenario, long seed, Duration duration, int checksPerSecond) {}
+
+  private final Settings settings;
+  private final Testbed testbed;
+  private final Observer observer;
+  private final PublishLoad publishes;
+  private final QueryLoad queries;
+  private final SplittableRandom random;
+  private final StoreFaults storeFaults;
+
+  private FaultRun(Settings settings, Testbed testbed, Publishers publishers) {
+    this.settings = settings;
+    this.testbed = testbed;
+    random = new SplittableRandom(settings.seed());
+    observer = new Observer(testbed);
+    publishes = new PublishLoad(publishers, random.nextLong());
+    queries =
+        new QueryLoad(
+            testbed.readers, testbed.trace, publishes.getPublishedVersions(), random.nextLong());
+    storeFaults = new StoreFaults(testbed, random.split());
+  }
+
+  /** Leaves the trace and the services' logs in the trace's directory, and deletes the bucket. */
+  public static void recordTrace(Settings settings, Trace trace)
+      throws IOException, InterruptedException {
+    try (var writer = new TraceWriter(trace);
+        var temporary =
+            new TemporaryCluster("cluster-", trace.directory(), trace.directory().resolve("logs"));
+        var testbed = new Testbed(temporary, writer);
+        var library = new Publisher(testbed.bucket)) {
+      var publishers =
+          new Publishers(testbed.cluster, testbed.writers, library, temporary.directory, writer);
+      new FaultRun(settings, testbed, publishers).runScenario();
+    }
+  }
+
+  private void runScenario() throws IOException, InterruptedException {
+    publishes.createSegments();
+    try (var sampling = new TaskGroup()) {
+      observer.startSampling(sampling);
+      try (var load = new TaskGroup()) {
+        switch (settings.scenario()) {
+          case MIXED -> runMixedFaults(load);
+          case OUTAGE -> runOutages(load);
+          case LOSSY -> runLossyStore(load);
+        }
+      } catch (CompletionException failure) {
+        // A crashed service fails the task that uses it. The trace up to here is still evidence.
+        testbed.trace.writeEvent(
+            new Event.Crash("harness", testbed.trace.getTimeMicros(), failure.toString()));
+      }
+      // What was acknowledged must survive the loss of every process.
+      testbed.getServices().forEach(testbed::killService);
+      testbed.startService(testbed.store);
+      testbed.recordFault(
+          "cluster-kill",
+          Event.Effect.RESTART,
+          Trace.ANY_READER,
+          () -> testbed.readers.forEach(ManagedProcess::start));
+      testbed.readers.forEach(ManagedProcess::waitUntilReady);
+      queries.readAllSegments();
+    }
+    observer.recordFinalState();
+  }
+
+  private void runMixedFaults(TaskGroup load) throws InterruptedException {
+    long clockSpeed =
+        Math.ceilDiv(REAL_TIME_DURATION.toSeconds(), Math.max(60, settings.duration().toSeconds()));
+    if (clockSpeed > 1) {
+      load.startLoop(
+          "store-clock",
+          Duration.ofSeconds(5),
+          () -> testbed.shiftStoreClock(5 * (clockSpeed - 1)));
+    }
+    publishes.startPublishing(load, true);
+    queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0.01, 0.03));
+    queries.startScans(load, MAX_PAGE_PAUSE.dividedBy(clockSpeed));
+    Path commandLog = testbed.store.getLogFile().resolveSibling("commands.log");
+    try (var faults = new TaskGroup()) {
+      startFaults(faults, "store-faults", storeFaults.listFaults());
+      startFaults(
+          faults, "reader-faults", new ReaderFaults(testbed, queries, random.split()).listFaults());
+      startFaults(
+          faults,
+          "writer-faults",
+          new ProcessFaults(testbed, "writer", testbed.writers, random.split())
+              .listFaults(Event.Effect.NONE));
+      startFaults(
+          faults,
+          "catalog-faults",
+          new CatalogFaults(testbed, commandLog, random.split()).listFaults());
+      faults.awaitStop(settings.duration());
+    }
+  }
+
+  /** Injects each fault once briefly, then in shuffled rounds with random durations and gaps. */
+  private void startFaults(TaskGroup tasks, String name, List<FaultAction> faults) {
+    SplittableRandom scheduleRandom = random.split();
+    List<FaultAction> order = new ArrayList<>(faults);
+    tasks.startTask(
+        name,
+        () -> {
+          Collections.shuffle(order, scheduleRandom);
+          for (FaultAction fault : order) {
+            Thread.sleep(1000);
+            fault.injectFault(Duration.ofSeconds(1));
+          }
+          for (int index = 0;
+              !tasks.awaitStop(Duration.ofMillis(scheduleRandom.nextInt(500, 8000)));
+              index = (index + 1) % order.size()) {
+            if (index == 0) {
+              Collections.shuffle(order, scheduleRandom);
+            }
+            order.get(index).injectFault(Duration.ofMillis(scheduleRandom.nextInt(200, 5000)));
+          }
+        });
+  }
+
+  private void runOutages(TaskGroup load) throws IOException, InterruptedException {
+    queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0, 0));
+    Thread.sleep(WARM_UP_DURATION);
+    long deadlineMicros = testbed.trace.getTimeMicros() + settings.duration().toMillis() * 1000;
+    List<String> kinds = List.of("connections closed", "requests lost", "store paused");
+    for (int index = 0;
+        index < kinds.size() || testbed.trace.getTimeMicros() < deadlineMicros;
+        index++) {
+      Duration duration = Duration.ofMillis(random.nextInt(1000, 15_000));
+      String name =
+          "Outage %d (%s for %d ms)"
+              .formatted(
+                  index + 1,
+                  kinds.get(index % kinds.size()),
+                  duration.plus(FaultAction.FRESHNESS_LIMIT).toMillis());
+      long initialMissCount = observer.countCacheMisses();
+      switch (index % kinds.size()) {
+        case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);
+        case 1 -> storeFaults.cutStore(name, Fault.LOST_REQUEST, Trace.ANY_READER, duration);
+        default -> storeFaults.pauseStore(name, duration);
+      }
+      Thread.sleep(5000);
+      testbed.trace.writeEvent(
+          new Event.CacheMisses(name, observer.countCacheMisses() - initialMissCount));
+    }
+  }
+
+  private void runLossyStore(TaskGroup load) throws IOException, InterruptedException {
+    publishes.startPublishing(load, false);
+    queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0.05, 0));
+    Thread.sleep(WARM_UP_DURATION);
+    for (Fault fault : List.of(Fault.LOST_RESPONSE, Fault.THROTTLE)) {
+      storeFaults.applyRule(
+          "5% " + StoreFaults.formatName(fault),
+          Event.Effect.DEGRADATION,
+          FaultRule.of(fault, 0.05),
+          settings.duration().dividedBy(2));
+    }
+  }
+}

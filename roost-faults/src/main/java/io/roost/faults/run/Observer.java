@@ -1,0 +1,123 @@
+package io.roost.faults.run;
+
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.load.HttpCalls;
+import io.roost.faults.load.TaskGroup;
+import io.roost.faults.model.Segment;
+import io.roost.faults.trace.Event;
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.Pointer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Records what clients cannot see: pointers, stored histories, memory and crashes. */
+final class Observer {
+  private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
+  private static final Pattern CACHE_MISSES =
+      Pattern.compile("^roost_cache_misses_total (\\S+)", Pattern.MULTILINE);
+  private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
+
+  private final Testbed testbed;
+  private final StoreInspector inspector;
+  private final Map<String, Long> peakBytesByReader = new HashMap<>();
+  private int pointerReadCount;
+
+  Observer(Testbed testbed) {
+    this.testbed = testbed;
+    inspector = new StoreInspector(testbed.bucket, StorageEnvironment.SYSTEM);
+  }
+
+  void startSampling(TaskGroup tasks) {
+    tasks.startLoop("pointer-observer", Duration.ofMillis(10), this::readNextPointer);
+    tasks.startLoop(
+        "process-observer",
+        Duration.ofMillis(100),
+        () -> {
+          testbed.getServices().forEach(testbed::detectCrash);
+          testbed.readers.forEach(this::sampleMemory);
+        });
+  }
+
+  private void readNextPointer() {
+    Segment segment = Segment.ALL.get(pointerReadCount++ % Segment.ALL.size());
+    long startMicros = testbed.trace.getTimeMicros();
+    try {
+      long version =
+          testbed
+              .bucket
+              .get("pointers/" + segment.name())
+              .map(stored -> Pointer.decode(segment.name(), stored.content()).getVersion())
+              .orElse(0L);
+      testbed.trace.writeEvent(new Event.PointerRead(segment.index(), startMicros, version));
+    } catch (RoostException _) {
+      // An injected fault hit this read, so there is nothing to record.
+    }
+  }
+
+  private void sampleMemory(ManagedProcess reader) {
+    try {
+      Matcher peak =
+          PEAK_MEMORY.matcher(Files.readString(Path.of("/proc/" + reader.getPid() + "/status")));
+      long peakBytes = peak.find() && reader.isAlive() ? Long.parseLong(peak.group(1)) * 1024 : 0;
+      if (peakBytes > peakBytesByReader.getOrDefault(reader.getName(), 0L)) {
+        peakBytesByReader.put(reader.getName(), peakBytes);
+        testbed.trace.writeEvent(
+            new Event.Memory(reader.getName(), peakBytes, (long) Testbed.MEMORY_LIMIT_MIB << 20));
+      }
+    } catch (IOException _) {
+      // The reader is being restarted.
+    }
+  }
+
+  /** Returns the sum of the readers' cache miss counters. */
+  long countCacheMisses() throws IOException, InterruptedException {
+    long missCount = 0;
+    for (ManagedProcess reader : testbed.readers) {
+      byte[] page = HttpCalls.sendRequest("GET", reader.getUri().resolve("/metrics")).body();
+      Matcher misses = CACHE_MISSES.matcher(new String(page, StandardCharsets.UTF_8));
+      if (!misses.find()) {
+        throw new IOException(
+            "The metrics of " + reader.getName() + " do not match " + CACHE_MISSES);
+      }
+      missCount += (long) Double.parseDouble(misses.group(1));
+    }
+    return missCount;
+  }
+
+  /** Records every segment's stored history, and memory errors in the services' logs. */
+  void recordFinalState() throws IOException {
+    try (var reads = new TaskGroup()) {
+      for (Segment segment : Segment.ALL) {
+        reads.startTask(
+            "history-" + segment.name(),
+            () -> {
+              for (var entry : inspector.readHistory(segment.name(), Integer.MAX_VALUE)) {
+                testbed.trace.writeEvent(
+                    new Event.StoredVersion(
+                        segment.index(), entry.record().version(), entry.record().loadId()));
+              }
+            });
+      }
+    }
+    for (ManagedProcess service : testbed.getServices()) {
+      try (Stream<String> lines = Files.lines(service.getLogFile(), StandardCharsets.ISO_8859_1)) {
+        lines
+            .filter(MEMORY_ERROR.asPredicate())
+            .findFirst()
+            .ifPresent(line ->
+                testbed.trace.writeEvent(
+                    new Event.Crash(service.getName(), testbed.trace.getTimeMicros(), line)));
+      }
+    }
+  }
+}

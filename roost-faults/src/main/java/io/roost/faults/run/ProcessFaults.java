@@ -1,0 +1,64 @@
+package io.roost.faults.run;
+
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Trace;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Kills, restarts or pauses one of {@code services}, or changes its wall clock. */
+record ProcessFaults(
+    Testbed testbed, String role, List<ManagedProcess> services, SplittableRandom random) {
+  private static final List<Long> CLOCK_OFFSETS_SECONDS =
+      List.of(-2_592_000L, -3600L, -5L, 5L, 3600L, 2_592_000L);
+
+  List<FaultAction> listFaults(Event.Effect restartEffect) {
+    return List.of(
+        duration -> restartService("kill", restartEffect, testbed::killService, duration),
+        _ -> restartService("drain", restartEffect, testbed::stopService, Duration.ZERO),
+        testbed.nameFault(role + "-pause", duration -> pauseService(duration, false)),
+        testbed.nameFault(
+            role + "-pause-with-clock-jump", duration -> pauseService(duration, true)),
+        testbed.nameFault(role + "-clock-jump", _ -> shiftClock(chooseService())));
+  }
+
+  private ManagedProcess chooseService() {
+    return services.get(random.nextInt(services.size()));
+  }
+
+  private void restartService(
+      String name, Event.Effect effect, Consumer<ManagedProcess> terminator, Duration downtime)
+      throws IOException, InterruptedException {
+    ManagedProcess service = chooseService();
+    int readerIndex = effect == Event.Effect.RESTART ? services.indexOf(service) : Trace.ANY_READER;
+    testbed.recordFault(
+        role + "-" + name,
+        effect,
+        readerIndex,
+        () -> {
+          terminator.accept(service);
+          Thread.sleep(downtime);
+          testbed.startService(service);
+        });
+  }
+
+  private void pauseService(Duration duration, boolean shiftsClock)
+      throws IOException, InterruptedException {
+    ManagedProcess service = chooseService();
+    service.pause();
+    if (shiftsClock) {
+      shiftClock(service);
+    }
+    Thread.sleep(duration.multipliedBy(3).plus(FaultAction.FRESHNESS_LIMIT));
+    service.resume();
+  }
+
+  /** The offset stays until the next jump, so other faults meet skewed clocks. */
+  private void shiftClock(ManagedProcess service) throws IOException {
+    testbed.clocks.setOffset(
+        service.getName(), CLOCK_OFFSETS_SECONDS.get(random.nextInt(CLOCK_OFFSETS_SECONDS.size())));
+  }
+}

@@ -1,0 +1,147 @@
+package io.roost.faults.run;
+
+import io.roost.devstore.Fault;
+import io.roost.devstore.FaultRule;
+import io.roost.devstore.StoreSettings;
+import io.roost.faults.model.Segment;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Trace;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/**
+ * Faults of the store. One runs at a time, since a restart or a second rule would end an outage.
+ */
+record StoreFaults(Testbed testbed, SplittableRandom random) {
+  private static final int DAMAGED_BYTE_INTERVAL = 4096;
+
+  List<FaultAction> listFaults() {
+    List<FaultAction> faults = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      faults.add(duration -> failRequests(fault, duration));
+    }
+    for (Fault fault : List.of(Fault.OUTAGE, Fault.LOST_REQUEST)) {
+      faults.add(duration ->
+          cutStore("all-clients-" + formatName(fault), fault, Trace.ANY_READER, duration));
+      faults.add(duration ->
+          cutStore(
+              "one-reader-" + formatName(fault),
+              fault,
+              random.nextInt(testbed.readers.size()),
+              duration));
+    }
+    faults.add(duration -> pauseStore("store-pause", duration));
+    faults.add(this::killStore);
+    faults.add(this::damageObject);
+    faults.add(testbed.nameFault("store-rate-and-bandwidth-limit", this::limitStore));
+    faults.add(
+        testbed.nameFault(
+            "store-clock-jump", _ -> testbed.shiftStoreClock(random.nextBoolean() ? 5 : -5)));
+    return faults;
+  }
+
+  static String formatName(Fault fault) {
+    return fault.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private void failRequests(Fault fault, Duration duration)
+      throws IOException, InterruptedException {
+    FaultRule rule =
+        FaultRule.of(fault, random.nextDouble(0.05, 0.5))
+            .withDelayMillis(random.nextInt(200, 4000));
+    Event.Effect effect = fault == Fault.CORRUPT_BODY ? Event.Effect.CORRUPTION : Event.Effect.NONE;
+    applyRule("some-requests-" + formatName(fault), effect, rule, duration);
+  }
+
+  void applyRule(String name, Event.Effect effect, FaultRule rule, Duration duration)
+      throws IOException, InterruptedException {
+    testbed.recordFault(
+        name,
+        effect,
+        Trace.ANY_READER,
+        () -> {
+          testbed.storeControl.addFault(rule);
+          Thread.sleep(duration);
+          testbed.storeControl.removeFault(rule);
+        });
+  }
+
+  void cutStore(String name, Fault fault, int readerIndex, Duration duration)
+      throws IOException, InterruptedException {
+    FaultRule rule =
+        FaultRule.of(fault, 1)
+            .withClient(
+                readerIndex == Trace.ANY_READER ? "" : testbed.readers.get(readerIndex).getName());
+    testbed.storeControl.addFault(rule);
+    recordOutage(name, readerIndex, duration);
+    testbed.storeControl.removeFault(rule);
+  }
+
+  void pauseStore(String name, Duration duration) throws IOException, InterruptedException {
+    testbed.store.pause();
+    recordOutage(name, Trace.ANY_READER, duration);
+    testbed.store.resume();
+  }
+
+  private void killStore(Duration duration) throws IOException, InterruptedException {
+    testbed.killService(testbed.store);
+    recordOutage("store-kill", Trace.ANY_READER, duration);
+    testbed.startService(testbed.store);
+  }
+
+  private void recordOutage(String name, int readerIndex, Duration duration)
+      throws IOException, InterruptedException {
+    testbed.recordFault(
+        name,
+        Event.Effect.OUTAGE,
+        readerIndex,
+        () -> Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT)));
+  }
+
+  private void limitStore(Duration duration) throws InterruptedException {
+    testbed.storeControl.setSettings(
+        StoreSettings.DEFAULT
+            .withRateLimits(150, 20)
+            .withBandwidth(2_000_000)
+            .withLatency(50, 400));
+    Thread.sleep(duration);
+    testbed.storeControl.setSettings(StoreSettings.DEFAULT);
+  }
+
+  /** Flips bits in the newest object of a segment that readers keep fetching, then restores it. */
+  private void damageObject(Duration duration) throws IOException, InterruptedException {
+    String name = Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.HUGE_INDEX)).name();
+    String key =
+        testbed.bucket.list("data/").stream()
+            .filter(object -> object.key().contains("/" + name + "/"))
+            .max(Comparator.comparing(ObjectSummary::lastModified))
+            .map(ObjectSummary::key)
+            .orElseThrow(() -> new IOException("The store has no object of segment " + name));
+    Optional<StoredObject> original = testbed.bucket.get(key);
+    if (original.isEmpty()) {
+      return; // The object had lost a race, and a collector deleted it.
+    }
+    byte[] damaged = original.get().content().clone();
+    for (int offset = 0; offset < damaged.length * 0.9; offset += DAMAGED_BYTE_INTERVAL) {
+      damaged[offset + random.nextInt(DAMAGED_BYTE_INTERVAL)] ^= (byte) (1 << random.nextInt(8));
+    }
+    testbed.recordFault(
+        "stored-object-corrupt",
+        Event.Effect.CORRUPTION,
+        Trace.ANY_READER,
+        () -> {
+          testbed.bucket.put(key, damaged, WriteCondition.NONE);
+          Thread.sleep(duration.plusSeconds(1));
+          testbed.bucket.put(key, original.get().content(), WriteCondition.NONE);
+        });
+  }
+}

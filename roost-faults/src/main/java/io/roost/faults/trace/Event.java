@@ -1,0 +1,71 @@
+package io.roost.faults.trace;
+
+import io.roost.faults.model.Segment;
+
+/** Everything in a trace other than queries. Times are microseconds since the trace began. */
+public sealed interface Event {
+  /** What a load publishes. */
+  enum LoadKind {
+    REPLACE,
+    DELETE,
+    ROLLBACK
+  }
+
+  /**
+   * A load, which may take several attempts.
+   *
+   * @param argument the content's seed, or the version that a rollback copies
+   */
+  record Load(int segmentIndex, String loadId, long baseVersion, LoadKind kind, long argument) {
+    public Segment findSegment() {
+      return Segment.ALL.get(segmentIndex);
+    }
+  }
+
+  /** One request to publish a load. */
+  record Attempt(Load load, String publisher, long startMicros, long endMicros, Response response)
+      implements Event {}
+
+  /** A version in a segment's stored history at the end of the run. */
+  record StoredVersion(int segmentIndex, long version, String loadId) implements Event {}
+
+  /** A direct read of a pointer. The reads of one segment do not overlap. */
+  record PointerRead(int segmentIndex, long startMicros, long version) implements Event {}
+
+  /** What a fault means for the checker. */
+  enum Effect {
+    NONE,
+    /** The store was unreachable for at least the whole interval. */
+    OUTAGE,
+    /** Bytes were damaged at most during the interval. */
+    CORRUPTION,
+    /** The reader's process was replaced within the interval. */
+    RESTART,
+    /** A share of the store's responses was lost or throttled, and checks must still succeed. */
+    DEGRADATION
+  }
+
+  /**
+   * An injected fault.
+   *
+   * @param readerIndex the affected reader, or {@link Trace#ANY_READER}
+   */
+  record Injection(String name, Effect effect, int readerIndex, long startMicros, long endMicros)
+      implements Event {
+    public boolean affectsReader(int index) {
+      return readerIndex == Trace.ANY_READER || readerIndex == index;
+    }
+  }
+
+  /** A change of the offset of the store's wall clock. */
+  record StoreClock(long timeMicros, long offsetSeconds) implements Event {}
+
+  /** A new maximum of a reader's peak resident memory, as the kernel reports it. */
+  record Memory(String process, long peakBytes, long limitBytes) implements Event {}
+
+  /** A service that exited by itself, ran out of memory or did not recover. */
+  record Crash(String process, long timeMicros, String reason) implements Event {}
+
+  /** The fleet's cache misses from before an outage until after the recovery. */
+  record CacheMisses(String outageName, long missCount) implements Event {}
+}
