@@ -29,6 +29,15 @@ public interface ObjectStore extends AutoCloseable {
    */
   void getRange(String key, long offset, MemorySegment destination);
 
+  /**
+   * Starts a {@link #getRange} whose destination is supplied later, so that the wait for the first
+   * byte needs no buffer. The response holds a connection until it is closed. A failure may be
+   * thrown by either step. By default the request is sent only when the body is read.
+   */
+  default RangeResponse openRange(String key, long offset, long length) {
+    return destination -> getRange(key, offset, destination);
+  }
+
   /** Streams a whole object, or fails with {@code NOT_FOUND}. A truncated body is an I/O error. */
   InputStream openStream(String key);
 

@@ -30,13 +30,19 @@ import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3Utilities;
 
 /** Configures the AWS SDK: no retries, plain request bodies, and a timeout on every phase. */
 final class S3Clients {
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|\\[::1]|127(\\.\\d+){3}");
 
   /** Enforces the timeouts of all clients. By default each client starts five threads. */
-  private static final ScheduledThreadPoolExecutor TIMER = createTimer();
+  static final ScheduledThreadPoolExecutor TIMER = createTimer();
+
+  private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
+
+  /** Directory buckets and Outposts aliases, which have their own authentication schemes. */
+  private static final Pattern SPECIAL_BUCKET = Pattern.compile(".*--[a-z]+-s3");
 
   private S3Clients() {}
 
@@ -54,6 +60,13 @@ final class S3Clients {
   private static ObjectStore openEndpoint(
       StoreLocation location, @Nullable URI endpoint, int maxConnections, Duration timeout) {
     boolean isLoopback = endpoint != null && LOOPBACK_HOST.matcher(endpoint.getHost()).matches();
+    Region region = resolveRegion(endpoint != null);
+    AwsCredentialsProvider credentials = createCredentialsProvider(location, isLoopback);
+    ProxyConfiguration proxy =
+        ProxyConfiguration.builder()
+            .useEnvironmentVariableValues(!isLoopback)
+            .useSystemPropertyValues(!isLoopback)
+            .build();
     S3Client client =
         S3Client.builder()
             .httpClientBuilder(
@@ -63,15 +76,11 @@ final class S3Clients {
                     .connectionAcquisitionTimeout(timeout)
                     .socketTimeout(timeout)
                     .expectContinueEnabled(false)
-                    .proxyConfiguration(
-                        ProxyConfiguration.builder()
-                            .useEnvironmentVariableValues(!isLoopback)
-                            .useSystemPropertyValues(!isLoopback)
-                            .build()))
+                    .proxyConfiguration(proxy))
             .endpointOverride(endpoint)
             .forcePathStyle(endpoint != null)
-            .region(resolveRegion(endpoint != null))
-            .credentialsProvider(createCredentialsProvider(location, isLoopback))
+            .region(region)
+            .credentialsProvider(credentials)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
@@ -81,7 +90,26 @@ final class S3Clients {
                     .scheduledExecutorService(TIMER)
                     .addExecutionInterceptor(new MinioConnectionInterceptor()))
             .build();
-    return new S3ObjectStore(client, location, timeout);
+    RangeClient rangeClient = null;
+    if (!SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
+      URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
+      if (proxy.host() == null || proxy.nonProxyHosts().contains(bucketUrl.getHost())) {
+        var signer = new GetSigner(bucketUrl, region, credentials);
+        rangeClient = new RangeClient(bucketUrl, signer, maxConnections, timeout);
+      }
+    }
+    return new S3ObjectStore(client, rangeClient, location, timeout);
+  }
+
+  /** Returns the URL that precedes an encoded key, by the SDK's endpoint rules. */
+  static URI resolveBucketUrl(S3Utilities utilities, String bucket) {
+    String objectUrl = utilities.getUrl(request -> request.bucket(bucket).key("key")).toString();
+    return URI.create(objectUrl).resolve(".");
+  }
+
+  /** Returns the timeout of a request that transfers {@code bodyLength} bytes. */
+  static Duration extendTimeout(Duration timeout, long bodyLength) {
+    return timeout.plusNanos(bodyLength * TIMEOUT_NANOS_PER_BYTE);
   }
 
   /** An explicit endpoint has no use for the EC2 instance's region, so it is never looked up. */

@@ -2,13 +2,10 @@ package io.roost.storage.store;
 
 import io.roost.storage.store.StoreException.Kind;
 import java.io.ByteArrayInputStream;
-import java.io.EOFException;
 import java.io.FilterInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -35,17 +32,21 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** An S3 bucket, through the AWS SDK. Interrupting a virtual thread aborts its request. */
 final class S3ObjectStore implements ObjectStore {
-  private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
-  private static final int MIN_COPY_BUFFER_LENGTH = 8 << 10;
-  private static final int MAX_COPY_BUFFER_LENGTH = 64 << 10;
   private static final int NOT_MODIFIED = 304;
 
   private final S3Client client;
+  private final @Nullable RangeClient rangeClient;
   private final StoreLocation location;
   private final String bucket;
   private final Duration requestTimeout;
 
-  S3ObjectStore(S3Client client, StoreLocation location, Duration requestTimeout) {
+  /** Ranged reads use {@code rangeClient}, or the SDK if it is null. */
+  S3ObjectStore(
+      S3Client client,
+      @Nullable RangeClient rangeClient,
+      StoreLocation location,
+      Duration requestTimeout) {
+    this.rangeClient = rangeClient;
     this.client = client;
     this.location = location;
     this.bucket = location.bucket();
@@ -88,7 +89,25 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public RangeResponse openRange(String key, long offset, long length) {
+    return rangeClient == null
+        ? ObjectStore.super.openRange(key, offset, length)
+        : rangeClient.openRange(toAbsoluteKey(key), offset, length, true);
+  }
+
+  @Override
   public void getRange(String key, long offset, MemorySegment destination) {
+    if (rangeClient == null) {
+      getRangeWithSdk(key, offset, destination);
+      return;
+    }
+    try (var response =
+        rangeClient.openRange(toAbsoluteKey(key), offset, destination.byteSize(), false)) {
+      response.readBody(destination);
+    }
+  }
+
+  private void getRangeWithSdk(String key, long offset, MemorySegment destination) {
     long length = destination.byteSize();
     String range = offset + "-" + (offset + length - 1);
     GetObjectRequest request = createGet(key, length).range("bytes=" + range).build();
@@ -105,25 +124,11 @@ final class S3ObjectStore implements ObjectStore {
                         body.abort();
                         return false;
                       }
-                      readFully(body, destination);
+                      HttpConnection.readFully(body, destination);
                       return true;
                     }));
     if (!isRangeComplete) {
       throw new StoreException(Kind.INVALID_RANGE, location + key + " has no byte range " + range);
-    }
-  }
-
-  private static void readFully(InputStream body, MemorySegment destination) throws IOException {
-    long length = destination.byteSize();
-    byte[] buffer =
-        new byte[Math.clamp(length / 8, MIN_COPY_BUFFER_LENGTH, MAX_COPY_BUFFER_LENGTH)];
-    for (long position = 0; position < length; ) {
-      int count = body.read(buffer, 0, (int) Math.min(buffer.length, length - position));
-      if (count < 0) {
-        throw new EOFException("the body ended after " + position + " of " + length + " bytes");
-      }
-      MemorySegment.copy(buffer, 0, destination, ValueLayout.JAVA_BYTE, position, count);
-      position += count;
     }
   }
 
@@ -289,6 +294,9 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     client.close();
+    if (rangeClient != null) {
+      rangeClient.close();
+    }
   }
 
   private GetObjectRequest.Builder createGet(String key, long bodyLength) {
@@ -308,7 +316,7 @@ final class S3ObjectStore implements ObjectStore {
 
   private AwsRequestOverrideConfiguration createOverrides(long bodyLength) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(requestTimeout.plusNanos(bodyLength * TIMEOUT_NANOS_PER_BYTE))
+        .apiCallTimeout(S3Clients.extendTimeout(requestTimeout, bodyLength))
         .build();
   }
 
@@ -342,29 +350,7 @@ final class S3ObjectStore implements ObjectStore {
     } catch (SdkException | UncheckedIOException | IllegalStateException failure) {
       // The HTTP client throws IllegalStateException for a request that was aborted meanwhile.
       String message = operation + " " + location + key + " failed: " + failure.getMessage();
-      throw new StoreException(classifyFailure(failure), message, failure);
+      throw new StoreException(S3Failures.classifyFailure(failure), message, failure);
     }
-  }
-
-  private static Kind classifyFailure(RuntimeException failure) {
-    if (!(failure instanceof S3Exception error)) {
-      // The SDK has no exception type for missing credentials.
-      return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")
-          ? Kind.REJECTED
-          : Kind.UNAVAILABLE;
-    }
-    String code = error.awsErrorDetails() == null ? null : error.awsErrorDetails().errorCode();
-    return switch (error.statusCode()) {
-      case 404 -> "NoSuchBucket".equals(code) ? Kind.REJECTED : Kind.NOT_FOUND;
-      case 408 -> Kind.UNAVAILABLE;
-      case 409 -> Kind.CONFLICT;
-      case 412 -> Kind.PRECONDITION_FAILED;
-      case 416 -> Kind.INVALID_RANGE;
-      case 429, 503 -> Kind.THROTTLED;
-      default ->
-          error.statusCode() >= 500 || "RequestTimeout".equals(code) || "InternalError".equals(code)
-              ? Kind.UNAVAILABLE
-              : Kind.REJECTED;
-    };
   }
 }

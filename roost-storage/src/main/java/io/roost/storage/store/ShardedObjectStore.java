@@ -11,7 +11,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Presents several test store processes as one store, with no proxy in the data path.
@@ -33,6 +36,14 @@ final class ShardedObjectStore implements ObjectStore {
   private static final String STRIPE_MARKER = " stripe=";
   private static final String LENGTH_MARKER = " length=";
   private static final Thread UNSTARTED_THREAD = Thread.ofVirtual().unstarted(() -> {});
+
+  /** The part of a ranged read that one shard serves. */
+  private record StripeRange(
+      ObjectStore shard, String key, long offset, long length, long destinationOffset) {
+    MemorySegment getSlice(MemorySegment destination) {
+      return destination.asSlice(destinationOffset, length);
+    }
+  }
 
   private final List<ObjectStore> shards;
 
@@ -62,36 +73,83 @@ final class ShardedObjectStore implements ObjectStore {
 
   @Override
   public void getRange(String key, long offset, MemorySegment destination) {
+    forEachStripe(
+        key,
+        offset,
+        destination.byteSize(),
+        destination.isAccessibleBy(UNSTARTED_THREAD),
+        range -> range.shard().getRange(range.key(), range.offset(), range.getSlice(destination)));
+  }
+
+  @Override
+  public RangeResponse openRange(String key, long offset, long length) {
+    Map<StripeRange, RangeResponse> parts = new ConcurrentHashMap<>();
+    var response =
+        new RangeResponse() {
+          @Override
+          public void readBody(MemorySegment destination) {
+            parts.forEach((range, part) -> part.readBody(range.getSlice(destination)));
+          }
+
+          @Override
+          public void close() {
+            parts.values().forEach(RangeResponse::close);
+          }
+        };
+    try {
+      forEachStripe(
+          key,
+          offset,
+          length,
+          true,
+          range ->
+              parts.put(
+                  range, range.shard().openRange(range.key(), range.offset(), range.length())));
+    } catch (RuntimeException failure) {
+      response.close();
+      throw failure;
+    }
+    return response;
+  }
+
+  private void forEachStripe(
+      String key, long offset, long length, boolean isParallel, Consumer<StripeRange> request) {
     int firstStripe = (int) (offset / STRIPE_LENGTH);
-    int stripeCount = countStripes(offset + destination.byteSize()) - firstStripe;
-    if (stripeCount > 1 && destination.isAccessibleBy(UNSTARTED_THREAD)) {
+    int stripeCount = countStripes(offset + length) - firstStripe;
+    if (stripeCount > 1 && isParallel) {
       ParallelRequests.callAll(
           stripeCount,
           i -> {
-            readStripe(key, firstStripe + i, offset, destination);
+            requestStripe(key, firstStripe + i, offset, length, request);
             return true;
           });
     } else {
       for (int i = 0; i < stripeCount; i++) {
-        readStripe(key, firstStripe + i, offset, destination);
+        requestStripe(key, firstStripe + i, offset, length, request);
       }
     }
   }
 
-  /** Reads the part of the range at {@code offset} that lies in one stripe. */
-  private void readStripe(String key, int stripe, long offset, MemorySegment destination) {
+  /** Requests the part of the range at {@code offset} that lies in one stripe. */
+  private void requestStripe(
+      String key, int stripe, long offset, long length, Consumer<StripeRange> request) {
     long stripeStart = (long) stripe * STRIPE_LENGTH;
     long start = Math.max(offset, stripeStart);
-    long end = Math.min(offset + destination.byteSize(), stripeStart + STRIPE_LENGTH);
-    MemorySegment slice = destination.asSlice(start - offset, end - start);
+    long partLength = Math.min(offset + length, stripeStart + STRIPE_LENGTH) - start;
     try {
-      getShard(key, stripe).getRange(getStripeKey(key, stripe), start - stripeStart, slice);
+      request.accept(
+          new StripeRange(
+              getShard(key, stripe),
+              getStripeKey(key, stripe),
+              start - stripeStart,
+              partLength,
+              start - offset));
     } catch (StoreException failure) {
       if (stripe == 0 || failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
       }
       // An object written by a single PUT is not striped.
-      getPrimary(key).getRange(key, start, slice);
+      request.accept(new StripeRange(getPrimary(key), key, start, partLength, start - offset));
     }
   }
 

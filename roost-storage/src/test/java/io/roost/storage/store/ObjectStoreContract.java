@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +101,22 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void openRangesAreReadInAnyOrderOrAbandoned() {
+    byte[] content = createContent(1_500_000);
+    store.put("data/key", content, WriteCondition.NONE);
+    byte[] actual = new byte[content.length];
+    MemorySegment destination = MemorySegment.ofArray(actual);
+
+    store.openRange("data/key", 1, 1_000_000).close();
+    try (RangeResponse first = store.openRange("data/key", 0, 1_000_000);
+        RangeResponse second = store.openRange("data/key", 1_000_000, 500_000)) {
+      second.readBody(destination.asSlice(1_000_000));
+      first.readBody(destination.asSlice(0, 1_000_000));
+    }
+    assertThat(actual).isEqualTo(content);
+  }
+
+  @Test
   void keysKeepReservedCharacters() {
     List<String> keys = List.of("k/ a", "k/%41", "k/<&>\"", "k/A:b", "k/a+b", "k/a?b#c;d", "k/é");
     keys.forEach(key -> store.put(key, key.getBytes(UTF_8), WriteCondition.NONE));
@@ -106,6 +124,9 @@ abstract class ObjectStoreContract {
     assertThat(store.list("k/")).extracting(ObjectSummary::key).isEqualTo(keys);
     for (String key : keys) {
       assertThat(store.get(key).orElseThrow().content()).asString(UTF_8).isEqualTo(key);
+      assertThat(readRange(store, key, 0, key.getBytes(UTF_8).length))
+          .asString(UTF_8)
+          .isEqualTo(key);
       assertThat(store.list(key)).hasSize(1);
     }
   }
@@ -201,9 +222,11 @@ abstract class ObjectStoreContract {
   }
 
   static byte[] readRange(ObjectStore store, String key, long offset, int length) {
-    byte[] bytes = new byte[length];
-    store.getRange(key, offset, MemorySegment.ofArray(bytes));
-    return bytes;
+    try (Arena arena = Arena.ofShared()) {
+      MemorySegment destination = arena.allocate(length);
+      store.getRange(key, offset, destination);
+      return destination.toArray(ValueLayout.JAVA_BYTE);
+    }
   }
 
   static void assertFails(Kind expected, ThrowingCallable request) {

@@ -1,0 +1,194 @@
+package io.roost.storage.store;
+
+import io.roost.storage.store.StoreException.Kind;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+
+/**
+ * Sends ranged GETs without the SDK's request pipeline, which costs several times the transfer of a
+ * page (journal/ranged-reads.md). Thread-safe. Interrupting a thread aborts its request.
+ *
+ * <p>A connection is reused only after its response was read to the end. A request that gets no
+ * response on a reused connection is repeated once on a new one, because servers close idle
+ * connections without notice.
+ */
+final class RangeClient implements AutoCloseable {
+  private static final int MAX_ERROR_LENGTH = 16 << 10;
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]{1,100})</Code>");
+
+  private final URI bucketUrl;
+  private final int port;
+  private final @Nullable SSLSocketFactory tlsFactory;
+  private final GetSigner signer;
+  private final HttpConnectionPool pool;
+  private final Duration timeout;
+
+  RangeClient(URI bucketUrl, GetSigner signer, int maxConnections, Duration timeout) {
+    boolean isPlaintext = bucketUrl.getScheme().equals("http");
+    int defaultPort = isPlaintext ? 80 : 443;
+    this.bucketUrl = bucketUrl;
+    this.port = bucketUrl.getPort() < 0 ? defaultPort : bucketUrl.getPort();
+    this.tlsFactory = isPlaintext ? null : (SSLSocketFactory) SSLSocketFactory.getDefault();
+    this.signer = signer;
+    this.pool = new HttpConnectionPool(maxConnections);
+    this.timeout = timeout;
+  }
+
+  /**
+   * Returns when the response headers have arrived.
+   *
+   * @param isBodyDeferred whether the caller may wait before it reads the body
+   */
+  RangeResponse openRange(String key, long offset, long length, boolean isBodyDeferred) {
+    String range = offset + "-" + (offset + length - 1);
+    try {
+      String request = signer.createRequest(key, range);
+      var exchange = new Exchange(key, pool.acquireConnection(timeout), isBodyDeferred);
+      try {
+        exchange.receiveHeaders(request, range);
+      } catch (RuntimeException | Error failure) {
+        exchange.close();
+        throw failure;
+      }
+      return exchange;
+    } catch (IOException | SdkException failure) {
+      throw createError(S3Failures.classifyFailure(failure), key, failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private StoreException createError(
+      Kind kind, String key, @Nullable String reason, @Nullable Exception cause) {
+    return new StoreException(kind, "GET " + bucketUrl + key + " failed: " + reason, cause);
+  }
+
+  /** One request and its response. The headers and the body each have their own timeout. */
+  private final class Exchange implements RangeResponse {
+    private final String key;
+    private final boolean isBodyDeferred;
+    private volatile HttpConnection connection;
+    private volatile boolean isTimedOut;
+    private long contentLength;
+    private boolean isKeepAlive;
+    private boolean isBodyConsumed;
+    private boolean isClosed;
+
+    Exchange(String key, HttpConnection connection, boolean isBodyDeferred) {
+      this.key = key;
+      this.connection = connection;
+      this.isBodyDeferred = isBodyDeferred;
+    }
+
+    void receiveHeaders(String request, String range) {
+      Future<?> timer = startTimer(0);
+      try {
+        HttpResponse response = sendRequest(request);
+        contentLength = DefaultContentLengthStrategy.INSTANCE.determineLength(response);
+        isKeepAlive = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
+        if (response.getCode() / 100 != 2) {
+          throw readError(response.getCode());
+        }
+        Header contentRange = response.getFirstHeader("Content-Range");
+        if (contentRange == null || !contentRange.getValue().startsWith("bytes " + range + "/")) {
+          throw createError(Kind.INVALID_RANGE, key, "it has no byte range " + range, null);
+        }
+      } catch (IOException | HttpException failure) {
+        throw createTransportError(failure);
+      } finally {
+        timer.cancel(false);
+      }
+    }
+
+    @Override
+    public void readBody(MemorySegment destination) {
+      Future<?> timer = startTimer(destination.byteSize());
+      try {
+        connection.readBody(contentLength, destination);
+        isBodyConsumed = contentLength == destination.byteSize();
+      } catch (IOException failure) {
+        throw createTransportError(failure);
+      } finally {
+        timer.cancel(false);
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      if (!isClosed) {
+        isClosed = true;
+        pool.releaseConnection(connection, isBodyConsumed && isKeepAlive && !isTimedOut);
+      }
+    }
+
+    private HttpResponse sendRequest(String request) throws IOException, HttpException {
+      boolean isReused = connection.isConnected();
+      try {
+        if (isBodyDeferred) {
+          connection.limitReceiveBuffer();
+        }
+        if (!isReused) {
+          connection.connect(bucketUrl.getHost(), port, tlsFactory);
+        }
+        return connection.sendRequest(request);
+      } catch (IOException failure) {
+        if (!isReused || Thread.currentThread().isInterrupted() || !tryReplaceConnection()) {
+          throw failure;
+        }
+        return sendRequest(request);
+      }
+    }
+
+    private synchronized boolean tryReplaceConnection() throws IOException {
+      if (!isTimedOut) {
+        connection.close();
+        connection = new HttpConnection();
+      }
+      return !isTimedOut;
+    }
+
+    private StoreException readError(int status) throws IOException {
+      byte[] body = connection.openBody(contentLength).readNBytes(MAX_ERROR_LENGTH);
+      isBodyConsumed = status >= 300 && body.length == contentLength;
+      Matcher matcher = ERROR_CODE.matcher(new String(body, StandardCharsets.ISO_8859_1));
+      String code = matcher.find() ? matcher.group(1) : "without an error code";
+      return createError(
+          S3Failures.classifyResponse(status, code), key, "status " + status + " " + code, null);
+    }
+
+    private Future<?> startTimer(long bodyLength) {
+      long nanos = S3Clients.extendTimeout(timeout, bodyLength).toNanos();
+      return S3Clients.TIMER.schedule(this::abortAfterTimeout, nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private synchronized void abortAfterTimeout() {
+      if (!isClosed) {
+        isTimedOut = true;
+        connection.close();
+      }
+    }
+
+    private StoreException createTransportError(Exception failure) {
+      String reason = isTimedOut ? "the request timed out" : failure.toString();
+      return createError(Kind.UNAVAILABLE, key, reason, failure);
+    }
+  }
+}

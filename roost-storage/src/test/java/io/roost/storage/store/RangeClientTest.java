@@ -1,0 +1,166 @@
+package io.roost.storage.store;
+
+import static io.roost.storage.store.ObjectStoreContract.assertFails;
+import static io.roost.storage.store.ObjectStoreContract.readRange;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.roost.storage.store.StoreException.Kind;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks ranged reads against a local server that sends scripted responses. */
+@Timeout(120)
+class RangeClientTest {
+  private static final String HEAD = "HTTP/1.1 206 Partial\r\nContent-Range: bytes 0-3/9\r\n";
+  private static final String SUCCESS = HEAD + "Content-Length: 4\r\n\r\ndata";
+
+  /** In a script, closes the connection after the preceding response. */
+  private static final String DISCONNECT = "";
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  @AutoClose ServerSocket server;
+  @AutoClose ObjectStore store;
+
+  private void startServer(String scheme, ServerSocketFactory factory, String... responses)
+      throws IOException {
+    server = factory.createServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"));
+    Thread.ofPlatform().daemon().start(() -> serveScript(new ArrayDeque<>(List.of(responses))));
+    store =
+        StoreLocation.parse("s3://bucket", scheme + "://127.0.0.1:" + server.getLocalPort())
+            .withCredentials("client", "secret")
+            .open(1, Duration.ofSeconds(60));
+  }
+
+  private void startPlainServer(String... responses) throws IOException {
+    startServer("http", ServerSocketFactory.getDefault(), responses);
+  }
+
+  private void startTlsServer(String certifiedAddress, boolean isTrusted, String... responses)
+      throws Exception {
+    X509Bundle certificate =
+        new CertificateBuilder()
+            .subject("CN=store")
+            .addSanIpAddress(certifiedAddress)
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(
+        certificate.toKeyManagerFactory().getKeyManagers(),
+        new TrustManager[] {certificate.toTrustManager()},
+        null);
+    SSLContext original = SSLContext.getDefault();
+    SSLContext.setDefault(isTrusted ? context : original);
+    try {
+      startServer("https", context.getServerSocketFactory(), responses);
+    } finally {
+      SSLContext.setDefault(original);
+    }
+  }
+
+  private void serveScript(Queue<String> responses) {
+    while (!server.isClosed() && !responses.isEmpty()) {
+      try (Socket socket = server.accept()) {
+        connectionCount.incrementAndGet();
+        var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+        for (String line; (line = reader.readLine()) != null; ) {
+          if (line.isEmpty()) {
+            socket.getOutputStream().write(responses.remove().getBytes(US_ASCII));
+            if (DISCONNECT.equals(responses.peek())) {
+              responses.remove();
+              break;
+            }
+          }
+        }
+      } catch (IOException _) {
+        // The client aborted the connection, which the tests check on its side.
+      }
+    }
+  }
+
+  private void assertReadSucceeds() {
+    assertThat(readRange(store, "key", 0, 4)).asString(US_ASCII).isEqualTo("data");
+  }
+
+  @Test
+  void readsManyTlsRecordsAndReusesTheConnection() throws Exception {
+    String body = "0123456789".repeat(10_000);
+    String head = "HTTP/1.1 206 Partial\r\nContent-Range: bytes 0-99999/100000\r\n";
+    startTlsServer("127.0.0.1", true, head + "Content-Length: 100000\r\n\r\n" + body, SUCCESS);
+
+    assertThat(readRange(store, "key", 0, body.length())).asString(US_ASCII).isEqualTo(body);
+    assertReadSucceeds();
+    assertThat(connectionCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.2,true", "127.0.0.1,false"})
+  void rejectsMismatchedOrUntrustedCertificate(String address, boolean isTrusted) throws Exception {
+    startTlsServer(address, isTrusted, SUCCESS);
+    assertThatThrownBy(this::assertReadSucceeds).hasCauseInstanceOf(SSLHandshakeException.class);
+  }
+
+  @Test
+  void replacesConnectionThatClosedWhileIdle() throws IOException {
+    startPlainServer(SUCCESS, DISCONNECT, SUCCESS);
+    assertReadSucceeds();
+    assertReadSucceeds();
+    assertThat(connectionCount).hasValue(2);
+  }
+
+  @Test
+  void discardsConnectionWithUnreadBody() throws IOException {
+    startPlainServer(HEAD + "Content-Length: 4\r\n\r\nskip", SUCCESS);
+    store.openRange("key", 0, 4).close();
+    assertReadSucceeds();
+    assertThat(connectionCount).hasValue(2);
+  }
+
+  @Test
+  void decodesChunkedBody() throws IOException {
+    startPlainServer(
+        HEAD + "Transfer-Encoding: chunked\r\n\r\n1\r\nd\r\n3\r\nata\r\n0\r\n\r\n", SUCCESS);
+    assertReadSucceeds();
+    assertReadSucceeds();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: 4||da, UNAVAILABLE",
+    "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: 2||da, UNAVAILABLE",
+    "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: x||data, UNAVAILABLE",
+    "HTTP/1.1 206 Partial|Content-Range: bytes 1-4/9|Content-Length: 4||data, INVALID_RANGE",
+    "HTTP/1.1 200 OK|Content-Length: 4||data, INVALID_RANGE",
+    "HTTP/1.1 404 No|Transfer-Encoding: chunked||19|<Code>NoSuchBucket</Code>|0||, REJECTED",
+    "HTTP/1.1 404 No||<Code>NoSuchKey</Code>, NOT_FOUND",
+    "HTTP/1.1 301 Moved|Content-Length: 0||, REJECTED",
+    "HTTP/1.1 503 Slow Down|Content-Length: 0||, THROTTLED",
+    "not HTTP||, UNAVAILABLE"
+  })
+  void classifiesFailureAndRecovers(String response, Kind expected) throws IOException {
+    startPlainServer(response.replace("|", "\r\n"), DISCONNECT, SUCCESS);
+    assertFails(expected, this::assertReadSucceeds);
+    assertReadSucceeds();
+  }
+}
