@@ -40,3 +40,7 @@ at most 4, for the CPU headroom. The process allocated 620-660 bytes per check, 
 With 65,536 slots and 1,000 readers the mean is 65.5 slots, and a test found a reader with 100. Its first bound, 50%,
 was only four standard deviations, which one of 1,000 members exceeds by chance in several percent of fleets; it now
 asserts five at every fleet size. Fleets beyond 1,000 readers would need more slots.
+
+## Retries under overload
+
+Backoff and the limit on the retry rate came from a failed benchmark: see [cold-start-collapse.md](cold-start-collapse.md).
