@@ -69,6 +69,26 @@ public final class Placement {
     return owner;
   }
 
+  /**
+   * Returns whether {@code memberIndex}, which may be {@link #NO_MEMBER}, owns {@code slot}. It
+   * stops at the first higher score, so a slot takes about ln(n) of the n scores that its owner
+   * needs.
+   */
+  public boolean isOwner(int memberIndex, int slot) {
+    if (memberIndex == NO_MEMBER) {
+      return false;
+    }
+    if (owners[slot] == 0) {
+      long score = computeScore(memberIndex, slot);
+      for (int i = 0; i < seeds.length; i++) {
+        if (computeScore(i, slot) > score) {
+          return false;
+        }
+      }
+    }
+    return getOwnerIndex(slot) == memberIndex;
+  }
+
   /** Returns the first choice for {@code slot} among eligible indexes, or {@link #NO_MEMBER}. */
   public int chooseMemberIndex(int slot, IntPredicate isEligible) {
     int owner = getOwnerIndex(slot);
@@ -81,13 +101,17 @@ public final class Placement {
     int bestIndex = NO_MEMBER;
     long bestScore = Long.MIN_VALUE;
     for (int i = 0; i < seeds.length; i++) {
-      long score = mixBits(seeds[i] + slot * 0x9E3779B97F4A7C15L);
+      long score = computeScore(i, slot);
       if (score >= bestScore && isEligible.test(i)) {
         bestScore = score;
         bestIndex = i;
       }
     }
     return bestIndex;
+  }
+
+  private long computeScore(int memberIndex, int slot) {
+    return mixBits(seeds[memberIndex] + slot * 0x9E3779B97F4A7C15L);
   }
 
   private static long hashText(long seed, String text) {

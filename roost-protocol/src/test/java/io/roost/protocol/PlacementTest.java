@@ -23,6 +23,24 @@ class PlacementTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Placement.NO_MEMBER, 0, 17, 199})
+  void testsOwnershipConsistentlyWithTheOwnerIndex(int memberIndex) {
+    var reference = new Placement(createMembers(200));
+    var placement = new Placement(createMembers(200));
+    int[] expectedSlots =
+        IntStream.range(0, SLOT_COUNT)
+            .filter(slot -> reference.getOwnerIndex(slot) == memberIndex)
+            .toArray();
+    for (Placement tested : List.of(placement, reference)) {
+      assertThat(
+              IntStream.range(0, SLOT_COUNT)
+                  .filter(slot -> tested.isOwner(memberIndex, slot))
+                  .toArray())
+          .isEqualTo(expectedSlots);
+    }
+  }
+
   @Test
   void movesOnlyTheSlotsOfARemovedMemberToTheirNextChoice() {
     var before = new Placement(createMembers(8));

@@ -49,11 +49,11 @@ final class FleetView implements PeerRouter {
   }
 
   boolean ownsSlotNow(int slot) {
-    return current.getOwnerIndex(slot) == selfIndex;
+    return current.isOwner(selfIndex, slot);
   }
 
   boolean ownsSlotNext(int slot) {
-    return nextSelfIndex >= 0 && next.getOwnerIndex(slot) == nextSelfIndex;
+    return next.isOwner(nextSelfIndex, slot);
   }
 
   @Override
