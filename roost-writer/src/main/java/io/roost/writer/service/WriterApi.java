@@ -143,12 +143,14 @@ final class WriterApi {
   }
 
   private static void writeField(JsonGenerator json, String name, Object value) {
-    if (value instanceof List<?> elements) {
-      json.writeArrayPropertyStart(name);
-      elements.forEach(json::writePOJO);
-      json.writeEndArray();
-    } else {
-      json.writePOJOProperty(name, value);
+    switch (value) {
+      case Long number -> json.writeNumberProperty(name, number);
+      case List<?> ids -> {
+        json.writeArrayPropertyStart(name);
+        ids.forEach(id -> json.writeNumber((long) (Long) id));
+        json.writeEndArray();
+      }
+      default -> json.writeStringProperty(name, value.toString());
     }
   }
 
