@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -113,10 +114,12 @@ final class DevCommand implements Callable<Integer> {
 
   /** Returns when no service is left. One exit is not fatal, so that users can try a failover. */
   private static void reportExits(List<ManagedProcess> running) throws InterruptedException {
+    var isStopping = new AtomicBoolean();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> isStopping.set(true)));
     while (!running.isEmpty()) {
       Thread.sleep(Duration.ofSeconds(1));
       for (ManagedProcess service : List.copyOf(running)) {
-        if (!service.isAlive()) {
+        if (!service.isAlive() && !isStopping.get()) {
           running.remove(service);
           System.err.println(service.getName() + " has exited. See " + service.getLogFile() + ".");
         }

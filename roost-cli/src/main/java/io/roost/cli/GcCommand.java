@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "gc", description = "Run one garbage collection and repair the catalog.")
@@ -16,24 +17,12 @@ final class GcCommand extends AdminCommand {
   @Option(names = "--dry-run", description = "Print the actions and write nothing.")
   boolean isDryRun;
 
-  @Option(
-      names = "--retention",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "How long replaced versions are kept, at least 10m. Default: 15m.")
-  Duration retention = CollectorOptions.DEFAULT.retention();
-
-  @Option(
-      names = "--grace-period",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "The age at which unpublished uploads are fenced. Default: 1h.")
-  Duration gracePeriod = CollectorOptions.DEFAULT.gracePeriod();
+  @Mixin CollectorFlags collectorFlags = new CollectorFlags();
 
   @Override
   int executeCommand(ObjectStore store) {
     GarbageCollector collector =
-        new GarbageCollector(store, new CollectorOptions(retention, gracePeriod));
+        new GarbageCollector(store, collectorFlags.createOptions());
     CollectionReport report = isDryRun ? collector.planCollection() : collector.collectGarbage();
     for (CollectorAction action : report.actions()) {
       printRow(
