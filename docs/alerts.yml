@@ -50,3 +50,33 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Resident memory has used the reserve below the limit.
+  - name: roost-writer
+    rules:
+      - alert: RoostCollectionStale
+        expr: time() - max(roost_writer_last_good_collection_timestamp_seconds) > 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No garbage collection has ended without problems for an hour.
+      - alert: RoostWriterMissing
+        expr: absent(roost_writer_store_reachable)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: No writer is running, so nothing collects garbage or repairs the catalog.
+      - alert: RoostWriterStoreUnreachable
+        expr: roost_writer_store_reachable == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A writer cannot read from the store.
+      - alert: RoostPublishFailures
+        expr: sum(increase(roost_writer_errors_total{code=~"outcome_unknown|internal|corrupt_data"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A publish failed in the writer or has an unknown outcome.
+      - alert: RoostPublishRefused
+        expr: sum(increase(roost_writer_errors_total{code="guard_refused"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A guard refused a load, so a segment keeps its old version.

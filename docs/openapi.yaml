@@ -232,9 +232,73 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Segment"}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      tags: [writer]
+      operationId: publishSegment
+      summary: Publish a version
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - name: format
+          in: query
+          description: A gzip or zstd body is detected by its signature.
+          schema: {enum: [text, csv, tsv, parquet, roaring], default: text}
+        - name: column
+          in: query
+          description: The id column's name or, in CSV and TSV, its index from 1.
+          schema: {type: string}
+        - name: base
+          in: query
+          description: The version to replace, or 0 for a new or deleted segment. Default is the current one.
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: load_id
+          in: query
+          description: Repeating a load id that won returns its original version.
+          schema: {type: string, minLength: 1, maxLength: 256}
+        - name: mode
+          in: query
+          description: Whether the body replaces, extends or is removed from the base version.
+          schema: {enum: [replace, add, remove], default: replace}
+        - name: expect_rows
+          in: query
+          description: The exact number of ids in the body, including duplicates.
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: allow_empty
+          in: query
+          description: Accept a body or a result without ids.
+          schema: {type: boolean, default: false}
+        - name: override_policy
+          in: query
+          description: Skip the segment's limit on removed ids. The history records it.
+          schema: {type: boolean, default: false}
+        - name: dry_run
+          in: query
+          description: Apply the guards and return a Preview without writing.
+          schema: {type: boolean, default: false}
+        - name: source
+          in: query
+          description: Where the ids came from, for the history.
+          schema: {type: string, default: http}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The acknowledged version, or the preview of a dry run.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Published"}
+                  - {$ref: "#/components/schemas/Preview"}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
-      tags: [reader]
+      tags: [reader, writer]
       operationId: getLiveness
       summary: Report that the process is alive
       security: []
@@ -252,7 +316,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:
-      tags: [reader]
+      tags: [reader, writer]
       operationId: getReadiness
       summary: Report whether the reader should receive traffic
       security: []
@@ -270,7 +334,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
-      tags: [reader]
+      tags: [reader, writer]
       operationId: getMetrics
       summary: Report metrics
       responses:
@@ -283,6 +347,7 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+    publishToken: {type: http, scheme: bearer}
   parameters:
     q:
       name: q
@@ -328,6 +393,8 @@ components:
             properties:
               code: {$ref: "#/components/schemas/ErrorCode"}
               message: {type: string}
+              base: {type: integer, minimum: 0, description: For the retry of an unknown outcome.}
+              load_id: {type: string, description: For the retry of an unknown outcome.}
               retry_after_ms: {type: integer, minimum: 1}
               versions: {$ref: "#/components/schemas/Versions"}
   schemas:
@@ -337,6 +404,27 @@ components:
     Versions:
       type: object
       additionalProperties: {$ref: "#/components/schemas/Version"}
+    Published:
+      type: object
+      additionalProperties: false
+      required: [segment, version, cardinality]
+      properties:
+        segment: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        cardinality: {$ref: "#/components/schemas/Count"}
+    Preview:
+      type: object
+      additionalProperties: false
+      required: [segment, base, rows, cardinality, added, removed, added_sample, removed_sample]
+      properties:
+        segment: {type: string}
+        base: {type: integer, format: int64, minimum: 0}
+        rows: {type: integer, format: int64, minimum: 0}
+        cardinality: {$ref: "#/components/schemas/Count"}
+        added: {$ref: "#/components/schemas/Count"}
+        removed: {$ref: "#/components/schemas/Count"}
+        added_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
+        removed_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
     Part:
       type: object
       additionalProperties: false

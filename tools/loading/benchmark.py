@@ -35,16 +35,17 @@ def generate_tables(id_count: int) -> Iterator[Any]:
         yield pa.table({"id": generate_shuffled_ids(start, min(start + BATCH_SIZE, id_count))})
 
 
-def write_roaring(path: Path, id_count: int) -> None:
+def write_roaring(path: Path, id_count: int, seed: int = SEED) -> BitMap:
     """Repeats a random pattern over the whole id range."""
     block_count = 2**32 // BATCH_SIZE
-    values = np.random.default_rng(SEED).permutation(BATCH_SIZE).tolist()
+    values = np.random.default_rng(seed).permutation(BATCH_SIZE).tolist()
     ids_per_block, remainder = divmod(id_count, block_count)
     pattern = BitMap(values[:ids_per_block])
     bitmap = BitMap(values[: ids_per_block + remainder])
     for index in range(1, block_count):
         bitmap |= pattern.shift(index * BATCH_SIZE)
     path.write_bytes(bitmap.serialize())
+    return bitmap
 
 
 def write_input(scenario: str, path: Path, size: int) -> dict[str, int]:

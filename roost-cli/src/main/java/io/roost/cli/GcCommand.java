@@ -2,10 +2,8 @@ package io.roost.cli;
 
 import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorAction;
-import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.store.ObjectStore;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -21,8 +19,7 @@ final class GcCommand extends AdminCommand {
 
   @Override
   int executeCommand(ObjectStore store) {
-    GarbageCollector collector =
-        new GarbageCollector(store, collectorFlags.createOptions());
+    GarbageCollector collector = new GarbageCollector(store, collectorFlags.createOptions());
     CollectionReport report = isDryRun ? collector.planCollection() : collector.collectGarbage();
     for (CollectorAction action : report.actions()) {
       printRow(

@@ -1,13 +1,13 @@
 package io.roost.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
+import io.roost.devstore.TestStore;
 import io.roost.protocol.Ids;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import io.roost.devstore.TestStore;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -29,9 +29,16 @@ final class PublishTraining {
       try (var writer = new PrintWriter(Files.newBufferedWriter(file))) {
         new SplittableRandom(1).longs(ID_COUNT, 0, Ids.MAX_ID).forEach(writer::println);
       }
-      String[] arguments = {"publish", "--store=s3://training", "--endpoint=" + store.getEndpoint(), "a", file.toString()};
+      String[] arguments = {
+        "publish",
+        "--store=s3://training",
+        "--endpoint=" + store.getEndpoint(),
+        "a",
+        file.toString()
+      };
       Main.createCommandLine(arguments).execute(arguments);
-      Main.createCommandLine(arguments).execute(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
+      Main.createCommandLine(arguments)
+          .execute(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
     } finally {
       PathUtils.deleteDirectory(directory);
     }

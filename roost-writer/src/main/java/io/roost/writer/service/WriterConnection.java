@@ -110,7 +110,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     // Closing with unread input resets the connection and loses the response, so discard the rest.
     body.abortUpload("the request has been answered");
     if (channel.isActive()) {
-      channel.config().setAutoRead(true);
+      channel.config().setAutoRead(!isInputFinished);
       closeTimer = scheduleClose();
     }
     channel

@@ -1,0 +1,111 @@
+package io.roost.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.devstore.TestStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PublishCommandTest {
+  @TempDir Path storeDirectory;
+  @TempDir Path directory;
+  @AutoClose TestStore server;
+
+  @BeforeEach
+  void startStore() {
+    server = TestStore.start(storeDirectory);
+  }
+
+  @Test
+  void reportsEachOutcomeByItsExitCode() throws IOException {
+    Path ids = writeFile("ids.csv", "id\n2\n1\n2\n");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(runCommand(0, "publish a --base 0 --load-id first --json", ids).strip())
+          .isEqualTo("{\"segment\":\"a\",\"version\":1,\"cardinality\":2}");
+    }
+    runCommand(3, "publish a --base 0", ids);
+    runCommand(4, "publish a --expect-rows 2", ids);
+    assertThat(runCommand(2, "publish a", ids, writeFile("bad.txt", "1\n-2")))
+        .contains("bad.txt, line 2");
+    assertThat(runCommand(2, "publish a", directory.resolve("absent.txt")))
+        .contains("no such file");
+    assertThat(runCommand(2, "publish a", ids, "--add", ids)).contains("exactly one of");
+
+    Path empty = writeFile("empty.txt", "\n");
+    assertThat(runCommand(4, "publish a --dry-run --json", empty))
+        .contains("\"removed_sample\":[1,2]");
+    assertThat(runCommand(0, "publish a --allow-empty", empty)).contains("a\t2\t0");
+  }
+
+  @Test
+  void addsFromAnotherBucketAndAppliesThePolicyToRemovals() throws IOException {
+    try (ObjectStore exports =
+        StoreLocation.parse("s3://exports", server.getEndpoint().toString()).open()) {
+      exports.put("day=1/part-0.txt", "2\n3".getBytes(UTF_8), WriteCondition.NONE);
+    }
+    Path ids = writeFile("a.txt", "1");
+    runCommand(0, "publish a", ids);
+    runCommand(0, "policy a --max-removed-share 0");
+
+    assertThat(runCommand(0, "publish a --add s3://exports/day=1/")).contains("a\t2\t3");
+    runCommand(4, "publish a --remove", ids);
+    runCommand(4, "publish-all", directory);
+    assertThat(runCommand(0, "publish a --override-policy --remove", ids)).contains("a\t3\t2");
+    assertThat(runCommand(0, "history a")).contains("--remove " + ids, "override_policy=true");
+  }
+
+  @Test
+  void publishAllContinuesAfterAnInvalidFileAndCanBeRepeated() throws IOException {
+    writeFile("a.v2.txt", "1");
+    writeFile("b/part-0.csv", "id\n1");
+    writeFile("b/part-1.csv", "id\n2");
+    writeFile("_SUCCESS", "");
+    writeFile("c.txt", "1.5");
+    assertThat(runCommand(2, "publish-all --load-id x", directory))
+        .contains("c.txt, line 1", "1 of 3 segments failed, 2 succeeded");
+
+    writeFile("c.txt", "1");
+    assertThat(runCommand(0, "publish-all --load-id x", directory))
+        .contains("a.v2\t1\t1", "b\t1\t2", "c\t1\t1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "or.txt", "two words.txt", "notes.md"})
+  void publishAllValidatesEveryNameFirst(String fileName) throws IOException {
+    writeFile("a.txt", "1");
+    writeFile(fileName, "1");
+
+    runCommand(2, "publish-all", directory);
+    assertThat(runCommand(0, "list")).isEmpty();
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.writeString(directory.resolve(name), content);
+  }
+
+  private String runCommand(int expectedExitCode, String command, Object... operands) {
+    Object[] storeOptions = {"--store=s3://bucket", "--endpoint=" + server.getEndpoint()};
+    String[] arguments = Stream.of(command.split(" "), operands, storeOptions).flatMap(Stream::of).map(Object::toString).toArray(String[]::new);
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+    int exitCode =
+        Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
+    assertThat(exitCode).as("%s", output).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}

@@ -1,0 +1,141 @@
+package io.roost.writer;
+
+import static io.roost.writer.input.TestInputs.assertFails;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
+import io.roost.protocol.Ids;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.SetDiff;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.writer.input.TestInputs;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SegmentLoaderTest {
+  private final ObjectStore store = new InMemoryObjectStore();
+  @AutoClose private final Publisher publisher = new Publisher(store);
+  private final SegmentLoader loader = new SegmentLoader(publisher, _ -> {});
+
+  @BeforeEach
+  void publishBase() {
+    loader.publishSegment(createRequest(replaceWith("1 2 70000 4294967295")));
+  }
+
+  @Test
+  void removalIsAppliedAfterAddition() throws IOException {
+    loader.publishSegment(
+        createRequest(new SegmentChange.Update(createSource("3 4"), createSource("1 4 9"))));
+
+    assertThat(TestInputs.listIds(publisher.beginLoad("a", LoadOptions.DEFAULT).readBase()))
+        .containsExactly(2, 3, 70000, Ids.MAX_ID);
+  }
+
+  @Test
+  void anUpdateNeedsIdsAndABase() {
+    assertFails(
+        () ->
+            loader.publishSegment(createRequest(new SegmentChange.Update(createSource(""), null))),
+        ErrorCode.GUARD_REFUSED,
+        "--allow-empty");
+    var update = new SegmentChange.Update(createSource("1"), null);
+    assertFails(
+        () -> loader.publishSegment(new LoadRequest("b", update, LoadOptions.DEFAULT, null)),
+        ErrorCode.SEGMENT_NOT_FOUND,
+        "--base 0");
+    assertThat(
+            loader
+                .publishSegment(
+                    new LoadRequest("b", update, LoadOptions.DEFAULT.withBaseVersion(0L), null))
+                .version())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void expectedRowsIncludeDuplicates() {
+    assertFails(
+        () ->
+            loader.publishSegment(
+                new LoadRequest("a", replaceWith("1 1 2"), LoadOptions.DEFAULT, 2L)),
+        ErrorCode.GUARD_REFUSED,
+        "has 3 rows");
+    assertThat(
+            loader
+                .publishSegment(new LoadRequest("a", replaceWith("1 1 2"), LoadOptions.DEFAULT, 3L))
+                .version())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aPreviewReportsTheDiffAndTheRefusalWithoutWriting() {
+    publisher.updatePolicy("a", _ -> new SegmentPolicy(0, Duration.ZERO));
+
+    LoadPreview preview = loader.previewSegment(createRequest(replaceWith("2 3 200000")));
+
+    assertThat(preview.diff()).isEqualTo(new SetDiff(2, 3));
+    assertThat(preview.addedSample()).containsExactly(3L, 200000L);
+    assertThat(preview.removedSample()).containsExactly(1L, 70000L, Ids.MAX_ID);
+    assertThat(preview.refusal()).hasMessageContaining("would remove 3 of the 4 ids");
+    assertThat(store.list("data/")).hasSize(1);
+  }
+
+  @Test
+  void aPublishDuringTheReadCausesAConflict() {
+    IdSource source =
+        listener -> {
+          publisher.publishSegment("a", IdSet.of(5));
+          return createSource("6").readIds(listener);
+        };
+    assertFails(
+        () -> loader.publishSegment(createRequest(new SegmentChange.Update(source, null))),
+        ErrorCode.CONFLICT,
+        "base version 1");
+  }
+
+  @Test
+  void aQueryRequiresTheCurrentVersionOfUnpinnedOperands() {
+    publisher.publishSegment("a", IdSet.of(5));
+    publisher.publishSegment("2", IdSet.of(5));
+
+    assertThat(
+            QueryLoad.requireCurrentVersions(
+                new MetadataReader(store), Expression.parse("(a or 2) AND a@>=1 EXCLUDING a-b@2")))
+        .isEqualTo("(a@>=2 or 2@>=1) AND a@>=2 EXCLUDING a-b@2");
+  }
+
+  @Test
+  void aLargeLoadWaitsForMemoryButASmallOneDoesNot() throws InterruptedException {
+    var budget = new MemoryBudget(3L << 30);
+    Thread waiting;
+    try (var large = budget.createReservation();
+        var small = budget.createReservation()) {
+      large.addRows(1L << 30);
+      waiting = Thread.startVirtualThread(() -> budget.createReservation().addBuffers(1L << 29));
+      small.addRows(100_000);
+      assertThat(waiting.join(Duration.ofMillis(100))).isFalse();
+    }
+    assertThat(waiting.join(Duration.ofMinutes(1))).isTrue();
+  }
+
+  private static LoadRequest createRequest(SegmentChange change) {
+    return new LoadRequest("a", change, LoadOptions.DEFAULT, null);
+  }
+
+  private static SegmentChange replaceWith(String ids) {
+    return new SegmentChange.Replace(createSource(ids));
+  }
+
+  private static IdSource createSource(String ids) {
+    return TestInputs.createSource(ids.replace(' ', '\n').getBytes(UTF_8), "text", null);
+  }
+}

@@ -1,0 +1,144 @@
+package io.roost.writer.input;
+
+import static io.roost.writer.input.TestInputs.assertInvalid;
+import static io.roost.writer.input.TestInputs.listIds;
+import static io.roost.writer.input.TestInputs.readIds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.Ids;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.WriteCondition;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class InputReaderTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zst"})
+  void concatenatedMembersAreReadAndEveryTruncationFails(String extension) throws IOException {
+    byte[] first = compressText("1\n", extension);
+    byte[] second = compressText("2\n", extension);
+    byte[] both = ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+    Path file = Files.write(directory.resolve("ids.txt." + extension), both);
+    assertThat(readDirectory()).containsExactly(1, 2);
+
+    for (int length = 0; length < both.length; length++) {
+      if (length != first.length) {
+        Files.write(file, Arrays.copyOf(both, length));
+        assertInvalid(this::readDirectory, file.toString());
+      }
+    }
+    both[first.length] ^= 1;
+    Files.write(file, both);
+    assertInvalid(this::readDirectory, file.toString());
+  }
+
+  @Test
+  void directoriesAndPrefixesSkipOnlyMetadata() throws IOException {
+    var store = new InMemoryObjectStore();
+    Map<String, String> files =
+        Map.of(
+            "a.csv",
+            "id\n3\n",
+            "_day=1/b.CSV",
+            "id\n1\n3\n",
+            "c.txt",
+            "2",
+            "empty.csv",
+            "",
+            "_SUCCESS",
+            "x",
+            ".a.csv.crc",
+            "x",
+            "_temporary/0/a.csv",
+            "9");
+    for (Map.Entry<String, String> file : files.entrySet()) {
+      Path path = directory.resolve(file.getKey());
+      Files.createDirectories(path.getParent());
+      Files.writeString(path, file.getValue());
+      store.put("export/" + file.getKey(), file.getValue().getBytes(UTF_8), WriteCondition.NONE);
+    }
+    store.put("export-old/a.csv", "9".getBytes(UTF_8), WriteCondition.NONE);
+
+    assertThat(readDirectory()).containsExactly(1, 2, 3);
+    assertThat(InputReader.readPath(directory, InputOptions.DEFAULT).rowCount()).isEqualTo(4);
+    assertThat(readParts(InputResolver.listObjects(store, "b", "export"))).containsExactly(1, 2, 3);
+    assertThat(readParts(InputResolver.listObjects(store, "b", "export/a.csv"))).containsExactly(3);
+    assertInvalid(() -> InputResolver.listObjects(store, "b", "exp"), "no such object");
+  }
+
+  @Test
+  void anObjectIsReadAcrossRangesUnlessItWasReplaced() throws IOException {
+    var store = new InMemoryObjectStore();
+    store.put("a.txt", ("123456789\n".repeat(900_000) + "5").getBytes(UTF_8), WriteCondition.NONE);
+    List<InputPart> parts = InputResolver.listObjects(store, "b", "");
+    assertThat(readParts(parts)).containsExactly(5, 123456789);
+
+    store.put("a.txt", "987654321\n".repeat(900_001).getBytes(UTF_8), WriteCondition.NONE);
+    assertInvalid(() -> readParts(parts), "changed during the load");
+  }
+
+  @Test
+  void aPartWithAnUnknownExtensionOrAnotherHeaderFails() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "id\n1\n");
+    Files.writeString(directory.resolve("b.csv"), "oops\n2\n");
+    assertInvalid(this::readDirectory, "b.csv, line 1: 'oops' is neither an id nor the header");
+
+    Files.writeString(directory.resolve("part-0"), "3\n");
+    assertInvalid(this::readDirectory, "part-0: the extension gives no format");
+  }
+
+  @Test
+  void roaringIsValidatedFromFilesAndStreams() throws IOException {
+    RoaringBitmap bitmap = RoaringBitmap.bitmapOf(1, -1);
+    ByteBuffer bytes = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+    bitmap.serialize(bytes);
+    Path file = Files.write(directory.resolve("a.roaring"), bytes.array());
+    IdSet opened = InputReader.readPath(file, InputOptions.DEFAULT).ids();
+    assertThat(listIds(opened)).containsExactly(1, Ids.MAX_ID);
+    assertThat(readIds(bytes.array(), "roaring", null)).containsExactly(1, Ids.MAX_ID);
+
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertInvalid(() -> listIds(opened), "changed during the load");
+    Files.write(file, Arrays.copyOf(bytes.array(), bytes.capacity() - 1));
+    assertInvalid(this::readDirectory, "a.roaring: ");
+  }
+
+  private static byte[] compressText(String text, String extension) throws IOException {
+    if (extension.equals("zst")) {
+      return Zstd.compress(text.getBytes(UTF_8));
+    }
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private long[] readDirectory() throws IOException {
+    return listIds(InputReader.readPath(directory, InputOptions.DEFAULT).ids());
+  }
+
+  private static long[] readParts(List<InputPart> parts) throws IOException {
+    return listIds(
+        InputReader.readInputs(List.of(new Input("parts", parts)), InputOptions.DEFAULT, _ -> {})
+            .ids());
+  }
+}

@@ -1,0 +1,168 @@
+package io.roost.writer.input;
+
+import static io.roost.writer.input.TestInputs.assertInvalid;
+import static io.roost.writer.input.TestInputs.readIds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.Ids;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextReaderTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "7\n0\n4294967295",
+        "\uFEFF0\r\n7\r\n7\r\n4294967295\r\n",
+        "0\r7\r4294967295\r",
+        "\n \n \"0\" \n\t007\u00A0\n\n\" 4294967295\"\n\n"
+      })
+  void formattingChangesNothing(String text) throws IOException {
+    for (String format : List.of("text", "csv", "tsv")) {
+      assertThat(readIds(text.getBytes(UTF_8), format, null)).containsExactly(0, 7, Ids.MAX_ID);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "user_id\n1\n2",
+        "\n\"User, id\"\r1\r2",
+        "id,,\n1,,\n,,\n2,,",
+        ";1\n;2\n",
+        "sep=;\r\nid\r\n1\r\n2"
+      })
+  void oneColumnNeedsNoOption(String text) throws IOException {
+    assertThat(readIds(text.getBytes(UTF_8), "csv", null)).containsExactly(1, 2);
+    assertThat(readIds(text.getBytes(StandardCharsets.UTF_16), "csv", null)).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n,id\n\"a,\n9,9\",1\n,2",
+        "Name, first;ID\n1,5;1\n2,5;2\n",
+        "n, \"id\"\n5\" disk, \"1\" \n\n \nb, 2",
+        "id|n\n1|\n2|\"\"\"\"",
+        "\"two\nlines\",id\na,1\nb,2",
+        "1\n2"
+      })
+  void selectsTheNamedColumn(String text) throws IOException {
+    assertThat(readIds(text.getBytes(UTF_8), "csv", "id")).containsExactly(1, 2);
+  }
+
+  @Test
+  void selectsAColumnByIndex() throws IOException {
+    assertThat(readIds("a\t1\nb\t2".getBytes(UTF_8), "tsv", "2")).containsExactly(1, 2);
+    assertThat(readIds("n,id\nb,2".getBytes(UTF_8), "csv", "2")).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-1",
+        "+1",
+        "4294967296",
+        "42949672950",
+        "18446744073709551617",
+        "1.5",
+        "1.0",
+        "1E+09",
+        "1 2",
+        "12a",
+        "O12",
+        "NULL",
+        "NaN",
+        "\\N",
+        "\"\"",
+        "\"1",
+        "\"1,234\"",
+        "\u0661"
+      })
+  void anInvalidIdFailsOnAnyLine(String value) {
+    for (String format : List.of("text", "csv")) {
+      assertInvalid(
+          () -> readIds((value + "\n1\n").getBytes(UTF_8), format, null), "input, line 1: ");
+      assertInvalid(
+          () -> readIds(("1\r\n\r\n" + value).getBytes(UTF_8), format, null), "input, line 3: ");
+    }
+    assertInvalid(
+        () -> readIds(("\nid,n\n1,a\n" + value + ",b\n").getBytes(UTF_8), "csv", "id"),
+        "input, line 4: ");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidTables")
+  void anUnclearTableFails(String text, String column, String message) {
+    assertInvalid(() -> readIds(text.getBytes(UTF_8), "csv", column), message);
+  }
+
+  static Stream<Arguments> listInvalidTables() {
+    return Stream.of(
+        Arguments.of("id,n\n1,2", null, "line 1: there are 2 columns"),
+        Arguments.of(",id\n0,5", null, "line 2: there are 2 columns"),
+        Arguments.of("id\n1,234", null, "line 2: the id must be"),
+        Arguments.of("a,b\n1,2", "id", "line 1: there is no column 'id'"),
+        Arguments.of("account\n1", "id", "line 1: there is no column 'id'"),
+        Arguments.of("id,id\n1,2", "id", "2 columns are named"),
+        Arguments.of("n,id\n1,000,5", "id", "line 2: the row has 3 fields"),
+        Arguments.of("id,n\n1,a\n2", "id", "line 3: the row has 1 fields"),
+        Arguments.of("id,n\n,a", "id", "line 2: the id is null"),
+        Arguments.of("id,n\n1,\"a\n2,b\n3,c\n", "id", "line 2: a quote is never closed"),
+        Arguments.of("id,n\n1,\"a\n2,\"b\"\n3,c\n", "id", "line 2: "),
+        Arguments.of("oops,5\n1,6", "1", "line 1: the id must be"),
+        Arguments.of("1,5;7\n", "1", "the delimiter could be"));
+  }
+
+  @Test
+  void textHasAHeaderOnlyIfItIsNamed() throws IOException {
+    byte[] text = "id\n1\n".getBytes(UTF_8);
+    assertInvalid(() -> readIds(text, "text", null), "line 1: 'id' is not an id");
+    assertThat(readIds(text, "text", "id")).containsExactly(1);
+  }
+
+  @Test
+  void anOverlongLineIsNotSplitIntoIds() {
+    String line = "0".repeat(2 << 20);
+    assertInvalid(() -> readIds(line.getBytes(UTF_8), "text", null), "line 1: ");
+    assertInvalid(() -> readIds(("1\n" + line).getBytes(UTF_8), "text", null), "line 2: ");
+  }
+
+  @Test
+  void aLineBreakOnABlockBoundaryCountsOnce() {
+    for (int padding = 0; padding < 3; padding++) {
+      byte[] text = (" ".repeat(padding) + "1\r\n".repeat(30_000) + "x").getBytes(UTF_8);
+      assertInvalid(() -> readIds(text, "text", null), "line 30001: ");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void parallelBlocksKeepEveryIdAndReportTheFirstInvalidLine(String lineBreak) throws IOException {
+    long seed = ThreadLocalRandom.current().nextLong();
+    System.out.println("seed " + seed);
+    var random = new SplittableRandom(seed);
+    long[] ids = random.longs(800_000, 0, 1L << 32).map(id -> id >> random.nextInt(24)).toArray();
+    String text = Arrays.stream(ids).mapToObj(id -> id + lineBreak).collect(Collectors.joining());
+
+    assertThat(
+            Arrays.mismatch(
+                readIds(text.getBytes(UTF_8), "text", null),
+                Arrays.stream(ids).sorted().distinct().toArray()))
+        .isEqualTo(-1);
+    byte[] invalid = (text + "-1\n".repeat(1 << 20)).getBytes(UTF_8);
+    assertInvalid(() -> readIds(invalid, "text", null), "line 800001: ");
+  }
+}

@@ -1,0 +1,311 @@
+package io.roost.writer.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.HostPort;
+import io.roost.server.AccessToken;
+import io.roost.server.ServerTls;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+@Timeout(120)
+class WriterServerTest {
+  private static final String AUTHORIZATION = "Authorization: Bearer secret\r\n";
+  private static final String CHUNKED = "Transfer-Encoding: chunked\r\n";
+
+  private final ObjectStore backend = new InMemoryObjectStore();
+  private volatile String failingKeyPrefix = "none";
+  @AutoClose private WriterServer server = startServer(null);
+
+  @Test
+  void publishesAndRepeatsALoadId() throws IOException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(putSegment("a?format=csv&base=0&load_id=x", "id\n1\n2\n"))
+          .startsWith("HTTP/1.1 200")
+          .endsWith("{\"segment\":\"a\",\"version\":1,\"cardinality\":2}\n");
+    }
+    assertThat(putSegment("a?base=0", "1")).startsWith("HTTP/1.1 409");
+    assertThat(putSegment("a?mode=add&expect_rows=2000000", "3\n".repeat(2_000_000)))
+        .contains("\"version\":2,\"cardinality\":3");
+    assertThat(putSegment("a?mode=remove&dry_run=true", "1"))
+        .contains("\"added_sample\":[],\"removed_sample\":[1]");
+    assertThat(readVersion()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a,-1,400",
+    "a,'',422",
+    "a?expect_rows=2,1,422",
+    "a?bsae=1,1,400",
+    "a?base=,1,400",
+    "a?format=xml,1,400",
+    "a?dry_run=yes,1,400",
+    "a/b,1,400",
+    "a?format=parquet,1,400"
+  })
+  void refusesAnInvalidRequest(String target, String body, int status) throws IOException {
+    assertThat(putSegment(target, body)).startsWith("HTTP/1.1 " + status);
+    assertThat(readVersion()).isZero();
+  }
+
+  @Test
+  void anEarlyErrorReachesAClientThatIsStillSending() throws IOException {
+    assertThat(putSegment("a", "1\nx\n" + "1\n".repeat(8 << 20))).contains("request body, line 2");
+  }
+
+  @Test
+  void onlyProbesNeedNoToken() throws IOException {
+    assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(sendRequest("GET /metrics HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 401");
+    assertThat(
+            sendRequest(formatHead("a", "Content-Length: 1\r\n").replace("secret", "other") + "1"))
+        .startsWith("HTTP/1.1 401");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 4\r\n\r\n1\n",
+        CHUNKED + "\r\n2\r\n1\n\r\n",
+        CHUNKED + "\r\n2\r\n1\n\r\nzz\r\n",
+        "\r\n1\n"
+      })
+  void aTruncatedUploadIsNeverPublished(String headersAndBody) throws IOException {
+    assertThat(
+            sendRequest(
+                "PUT /v1/segments/a?allow_empty=true HTTP/1.1\r\n"
+                    + AUTHORIZATION
+                    + headersAndBody))
+        .startsWith("HTTP/1.1 400");
+    assertThat(readVersion()).isZero();
+  }
+
+  @Test
+  void aResetConnectionEndsItsLoad() throws Exception {
+    try (Socket socket = beginUpload()) {
+      socket.setSoLinger(true, 0);
+    }
+    assertThat(server.drainLoads(Duration.ofSeconds(50))).isTrue();
+    assertThat(readVersion()).isZero();
+  }
+
+  @Test
+  void aStalledUploadTimesOut() throws IOException {
+    try (var body = new RequestBody(() -> {}, Duration.ofMillis(20))) {
+      body.appendBytes(new byte[] {'1'}, false);
+      assertThatThrownBy(body::readAllBytes).hasMessage("no bytes arrived for 20 ms");
+    }
+  }
+
+  @Test
+  void limitsConcurrentLoadsAndDrainsThem() throws Exception {
+    try (Socket first = beginUpload()) {
+      try (Socket _ = beginUpload()) {
+        assertThat(putSegment("b", "1")).contains(" 429 ", "retry-after: 1", "limit of 2");
+      }
+      assertThat(server.drainLoads(Duration.ZERO)).isFalse();
+      assertThat(putSegment("b", "1")).contains(" 429 ", "shutting down");
+      assertThat(getPath("/readyz")).contains("shutting down");
+
+      assertThat(finishRequest(first, "0\r\n\r\n")).startsWith("HTTP/1.1 200");
+      assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
+    }
+  }
+
+  @Test
+  void anUnknownOutcomeGivesTheRetryParameters() throws IOException {
+    failingKeyPrefix = "catalog/";
+    JsonNode error = parseBody(putSegment("a", "1"));
+    assertThat(error.path("code").asString()).isEqualTo("outcome_unknown");
+    assertThat(
+            readSpecification()
+                .at("/components/responses/Error/content/application~1json/schema/properties")
+                .propertyNames())
+        .containsAll(error.propertyNames());
+
+    failingKeyPrefix = "none";
+    assertThat(
+            putSegment(
+                "a?base=" + error.path("base") + "&load_id=" + error.path("load_id").asString(),
+                "1"))
+        .contains("\"version\":1");
+  }
+
+  @Test
+  void anOutageFailsReadinessAndTheCollectorRepairsTheCatalog() throws Exception {
+    putSegment("a", "1");
+    waitUntilContains("/readyz", " 200 ");
+    failingKeyPrefix = "";
+    waitUntilContains("/readyz", " 503 ");
+    waitUntilContains("/metrics", "\nroost_writer_collection_failures_total [1-9]");
+    assertThat(getPath("/healthz")).startsWith("HTTP/1.1 200");
+
+    backend.delete(CatalogHead.KEY);
+    failingKeyPrefix = "none";
+    while (backend.get(CatalogHead.KEY).isEmpty()) {
+      Thread.sleep(20);
+    }
+    waitUntilContains("/metrics", "\nroost_writer_last_good_collection_timestamp_seconds [1-9]");
+    Matcher alerted =
+        Pattern.compile("roost_writer_\\w+")
+            .matcher(Files.readString(Path.of("../docs/alerts.yml")));
+    assertThat(getPath("/metrics"))
+        .contains(alerted.results().map(match -> "\n" + match.group()).toList());
+  }
+
+  @Test
+  void servesTls() throws Exception {
+    X509Bundle identity =
+        new CertificateBuilder()
+            .subject("CN=localhost")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    Path certificate = identity.toTempCertChainPem().toPath();
+    server.close();
+    server =
+        startServer(ServerTls.loadContext(certificate, identity.toTempPrivateKeyPem().toPath()));
+    var clientTls = (JdkSslContext) Transports.createClientTlsContext(certificate);
+    try (Socket socket =
+        clientTls
+            .context()
+            .getSocketFactory()
+            .createSocket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port())) {
+      socket
+          .getOutputStream()
+          .write(
+              (formatHead("a", "Content-Length: 2000000\r\n") + "1\n".repeat(1_000_000))
+                  .getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void matchesTheOpenApiFile() throws IOException {
+    JsonNode specification = readSpecification();
+    JsonNode parameters =
+        specification.path("paths").path("/v1/segments/{name}").at("/put/parameters");
+    assertThat(parameters.findValuesAsString("name"))
+        .containsExactlyInAnyOrderElementsOf(WriterApi.PUBLISH_PARAMETERS);
+    assertThat(parseBody(putSegment("a", "1")).propertyNames())
+        .containsExactlyElementsOf(
+            specification.at("/components/schemas/Published/properties").propertyNames());
+    assertThat(parseBody(putSegment("a?dry_run=true", "2")).propertyNames())
+        .containsExactlyElementsOf(
+            specification.at("/components/schemas/Preview/properties").propertyNames());
+  }
+
+  private WriterServer startServer(SslContext tls) {
+    var store =
+        new InterceptingObjectStore(backend) {
+          @Override
+          protected <T> T intercept(
+              InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
+            if (key.startsWith(failingKeyPrefix)) {
+              throw new StoreException(StoreException.Kind.REJECTED, "injected failure");
+            }
+            return request.get();
+          }
+        };
+    return new WriterServer(
+        new WriterSettings(
+            new HostPort("127.0.0.1", 0),
+            new AccessToken("secret"),
+            tls,
+            2,
+            Duration.ofMinutes(1),
+            CollectorOptions.DEFAULT,
+            Duration.ofSeconds(1)),
+        store);
+  }
+
+  /** Returns once the server has admitted the load, with the body's last chunk outstanding. */
+  private Socket beginUpload() throws IOException {
+    Socket socket = openSocket();
+    socket
+        .getOutputStream()
+        .write(formatHead("a", CHUNKED + "Expect: 100-continue\r\n").getBytes(UTF_8));
+    String interim = "HTTP/1.1 100 Continue\r\n\r\n";
+    assertThat(socket.getInputStream().readNBytes(interim.length()))
+        .asString(UTF_8)
+        .isEqualTo(interim);
+    socket.getOutputStream().write("2\r\n1\n\r\n".getBytes(UTF_8));
+    return socket;
+  }
+
+  private void waitUntilContains(String path, String regex) throws Exception {
+    while (!Pattern.compile(regex).matcher(getPath(path)).find()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private long readVersion() {
+    return new MetadataReader(backend).readPointer("a").pointer().getVersion();
+  }
+
+  private String getPath(String path) throws IOException {
+    return sendRequest("GET " + path + " HTTP/1.1\r\n" + AUTHORIZATION + "\r\n");
+  }
+
+  private String putSegment(String target, String body) throws IOException {
+    return sendRequest(formatHead(target, "Content-Length: " + body.length() + "\r\n") + body);
+  }
+
+  private String sendRequest(String request) throws IOException {
+    try (Socket socket = openSocket()) {
+      return finishRequest(socket, request);
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    return new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
+  }
+
+  private static String finishRequest(Socket socket, String remainder) throws IOException {
+    socket.getOutputStream().write(remainder.getBytes(UTF_8));
+    socket.shutdownOutput();
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static String formatHead(String target, String headers) {
+    return "PUT /v1/segments/" + target + " HTTP/1.1\r\n" + AUTHORIZATION + headers + "\r\n";
+  }
+
+  private static JsonNode parseBody(String response) {
+    return JsonMapper.shared().readTree(response.substring(response.indexOf('{')));
+  }
+
+  private static JsonNode readSpecification() {
+    return YAMLMapper.shared().readTree(Path.of("../docs/openapi.yaml"));
+  }
+}
