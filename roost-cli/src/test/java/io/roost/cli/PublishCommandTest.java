@@ -100,7 +100,11 @@ class PublishCommandTest {
 
   private String runCommand(int expectedExitCode, String command, Object... operands) {
     Object[] storeOptions = {"--store=s3://bucket", "--endpoint=" + server.getEndpoint()};
-    String[] arguments = Stream.of(command.split(" "), operands, storeOptions).flatMap(Stream::of).map(Object::toString).toArray(String[]::new);
+    String[] arguments =
+        Stream.of(command.split(" "), operands, storeOptions)
+            .flatMap(Stream::of)
+            .map(Object::toString)
+            .toArray(String[]::new);
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int exitCode =

@@ -41,7 +41,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.channel = channel;
     this.api = api;
     this.readTimeout = readTimeout;
-    this.body = new RequestBody(() -> channel.eventLoop().execute(this::requestBytes), readTimeout);
+    this.body = new RequestBody(() -> runIfOpen(this::requestBytes), readTimeout);
     this.closeTimer = scheduleClose();
   }
 
@@ -60,10 +60,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
       closeTimer.cancel(false);
       isContinueExpected = HttpUtil.is100ContinueExpected(request);
       Thread.startVirtualThread(() ->
-          api.serveRequest(
-              request,
-              body,
-              response -> channel.eventLoop().execute(() -> sendResponse(response))));
+          api.serveRequest(request, body, response -> runIfOpen(() -> sendResponse(response))));
     }
     if (message.decoderResult().isFailure()) {
       finishInput("the HTTP framing is malformed");
@@ -94,6 +91,12 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
+  private void runIfOpen(Runnable task) {
+    if (channel.isOpen()) {
+      channel.eventLoop().execute(task);
+    }
+  }
+
   private void requestBytes() {
     if (isContinueExpected) {
       isContinueExpected = false;
@@ -101,7 +104,10 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
           channel.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    channel.read();
+    // A read after the client has shut down its output would close the channel.
+    if (!isInputFinished) {
+      channel.read();
+    }
   }
 
   private void sendResponse(FullHttpResponse response) {
