@@ -22,10 +22,6 @@ import java.util.stream.LongStream;
  */
 final class QueryChecker {
   static final long FRESHNESS_MICROS = 2_000_000;
-  private static final long RETENTION_MICROS = 600_000_000;
-
-  /** libfaketime rereads its offset once a second, so an older offset may still be in effect. */
-  private static final long CLOCK_UPDATE_MICROS = 2_000_000;
 
   /** A query can join a shared fetch whose earlier attempts were damaged before it started. */
   private static final long SHARED_FETCH_MICROS = 10_000_000;
@@ -33,19 +29,20 @@ final class QueryChecker {
   private final Report report;
   private final List<SegmentHistory> histories;
   private final Map<Event.Effect, List<Event.Injection>> injectionsByEffect;
-  private final List<Event.StoreClock> storeClockChanges;
+  private final RetentionChecker retention;
   private long maxVisibilityDelayMicros;
   private long maxOutageAnswerMicros;
-  private long minExpiryAgeMicros = SegmentHistory.NEVER;
   private long missingHintCount;
 
-  QueryChecker(Trace trace, List<SegmentHistory> histories, Report report) throws IOException {
+  QueryChecker(
+      Trace trace, List<SegmentHistory> histories, RetentionChecker retention, Report report)
+      throws IOException {
     this.report = report;
     this.histories = histories;
     injectionsByEffect =
         trace.readEvents(Event.Injection.class).stream()
             .collect(Collectors.groupingBy(Event.Injection::effect));
-    storeClockChanges = trace.readEvents(Event.StoreClock.class);
+    this.retention = retention;
   }
 
   void checkQuery(QueryEvent event) {
@@ -89,11 +86,6 @@ final class QueryChecker {
         "Largest delay from acknowledgement to visibility (ms)", maxVisibilityDelayMicros / 1000.0);
     report.addMeasurement(
         "Latest start of an answered query in an outage (ms)", maxOutageAnswerMicros / 1000.0);
-    report.addMeasurement(
-        "Shortest time from replacement to version_expired (s, store clock)",
-        minExpiryAgeMicros == SegmentHistory.NEVER
-            ? "none expired"
-            : minExpiryAgeMicros / 1_000_000);
     report.addMeasurement("Refusals without a retry hint", missingHintCount);
   }
 
@@ -161,27 +153,7 @@ final class QueryChecker {
       replacementMicros =
           Math.min(replacementMicros, getHistory(operand).getStartMicros(successor));
     }
-    long ageMicros = measureStoreMicros(replacementMicros, event.endMicros());
-    minExpiryAgeMicros = Math.min(minExpiryAgeMicros, ageMicros);
-    if (ageMicros < RETENTION_MICROS) {
-      report.addViolation(
-          Promise.P10, "version expired within 10 minutes of its replacement", event);
-    }
-  }
-
-  /** Returns the most that the store's clock can have advanced within an interval. */
-  private long measureStoreMicros(long startMicros, long endMicros) {
-    long minOffsetSeconds = 0;
-    long maxGainSeconds = 0;
-    for (Event.StoreClock change : storeClockChanges) {
-      if (change.timeMicros() < startMicros - CLOCK_UPDATE_MICROS) {
-        minOffsetSeconds = change.offsetSeconds();
-      } else if (change.timeMicros() <= endMicros) {
-        minOffsetSeconds = Math.min(minOffsetSeconds, change.offsetSeconds());
-        maxGainSeconds = Math.max(maxGainSeconds, change.offsetSeconds() - minOffsetSeconds);
-      }
-    }
-    return Math.max(0, endMicros - startMicros) + maxGainSeconds * 1_000_000;
+    retention.checkMissingObject("version_expired", replacementMicros, event.endMicros(), event);
   }
 
   private long findOldestAllowedVersion(QueryEvent event, Operand operand) {

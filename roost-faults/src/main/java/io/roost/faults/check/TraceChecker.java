@@ -33,8 +33,12 @@ public final class TraceChecker {
   private void checkRequests(Trace trace) throws IOException {
     report.addMeasurement(
         "Faults", countByKey(trace.readEvents(Event.Injection.class), Event.Injection::name));
-    var queryChecker =
-        new QueryChecker(trace, new PublishChecker(report).checkPublishes(trace), report);
+    List<SegmentHistory> histories = new PublishChecker(report).checkPublishes(trace);
+    var retentionChecker = new RetentionChecker(trace, report);
+    trace
+        .readEvents(Event.Listing.class)
+        .forEach(listing -> retentionChecker.checkListing(listing, histories));
+    var queryChecker = new QueryChecker(trace, histories, retentionChecker, report);
     var availabilityChecker = new AvailabilityChecker(trace);
     trace.forEachQuery(event -> {
       countQuery(event);
@@ -48,6 +52,7 @@ public final class TraceChecker {
     report.addMeasurement("Answers by kind", answerCountByKind);
     report.addMeasurement("Answers by protocol", answerCountByProtocol);
     report.addMeasurement("Longest answered query (s)", maxAnswerMicros / 1_000_000);
+    retentionChecker.reportMeasurements();
     queryChecker.reportMeasurements();
     availabilityChecker.reportResults(report);
   }

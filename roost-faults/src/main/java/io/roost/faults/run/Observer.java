@@ -9,13 +9,17 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.store.ObjectSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,6 +42,7 @@ final class Observer {
   }
 
   void startSampling(TaskGroup tasks) {
+    tasks.startLoop("object-observer", Duration.ofSeconds(2), this::listObjects);
     tasks.startLoop("pointer-observer", Duration.ofMillis(10), this::readNextPointer);
     tasks.startLoop(
         "process-observer",
@@ -46,6 +51,22 @@ final class Observer {
           testbed.getServices().forEach(testbed::detectCrash);
           testbed.readers.forEach(this::sampleMemory);
         });
+  }
+
+  private void listObjects() {
+    long startMicros = testbed.trace.getTimeMicros();
+    try {
+      Map<String, Set<Long>> versionsBySegment = new HashMap<>();
+      for (ObjectSummary object : testbed.bucket.list("data/")) {
+        List<String> parts = List.of(object.key().split("/", -1));
+        long version = Long.parseLong(parts.get(3).substring(0, parts.get(3).indexOf('-')));
+        versionsBySegment.computeIfAbsent(parts.get(2), _ -> new HashSet<>()).add(version);
+      }
+      testbed.trace.writeEvent(
+          new Event.Listing(startMicros, testbed.trace.getTimeMicros(), versionsBySegment));
+    } catch (RoostException _) {
+      // An injected fault hit this listing, so there is nothing to record.
+    }
   }
 
   private void readNextPointer() {

@@ -1,6 +1,8 @@
 package io.roost.faults.trace;
 
 import io.roost.faults.model.Segment;
+import java.util.Map;
+import java.util.Set;
 
 /** Everything in a trace other than queries. Times are microseconds since the trace began. */
 public sealed interface Event {
@@ -31,6 +33,10 @@ public sealed interface Event {
 
   /** A direct read of a pointer. The reads of one segment do not overlap. */
   record PointerRead(int segmentIndex, long startMicros, long version) implements Event {}
+
+  /** A listing of the store: the versions that have an object, by segment name. */
+  record Listing(long startMicros, long endMicros, Map<String, Set<Long>> versionsBySegment)
+      implements Event {}
 
   /** What a fault means for the checker. */
   enum Effect {
