@@ -7,13 +7,18 @@ import io.roost.bitmap.IdSet;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
 import io.roost.query.memory.MemoryPlan;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,7 +37,9 @@ final class ReaderFleet implements AutoCloseable {
   private static final long MIB = 1 << 20;
   static final MemoryPlan MEMORY = MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB);
 
-  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final AtomicLong storeClockOffsetSeconds = new AtomicLong();
+  private final InMemoryObjectStore store =
+      new InMemoryObjectStore(() -> Instant.now().plusSeconds(storeClockOffsetSeconds.get()));
   private final List<ReaderServer> readers = new ArrayList<>();
 
   /** Runs with the key before each store request of a reader. It may block or throw. */
@@ -58,6 +65,12 @@ final class ReaderFleet implements AutoCloseable {
     try (var publisher = new Publisher(store)) {
       publisher.deleteSegment(segment, LoadOptions.DEFAULT);
     }
+  }
+
+  /** Advances the store's clock, runs a collection and returns the bytes that it freed. */
+  long collectGarbageAfter(Duration elapsed) {
+    storeClockOffsetSeconds.addAndGet(elapsed.toSeconds());
+    return new GarbageCollector(store, CollectorOptions.DEFAULT).collectGarbage().getFreedBytes();
   }
 
   ReaderServer startReader() {

@@ -171,6 +171,25 @@ class CachePolicyTest {
   }
 
   @Test
+  void millionsOfOneIdChunksStayWithinBothBudgets() {
+    int[] ids = IntStream.range(0, 65_536).map(key -> key << 16 | key).toArray();
+    SegmentVersion template = fixture.addObject("sparse", 1, ids);
+    for (int i = 0; i < 160; i++) {
+      var version = new SegmentVersion("sparse-" + i, 1, 0, 0, template.object());
+      fixture.objects.put(version.getObjectKey(), fixture.objects.get(template.getObjectKey()));
+      for (int key = i; key < ids.length; key += 256) {
+        assertThat(fixture.checkId(version, ids[key])).isTrue();
+        assertThat(fixture.checkId(version, ids[key] ^ 1)).isFalse();
+      }
+      fixture.runMaintenance();
+      assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
+      assertThat(fixture.cache.getStatistics().cachedBytes()).isLessThanOrEqualTo(4 << 20);
+    }
+    assertThat(fixture.readBytes).isGreaterThan(40 << 20);
+    assertThat(fixture.cache.getStatistics().cachedBytes()).isGreaterThan(2 << 20);
+  }
+
+  @Test
   void manySmallSegmentsStayWithinTheMetadataBudget() {
     SegmentVersion popular = addObject("popular", 1, 1000);
     for (int i = 0; i < 5000; i++) {

@@ -1,0 +1,52 @@
+package io.roost.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.roost.client.ResultIterator;
+import io.roost.client.RoostClient;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Garbage collection runs while scans of the replaced version are in progress. */
+class ScanRetentionTest {
+  /** The object, at 2 bytes an id, exceeds the 16 MiB cache plus the 16 MiB of read-ahead. */
+  private static final int ID_COUNT = 26_000_000;
+
+  private static final int ID_STRIDE = 16;
+
+  @Test
+  void scanOfAReplacedMonthOldVersionFinishesWithinRetentionAndExpiresAfterIt() {
+    try (var fleet = new ReaderFleet()) {
+      fleet.publish("wide", IntStream.range(0, ID_COUNT).map(index -> ID_STRIDE * index).toArray());
+      fleet.collectGarbageAfter(Duration.ofDays(30));
+      String address = fleet.startReader().getAddress().toString();
+      try (var client =
+              RoostClient.builder(address).setCheckTimeout(Duration.ofMinutes(1)).connect();
+          var shortScan = client.iterateMembers("wide").getValue();
+          var longScan = client.iterateMembers("wide").getValue()) {
+        fleet.publish("wide", 1);
+        fleet.collectGarbageAfter(Duration.ZERO);
+        fleet.collectGarbageAfter(Duration.ofMinutes(10));
+        assertThat(countExpectedIds(shortScan)).isEqualTo(ID_COUNT);
+
+        assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(6))).isGreaterThan(2L * ID_COUNT);
+        assertThatExceptionOfType(RoostException.class)
+            .isThrownBy(() -> countExpectedIds(longScan))
+            .extracting(RoostException::getCode)
+            .isEqualTo(ErrorCode.VERSION_EXPIRED);
+      }
+    }
+  }
+
+  private static long countExpectedIds(ResultIterator ids) {
+    long matchCount = 0;
+    while (ids.hasNext() && ids.nextLong() == ID_STRIDE * matchCount) {
+      matchCount++;
+    }
+    return matchCount;
+  }
+}
