@@ -3,6 +3,7 @@ package io.roost.bitmap;
 import static io.roost.bitmap.LittleEndian.U32;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * The verified list of an object's pages, in key order. Immutable, on the heap, 16 bytes a page.
@@ -20,14 +21,20 @@ public final class PageDirectory {
   private static final int CHECKSUM_FIELD = 2;
   private static final int CARDINALITY_FIELD = 3;
   private static final int FIELD_COUNT = 4;
-  private static final int ENTRY_LENGTH = FIELD_COUNT * Integer.BYTES;
 
-  /** The object headers of this class and its array. */
-  private static final int HEAP_OVERHEAD = 32;
+  /** The bytes of one page's entry, stored and on the heap. */
+  public static final int ENTRY_LENGTH = FIELD_COUNT * Integer.BYTES;
+
+  /** This object and the header of its array. */
+  private static final int HEAP_OVERHEAD = 40;
 
   private final int[] entries;
+  private final int firstOffset;
+  private final boolean isSlice;
 
-  private PageDirectory(int[] entries) {
+  private PageDirectory(int[] entries, int firstOffset, boolean isSlice) {
+    this.firstOffset = firstOffset;
+    this.isSlice = isSlice;
     this.entries = entries;
   }
 
@@ -55,9 +62,29 @@ public final class PageDirectory {
               .formatted(version, ObjectFormat.VERSION));
     }
     var directory =
-        new PageDirectory(bytes.asSlice(HEADER_LENGTH, length - HEADER_LENGTH).toArray(U32));
+        new PageDirectory(
+            bytes.asSlice(HEADER_LENGTH, length - HEADER_LENGTH).toArray(U32),
+            ObjectFormat.HEADER_LENGTH,
+            false);
     directory.validateEntries(descriptor);
     return directory;
+  }
+
+  /**
+   * Returns a copy that lists only the pages overlapping {@code firstKey..lastKey}, from index 0.
+   */
+  public PageDirectory slice(int firstKey, int lastKey) {
+    int start = findCeilingPage(firstKey);
+    int end = findCeilingPage(lastKey) + (findPage(lastKey) < 0 ? 0 : 1);
+    return new PageDirectory(
+        Arrays.copyOfRange(entries, start * FIELD_COUNT, end * FIELD_COUNT),
+        getOffset(start),
+        true);
+  }
+
+  /** Returns whether this is a {@link #slice}, which says nothing about keys outside its range. */
+  public boolean isSlice() {
+    return isSlice;
   }
 
   public int getPageCount() {
@@ -76,7 +103,7 @@ public final class PageDirectory {
 
   /** Returns the page's offset in the object, or the end of all pages for the page count. */
   public int getOffset(int pageIndex) {
-    return pageIndex == 0 ? ObjectFormat.HEADER_LENGTH : getField(pageIndex - 1, END_OFFSET_FIELD);
+    return pageIndex == 0 ? firstOffset : getField(pageIndex - 1, END_OFFSET_FIELD);
   }
 
   public int getLength(int pageIndex) {

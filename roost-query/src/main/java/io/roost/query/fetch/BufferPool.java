@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A first-fit allocator over one off-heap block. Not thread-safe.
  *
- * <p>The top eighth is reserved for checks. Scans, which hold their buffers longest, allocate from
- * the bottom and the other priorities from the top, so that they do not fragment each other.
+ * <p>The top eighth is reserved for checks. Long scan reads, which hold their buffers longest,
+ * allocate from the bottom and all other reads from the top, so that they do not fragment each
+ * other.
  */
 final class BufferPool {
   static final int UNIT_LENGTH = 4096;
+
+  private static final int MIN_LONG_READ_LENGTH = 256 << 10;
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
@@ -37,7 +40,10 @@ final class BufferPool {
         switch (priority) {
           case CHECK -> findHighestRange(count, unitCount);
           case PREFETCH -> findHighestRange(count, sharedUnitCount);
-          case SCAN -> findLowestRange(count, sharedUnitCount);
+          case SCAN ->
+              length < MIN_LONG_READ_LENGTH
+                  ? findHighestRange(count, sharedUnitCount)
+                  : findLowestRange(count, sharedUnitCount);
         };
     if (firstUnit < 0) {
       return null;

@@ -17,23 +17,24 @@ final class Fetch {
   /** Corruption in transit does not repeat this often, so the stored bytes are corrupt. */
   private static final int MAX_CORRUPT_READ_COUNT = 4;
 
-  /** One GET in flight. */
-  record Attempt(Thread thread, long startNanos) {}
-
   final String objectKey;
   final long offset;
   final int length;
   final FetchQueue queue;
   final Consumer<MemorySegment> verifier;
-  final long submitNanos = System.nanoTime();
   final CompletableFuture<FetchedRange> result = new CompletableFuture<>();
   final List<Attempt> attempts = new ArrayList<>(2);
-  boolean hasStarted;
   int failureCount;
 
-  /** When the backoff after the last failure ends. */
-  long retryNanos = submitNanos;
+  /** Whether a buffer was granted. The fetch or one of its attempts then always owns one. */
+  boolean hasBuffer;
 
+  /** When the backoff after the last failure ends. */
+  long retryNanos = System.nanoTime();
+
+  private @Nullable MemorySegment idleBuffer;
+  private boolean isTimeoutStarted;
+  private long timeoutStartNanos;
   private int corruptReadCount;
   private @Nullable Throwable lastFailure;
 
@@ -43,11 +44,36 @@ final class Fetch {
       int length,
       FetchQueue queue,
       Consumer<MemorySegment> verifier) {
+    if (offset < 0 || length < 1 || length > RangeFetcher.MAX_LENGTH) {
+      throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
+    }
     this.objectKey = objectKey;
     this.offset = offset;
     this.length = length;
     this.queue = queue;
     this.verifier = verifier;
+  }
+
+  void startTimeout() {
+    isTimeoutStarted = true;
+    timeoutStartNanos = System.nanoTime();
+  }
+
+  /** Keeps {@code buffer} for the next response. Returns false if one is kept already. */
+  boolean offerBuffer(MemorySegment buffer) {
+    if (idleBuffer != null) {
+      return false;
+    }
+    idleBuffer = buffer;
+    attempts.forEach(Attempt::resume);
+    return true;
+  }
+
+  /** Transfers the kept buffer to the caller, or returns null if there is none. */
+  @Nullable MemorySegment takeBuffer() {
+    MemorySegment buffer = idleBuffer;
+    idleBuffer = null;
+    return buffer;
   }
 
   /** Returns the error that ends this fetch, or null if it should be retried. */
@@ -79,12 +105,12 @@ final class Fetch {
 
   /** Returns the error that ends this fetch, or null if it has not timed out. */
   @Nullable RoostException checkTimeout(long now) {
-    long timeoutNanos = hasStarted ? queue.totalTimeoutNanos : queue.queueTimeoutNanos;
-    if (now - submitNanos < timeoutNanos) {
+    long timeoutNanos = hasBuffer ? queue.totalTimeoutNanos : queue.queueTimeoutNanos;
+    if (!isTimeoutStarted || now - timeoutStartNanos < timeoutNanos) {
       return null;
     }
     long millis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
-    return hasStarted
+    return hasBuffer
         ? createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms")
         : createError(ErrorCode.OVERLOADED, "got no buffer or connection in " + millis + " ms");
   }

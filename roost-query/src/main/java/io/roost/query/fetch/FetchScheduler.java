@@ -4,11 +4,11 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.RangeResponse;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,28 +23,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs ranged GETs by priority, within a fixed buffer pool and adaptive concurrency limits.
  *
- * <p>An active fetch is waiting in its queue, in flight with one or more attempts, or in backoff. A
- * hedge puts a fetch that is in flight back at the head of its queue. Each attempt is a virtual
- * thread with a buffer of its own. Invariant: a buffer has one owner, and only the owner returns it
- * to the pool. That is the attempt until its GET has returned, then the caller if the attempt won.
- * A timeout or cancellation only interrupts the attempt, so a late response can never overwrite a
- * buffer that was reused.
+ * <p>An active fetch is deferred, waiting in its queue, in flight with one or more attempts, or in
+ * backoff. A hedge puts a fetch that is in flight back at the head of its queue. Each attempt is a
+ * virtual thread, which takes the fetch's buffer when its response starts, or a second buffer if
+ * that one is taken.
+ *
+ * <p>Invariant: a buffer has one owner, and only the owner returns it to the pool. That is the
+ * fetch, then an attempt until its GET has returned, then the caller if the attempt won or the
+ * fetch again if it failed. So a retry never waits for memory. A timeout or cancellation only
+ * interrupts the attempt, so a late response can never overwrite a buffer that was reused.
  *
  * <p>One lock guards all state. It is never held during I/O, verification or the completion of a
  * future. A timer thread applies timeouts, retries and hedges while any fetch is active.
  */
-public final class FetchScheduler implements RangeFetcher, AutoCloseable {
+public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoCloseable {
   /** The most GETs in flight. The store needs a connection pool of this size. */
-  public static final int MAX_CONNECTIONS = 256;
+  public static final int MAX_CONNECTIONS =
+      FetchDispatcher.MAX_CHECK_REQUESTS
+          + FetchDispatcher.MAX_BACKGROUND_REQUESTS
+          + FetchDispatcher.MAX_EARLY_REQUESTS;
 
   /** A buffer occupies its length rounded up to a multiple of this. */
   public static final int ALLOCATION_UNIT = BufferPool.UNIT_LENGTH;
 
-  private static final int MAX_BACKGROUND_REQUESTS = 96;
   private static final int MAX_CONCURRENT_ATTEMPTS = 8;
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long SCAN_STARVATION_NANOS = Duration.ofMillis(200).toNanos();
 
   private final ObjectStore store;
   private final long bufferPoolBytes;
@@ -52,19 +56,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
   private final Object lock = new Object();
   private final BufferPool pool;
   private final HedgePolicy hedgePolicy = new HedgePolicy();
-  private final ConcurrencyLimit checkLimit =
-      new ConcurrencyLimit(8, MAX_CONNECTIONS - MAX_BACKGROUND_REQUESTS, 1);
-  private final ConcurrencyLimit backgroundLimit =
-      new ConcurrencyLimit(2, MAX_BACKGROUND_REQUESTS, 2);
-  private final FetchQueue checks =
-      new FetchQueue(
-          Priority.CHECK, checkLimit, 2048, Duration.ofSeconds(1), Duration.ofSeconds(3));
-  private final FetchQueue prefetches =
-      new FetchQueue(
-          Priority.PREFETCH, backgroundLimit, 1024, Duration.ofSeconds(3), Duration.ofSeconds(5));
-  private final FetchQueue scans =
-      new FetchQueue(
-          Priority.SCAN, backgroundLimit, 2048, Duration.ofSeconds(10), Duration.ofSeconds(12));
+  private final FetchDispatcher dispatcher;
   private final SequencedSet<Fetch> activeFetches = new LinkedHashSet<>();
   private volatile boolean isClosed;
 
@@ -76,6 +68,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
     this.store = store;
     this.bufferPoolBytes = bufferPoolBytes;
     this.pool = new BufferPool(bufferPoolBytes);
+    this.dispatcher = new FetchDispatcher(pool, this::runAttempt);
     this.timer = Thread.ofPlatform().daemon().name("roost-fetch-timer").start(this::runTimer);
   }
 
@@ -91,15 +84,40 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
       int length,
       Priority priority,
       Consumer<MemorySegment> verifier) {
-    if (offset < 0 || length < 1 || length > MAX_LENGTH) {
-      throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
+    return submitFetch(
+        new Fetch(objectKey, offset, length, dispatcher.getQueue(priority), verifier), false);
+  }
+
+  @Override
+  public CompletableFuture<FetchedRange> fetchDeferred(
+      String objectKey,
+      long offset,
+      int length,
+      CompletableFuture<?> bufferRequest,
+      Consumer<MemorySegment> verifier) {
+    var fetch = new Fetch(objectKey, offset, length, dispatcher.getQueue(Priority.SCAN), verifier);
+    boolean isDeferred = !bufferRequest.isDone();
+    CompletableFuture<FetchedRange> result = submitFetch(fetch, isDeferred);
+    if (isDeferred) {
+      var _ = bufferRequest.thenRun(() -> requestBuffer(fetch));
     }
-    FetchQueue queue = getQueue(priority);
-    Fetch fetch = new Fetch(objectKey, offset, length, queue, verifier);
-    if (tryEnqueue(fetch)) {
+    return result;
+  }
+
+  private void requestBuffer(Fetch fetch) {
+    synchronized (lock) {
+      if (activeFetches.contains(fetch)) {
+        dispatcher.requestBuffer(fetch);
+      }
+    }
+  }
+
+  private CompletableFuture<FetchedRange> submitFetch(Fetch fetch, boolean isDeferred) {
+    if (tryEnqueue(fetch, isDeferred)) {
       var _ = fetch.result.handle((_, failure) -> failure != null && cancelFetch(fetch));
     } else {
-      String reason = isClosed ? "the scheduler is closed" : "the " + priority + " queue is full";
+      String reason =
+          isClosed ? "the scheduler is closed" : "the " + fetch.queue.priority + " queue is full";
       fetch.result.completeExceptionally(
           fetch.createError(ErrorCode.OVERLOADED, "was refused because " + reason));
     }
@@ -108,21 +126,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
 
   public FetchStatistics getStatistics() {
     synchronized (lock) {
-      Map<Priority, Map<Counter, Long>> counts = new EnumMap<>(Priority.class);
-      int inFlightCount = 0;
-      int queuedCount = 0;
-      for (FetchQueue queue : List.of(checks, prefetches, scans)) {
-        counts.put(queue.priority, new EnumMap<>(queue.counts));
-        inFlightCount += queue.inFlightCount;
-        queuedCount += queue.waiting.size();
-      }
-      return new FetchStatistics(
-          counts,
-          inFlightCount,
-          queuedCount,
-          pool.getUsedBytes(),
-          checkLimit.getLimit(),
-          backgroundLimit.getLimit());
+      return dispatcher.getStatistics();
     }
   }
 
@@ -143,15 +147,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
     }
   }
 
-  private FetchQueue getQueue(Priority priority) {
-    return switch (priority) {
-      case CHECK -> checks;
-      case PREFETCH -> prefetches;
-      case SCAN -> scans;
-    };
-  }
-
-  private boolean tryEnqueue(Fetch fetch) {
+  private boolean tryEnqueue(Fetch fetch, boolean isDeferred) {
     FetchQueue queue = fetch.queue;
     synchronized (lock) {
       queue.addCount(Counter.FETCHES, 1);
@@ -162,13 +158,13 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
       if (activeFetches.isEmpty()) {
         LockSupport.unpark(timer);
       }
-      if (queue.waiting.isEmpty()) {
-        queue.lastProgressNanos = fetch.submitNanos;
-      }
       activeFetches.add(fetch);
       queue.activeCount++;
-      queue.waiting.add(fetch);
-      dispatchWaiting();
+      if (isDeferred) {
+        dispatcher.deferFetch(fetch);
+      } else {
+        dispatcher.requestBuffer(fetch);
+      }
       return true;
     }
   }
@@ -185,97 +181,85 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
       return false;
     }
     fetch.queue.activeCount--;
-    fetch.queue.waiting.remove(fetch);
-    fetch.attempts.forEach(attempt -> attempt.thread().interrupt());
+    dispatcher.removeFetch(fetch);
+    fetch.attempts.forEach(attempt -> attempt.thread.interrupt());
     return true;
   }
 
-  private void dispatchWaiting() {
-    long now = System.nanoTime();
-    dispatchQueue(checks, Integer.MAX_VALUE, now);
-    if (!scans.waiting.isEmpty() && now - scans.lastProgressNanos > SCAN_STARVATION_NANOS) {
-      dispatchQueue(scans, Integer.MAX_VALUE, now);
-      dispatchQueue(prefetches, 1, now);
-    } else {
-      dispatchQueue(prefetches, Integer.MAX_VALUE, now);
-      dispatchQueue(scans, Integer.MAX_VALUE, now);
-    }
-  }
-
-  private void dispatchQueue(FetchQueue queue, int maxInFlight, long now) {
-    while (!queue.waiting.isEmpty()
-        && queue.inFlightCount < maxInFlight
-        && tryStartAttempt(queue.waiting.getFirst(), now)) {
-      queue.waiting.removeFirst();
-      queue.lastProgressNanos = now;
-    }
-  }
-
-  private boolean tryStartAttempt(Fetch fetch, long now) {
-    FetchQueue queue = fetch.queue;
-    MemorySegment buffer =
-        queue.concurrencyLimit.hasCapacity()
-            ? pool.tryAllocate(fetch.length, queue.priority)
-            : null;
-    if (buffer == null) {
-      return false;
-    }
-    queue.concurrencyLimit.acquirePermit();
-    queue.inFlightCount++;
-    queue.addCount(Counter.REQUESTS, 1);
-    fetch.hasStarted = true;
-    fetch.attempts.add(
-        new Fetch.Attempt(Thread.startVirtualThread(() -> runAttempt(fetch, buffer, now)), now));
-    return true;
-  }
-
-  private void runAttempt(Fetch fetch, MemorySegment buffer, long startNanos) {
+  private void runAttempt(Fetch fetch, Attempt attempt) {
     boolean isReceived = false;
+    MemorySegment buffer;
     try {
-      store.getRange(fetch.objectKey, fetch.offset, buffer);
+      try (RangeResponse response = store.openRange(fetch.objectKey, fetch.offset, fetch.length)) {
+        buffer = awaitBuffer(fetch, attempt);
+        response.readBody(buffer);
+      }
       isReceived = true;
       fetch.verifier.accept(buffer);
     } catch (RuntimeException | Error failure) {
       RoostException error =
-          recordFailure(fetch, buffer, failure, isReceived && failure instanceof RuntimeException);
+          recordFailure(fetch, attempt, failure, isReceived && failure instanceof RuntimeException);
       if (error != null) {
         fetch.result.completeExceptionally(error);
       }
       return;
     }
     PooledRange range = new PooledRange(buffer);
-    if (!recordSuccess(fetch, System.nanoTime() - startNanos) || !fetch.result.complete(range)) {
+    if (!recordSuccess(fetch, attempt) || !fetch.result.complete(range)) {
       range.close();
     }
   }
 
-  /** Returns whether the calling attempt is the first to succeed. */
-  private boolean recordSuccess(Fetch fetch, long elapsedNanos) {
+  private MemorySegment awaitBuffer(Fetch fetch, Attempt attempt) {
+    while (true) {
+      synchronized (lock) {
+        if (attempt.thread.isInterrupted() || !activeFetches.contains(fetch)) {
+          throw new StoreException(
+              StoreException.Kind.UNAVAILABLE, "the GET was aborted while it waited for a buffer");
+        }
+        attempt.buffer = fetch.takeBuffer();
+        if (!fetch.hasBuffer) {
+          attempt.suspend();
+          dispatcher.dispatchWaiting();
+        } else if (attempt.buffer == null) {
+          attempt.buffer = pool.tryAllocate(fetch.length, fetch.queue.priority);
+        }
+        if (attempt.buffer != null) {
+          return attempt.buffer;
+        }
+      }
+      LockSupport.park();
+    }
+  }
+
+  /** Returns whether {@code attempt} is the first to succeed. */
+  private boolean recordSuccess(Fetch fetch, Attempt attempt) {
     synchronized (lock) {
-      endCurrentAttempt(fetch);
-      checkLimit.recordSuccess();
-      backgroundLimit.recordSuccess();
-      hedgePolicy.recordSuccess(elapsedNanos, fetch.length);
+      endCurrentAttempt(fetch, attempt);
+      dispatcher.recordSuccess();
+      hedgePolicy.recordSuccess(attempt.getElapsedNanos(System.nanoTime()), fetch.length);
       fetch.queue.addCount(Counter.BYTES, fetch.length);
       boolean isFirst = deactivateFetch(fetch);
-      dispatchWaiting();
+      dispatcher.dispatchWaiting();
       return isFirst;
     }
   }
 
   /** Returns the error to complete {@code fetch} with, or null if it continues or has ended. */
   private @Nullable RoostException recordFailure(
-      Fetch fetch, MemorySegment buffer, Throwable failure, boolean isCorrupt) {
+      Fetch fetch, Attempt attempt, Throwable failure, boolean isCorrupt) {
     synchronized (lock) {
-      endCurrentAttempt(fetch);
-      pool.releaseBuffer(buffer);
+      endCurrentAttempt(fetch, attempt);
+      MemorySegment buffer = attempt.buffer;
+      if (buffer != null && !(activeFetches.contains(fetch) && fetch.offerBuffer(buffer))) {
+        pool.releaseBuffer(buffer);
+      }
       if (isCorrupt) {
         fetch.queue.addCount(Counter.CORRUPT_READS, 1);
       } else if (failure instanceof StoreException storeFailure
           && storeFailure.getKind() == StoreException.Kind.THROTTLED) {
         fetch.queue.addCount(Counter.THROTTLED_REQUESTS, 1);
-        checkLimit.recordThrottling();
-        backgroundLimit.recordThrottling();
+        dispatcher.recordThrottling();
       }
       RoostException error = null;
       if (activeFetches.contains(fetch)) {
@@ -287,16 +271,16 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
       if (error != null) {
         deactivateFailedFetch(fetch, error);
       }
-      dispatchWaiting();
+      dispatcher.dispatchWaiting();
       return error;
     }
   }
 
-  private void endCurrentAttempt(Fetch fetch) {
-    fetch.attempts.removeIf(attempt -> attempt.thread().equals(Thread.currentThread()));
+  private void endCurrentAttempt(Fetch fetch, Attempt attempt) {
+    fetch.attempts.remove(attempt);
     // The caller's callbacks run on this thread, and must not see an interrupt meant for the GET.
     Thread.interrupted();
-    fetch.queue.concurrencyLimit.releasePermit();
+    attempt.suspend();
     fetch.queue.inFlightCount--;
   }
 
@@ -312,17 +296,22 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
       boolean isIdle;
       synchronized (lock) {
         long now = System.nanoTime();
+        dispatcher.dispatchWaiting();
+        Fetch blocked = dispatcher.findBlockedScanFetch(now);
+        if (blocked != null) {
+          timedOut.put(blocked, blocked.createError(ErrorCode.OVERLOADED, "found no free buffer"));
+        }
         // Newest first, so that the oldest retry ends up at the head of its queue.
         for (Fetch fetch : activeFetches.reversed()) {
           RoostException error = fetch.checkTimeout(now);
           if (error != null) {
             timedOut.put(fetch, error);
-          } else if (fetch.hasStarted && now - fetch.retryNanos >= 0) {
+          } else if (fetch.hasBuffer && now - fetch.retryNanos >= 0) {
             retryOrHedge(fetch, now);
           }
         }
         timedOut.forEach(this::deactivateFailedFetch);
-        dispatchWaiting();
+        dispatcher.dispatchWaiting();
         isIdle = activeFetches.isEmpty() && timedOut.isEmpty();
       }
       timedOut.forEach((fetch, error) ->
@@ -346,10 +335,10 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
         Math.max(
             MIN_ATTEMPT_TIMEOUT_NANOS * (1 + fetch.failureCount),
             MAX_CONCURRENT_ATTEMPTS * delayNanos);
-    if (now - fetch.attempts.getFirst().startNanos() > timeoutNanos) {
-      fetch.attempts.getFirst().thread().interrupt();
+    if (fetch.attempts.getFirst().getElapsedNanos(now) > timeoutNanos) {
+      fetch.attempts.getFirst().thread.interrupt();
     }
-    if (now - fetch.attempts.getLast().startNanos() > delayNanos
+    if (fetch.attempts.getLast().getElapsedNanos(now) > delayNanos
         && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
         && hedgePolicy.hasBudget()
         && !queue.waiting.contains(fetch)) {
@@ -378,7 +367,7 @@ public final class FetchScheduler implements RangeFetcher, AutoCloseable {
         if (!isReleased) {
           isReleased = true;
           pool.releaseBuffer(bytes);
-          dispatchWaiting();
+          dispatcher.dispatchWaiting();
         }
       }
     }

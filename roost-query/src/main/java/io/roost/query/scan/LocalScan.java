@@ -32,19 +32,15 @@ final class LocalScan {
   private final ScanExecutor executor;
   private final CpuLease cpu;
   private final ScanQuery query;
-  private final List<PageDirectory> directories = new ArrayList<>();
   private final ResultChunk chunk;
-  private int maxWindowBytes = Integer.MAX_VALUE;
+  private List<PageDirectory> directories = List.of();
+  private int maxWindowBytes;
 
-  /** Loads the page directories in parallel. */
-  LocalScan(ScanExecutor executor, CpuLease cpu, ScanQuery query)
-      throws InterruptedException, ExecutionException {
+  LocalScan(ScanExecutor executor, CpuLease cpu, ScanQuery query) {
     this.executor = executor;
     this.cpu = cpu;
     this.query = query;
-    for (var load : query.versions().stream().map(executor.cache::getDirectory).toList()) {
-      directories.add(cpu.awaitResult(load));
-    }
+    maxWindowBytes = executor.windowBudget.getCapacityBytes();
     chunk = new ResultChunk(query.expression());
   }
 
@@ -61,17 +57,50 @@ final class LocalScan {
   /** Returns the number of result ids in each of the ascending, disjoint {@code ranges}. */
   long[] countRanges(List<IdRange> ranges)
       throws InterruptedException, ExecutionException, IOException {
+    maxWindowBytes = ReadWindow.UNLIMITED;
     var counter = new RangeCounter(ranges);
-    KeyPlan plan = planKeys(ranges, true);
-    countStoredPages(plan, counter);
-    executePlan(plan, counter);
+    for (BitSet keys = collectKeys(ranges); !keys.isEmpty(); ) {
+      countKeys(loadDirectories(keys), ranges, counter);
+    }
     return counter.getCounts();
   }
 
   /** Visits the chunks that overlap {@code ranges}. Returns false if the visitor stopped. */
   boolean visitChunks(List<IdRange> ranges, ChunkVisitor visitor)
       throws InterruptedException, ExecutionException, IOException {
-    return executePlan(planKeys(ranges, false), visitor);
+    for (BitSet keys = collectKeys(ranges); !keys.isEmpty(); ) {
+      if (!executePlan(planKeys(loadDirectories(keys), ranges, false), visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static BitSet collectKeys(List<IdRange> ranges) {
+    var keys = new BitSet();
+    ranges.forEach(range -> keys.set(range.getFirstKey(), range.getLastKey() + 1));
+    return keys;
+  }
+
+  /** Loads directories for a prefix of {@code remainingKeys}, which it removes and returns. */
+  private BitSet loadDirectories(BitSet remainingKeys)
+      throws InterruptedException, ExecutionException {
+    var keys = (BitSet) remainingKeys.clone();
+    if (directories.isEmpty() || directories.getFirst().isSlice()) {
+      directories = List.of(); // The previous slices must not stay reachable during the load.
+      var window = DirectoryWindow.load(executor, cpu, query, keys);
+      directories = window.directories();
+      keys = window.keys();
+    }
+    remainingKeys.andNot(keys);
+    return keys;
+  }
+
+  private void countKeys(BitSet keys, List<IdRange> ranges, RangeCounter counter)
+      throws InterruptedException, ExecutionException, IOException {
+    KeyPlan plan = planKeys(keys, ranges, true);
+    countStoredPages(plan, counter);
+    executePlan(plan, counter);
   }
 
   private boolean executePlan(KeyPlan plan, ChunkVisitor visitor)
@@ -93,10 +122,8 @@ final class LocalScan {
    * Plans from the directories. One page of a sparse operand can span all keys, so small operands
    * are read first for their exact keys if that may spare reading the large ones.
    */
-  private KeyPlan planKeys(List<IdRange> ranges, boolean isCount)
+  private KeyPlan planKeys(BitSet keys, List<IdRange> ranges, boolean isCount)
       throws InterruptedException, ExecutionException {
-    var keys = new BitSet();
-    ranges.forEach(range -> keys.set(range.getFirstKey(), range.getLastKey() + 1));
     Expression.Node root = query.expression().getRoot();
     List<Occupancy> occupancies =
         directories.stream().map(directory -> Occupancy.of(directory, keys)).toList();

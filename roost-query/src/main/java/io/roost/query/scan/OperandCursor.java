@@ -85,8 +85,13 @@ final class OperandCursor {
     }
     memory = read.awaitBytes(cpu);
     pageOffset = read.getPageOffset(page);
-    cache.offerPage(
-        operand.version(), directory, page, memory.asSlice(pageOffset, directory.getLength(page)));
+    if (!directory.isSlice()) {
+      cache.offerPage(
+          operand.version(),
+          directory,
+          page,
+          memory.asSlice(pageOffset, directory.getLength(page)));
+    }
     return true;
   }
 }

@@ -1,6 +1,8 @@
 package io.roost.query.scan;
 
 import io.roost.bitmap.Page;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One pass over the needed chunks of all operands, in key order.
  *
  * <p>Cached pages are not pinned, so that a scan never blocks eviction. When a page has left the
- * cache, the rest of the pass is planned again.
+ * cache, the rest of the pass is planned again. So it is when the fetcher refuses a read: that
+ * releases every buffer of the pass, which ends a deadlock in a fragmented pool.
  */
 final class OperandStream implements AutoCloseable {
   /** Longer reads would save requests, but fewer of them would fit in the window at once. */
@@ -25,6 +28,8 @@ final class OperandStream implements AutoCloseable {
 
   /** After this many plans the pass ignores the cache, which bounds the number of plans. */
   private static final int MAX_PLANS_WITH_CACHE = 3;
+
+  private static final int MAX_REFUSED_READS = 2;
 
   /** The reads that one key needs take at most about this fraction of the window. */
   private static final double STEP_FRACTION = 0.25;
@@ -37,6 +42,7 @@ final class OperandStream implements AutoCloseable {
   private final Map<Integer, MemorySegment> pageBuffersByOperand = new HashMap<>();
   private @Nullable ReadWindow window;
   private int planCount;
+  private int refusedReadCount;
 
   OperandStream(
       ScanExecutor executor, CpuLease cpu, List<ScanOperand> operands, int maxWindowBytes) {
@@ -76,12 +82,20 @@ final class OperandStream implements AutoCloseable {
       cursor.releaseReadsBefore(key, openWindow);
     }
     openWindow.startReads(key);
-    for (OperandCursor cursor : cursors) {
-      if (!cursor.seekKey(key, cpu)) {
-        return false;
+    try {
+      for (OperandCursor cursor : cursors) {
+        if (!cursor.seekKey(key, cpu)) {
+          return false;
+        }
       }
+      return true;
+    } catch (ExecutionException failure) {
+      if (RoostException.from(failure).getCode() != ErrorCode.OVERLOADED
+          || ++refusedReadCount > MAX_REFUSED_READS) {
+        throw failure;
+      }
+      return false;
     }
-    return true;
   }
 
   private ReadWindow planReads(int startKey) throws InterruptedException {

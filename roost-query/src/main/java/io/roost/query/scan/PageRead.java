@@ -2,8 +2,8 @@ package io.roost.query.scan;
 
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.fetch.RangeFetcher;
 import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.query.fetch.ScanFetcher;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,6 +32,7 @@ final class PageRead {
   final int lastKey;
 
   private @Nullable CompletableFuture<FetchedRange> fetch;
+  private @Nullable CompletableFuture<Boolean> bufferRequest;
 
   private PageRead(ScanOperand operand, int firstPage, int lastPage) {
     this.operand = operand;
@@ -70,13 +71,28 @@ final class PageRead {
     return operand.directory().getOffset(page) - operand.directory().getOffset(firstPage);
   }
 
-  void startFetch(RangeFetcher fetcher) {
+  /** Starts the fetch if needed, and lets it take a buffer. */
+  void requestBuffer(ScanFetcher fetcher) {
+    if (bufferRequest == null) {
+      startFetch(fetcher, CompletableFuture.completedFuture(true));
+    } else {
+      bufferRequest.complete(true);
+    }
+  }
+
+  /** Lets the GET be sent ahead of {@link #requestBuffer}. */
+  void startDeferredFetch(ScanFetcher fetcher) {
+    bufferRequest = new CompletableFuture<>();
+    startFetch(fetcher, bufferRequest);
+  }
+
+  private void startFetch(ScanFetcher fetcher, CompletableFuture<?> request) {
     fetch =
-        fetcher.fetch(
+        fetcher.fetchDeferred(
             operand.version().getObjectKey(),
             operand.directory().getOffset(firstPage),
             getPageOffset(lastPage + 1),
-            RangeFetcher.Priority.SCAN,
+            request,
             this::verifyPages);
   }
 
@@ -91,6 +107,7 @@ final class PageRead {
       fetch.resultNow().close();
     }
     fetch = null;
+    bufferRequest = null;
   }
 
   private void verifyPages(MemorySegment bytes) {

@@ -11,8 +11,14 @@ import java.util.List;
  * reads that a key needs are at most one per operand, and they start before any later read, so the
  * pass can always advance without more memory. Read-ahead uses only memory that no scan waits for,
  * up to an equal share for each running scan.
+ *
+ * <p>A pass without a read-ahead limit also sends the GETs that follow the window, so that their
+ * wait for the first byte takes no memory.
  */
 final class ReadWindow implements AutoCloseable {
+  /** The {@code maximumBytes} of a pass that will use all its reads. */
+  static final int UNLIMITED = Integer.MAX_VALUE;
+
   /** Limits read-ahead when reads are small, so that one scan cannot fill the fetcher's queue. */
   private static final int MAX_READ_AHEAD_COUNT = 96;
 
@@ -23,6 +29,7 @@ final class ReadWindow implements AutoCloseable {
   private final int maximumBytes;
   private int heldBytes;
   private int dueCount;
+  private int bufferedCount;
   private int startedCount;
 
   /** Waits for the minimum reservation. {@code maximumBytes} limits only read-ahead. */
@@ -49,16 +56,21 @@ final class ReadWindow implements AutoCloseable {
     int shareBytes =
         Math.min(
             maximumBytes, executor.windowBudget.getCapacityBytes() / executor.getActiveCount());
-    while (startedCount < Math.min(reads.size(), dueCount + MAX_READ_AHEAD_COUNT)) {
-      PageRead read = reads.get(startedCount);
+    int endIndex = Math.min(reads.size(), dueCount + MAX_READ_AHEAD_COUNT);
+    while (bufferedCount < endIndex) {
+      PageRead read = reads.get(bufferedCount);
       int newHeldBytes = heldBytes + read.getBufferBytes();
       if (newHeldBytes > minimumBytes
           && (newHeldBytes > shareBytes || !reservation.tryResize(newHeldBytes))) {
-        return;
+        break;
       }
       heldBytes = newHeldBytes;
-      startedCount++;
-      read.startFetch(executor.fetcher);
+      bufferedCount++;
+      read.requestBuffer(executor.fetcher);
+    }
+    startedCount = Math.max(startedCount, bufferedCount);
+    while (maximumBytes == UNLIMITED && startedCount < endIndex) {
+      reads.get(startedCount++).startDeferredFetch(executor.fetcher);
     }
   }
 
@@ -70,7 +82,8 @@ final class ReadWindow implements AutoCloseable {
 
   @Override
   public void close() {
-    reads.forEach(PageRead::releaseBuffer);
+    // Last first, so that a released buffer or connection does not start a later read.
+    reads.reversed().forEach(PageRead::releaseBuffer);
     reservation.close();
   }
 }

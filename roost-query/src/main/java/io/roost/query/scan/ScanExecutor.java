@@ -1,8 +1,7 @@
 package io.roost.query.scan;
 
 import io.roost.bitmap.Page;
-import io.roost.protocol.Arguments;
-import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.ScanFetcher;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -37,7 +36,8 @@ final class ScanExecutor implements AutoCloseable {
   }
 
   final PageCache cache;
-  final RangeFetcher fetcher;
+  final ScanFetcher fetcher;
+  final long maxDirectoryBytes;
   final ByteBudget heapBudget;
   final ByteBudget windowBudget;
   final Queue<MemorySegment> pageBuffers = new ConcurrentLinkedQueue<>();
@@ -48,9 +48,10 @@ final class ScanExecutor implements AutoCloseable {
       Executors.newFixedThreadPool(
           MAX_ACTIVE_SCANS, Thread.ofPlatform().name("roost-scan-", 0).daemon().factory());
 
-  ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, RangeFetcher fetcher) {
+  ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, ScanFetcher fetcher) {
     this.cache = cache;
     this.fetcher = fetcher;
+    this.maxDirectoryBytes = settings.directoryBytes();
     this.heapBudget = new ByteBudget("running scans", heapBytes);
     this.windowBudget = new ByteBudget("store reads", settings.windowBytes());
     this.cpuPermits = new Semaphore(settings.threadCount(), true);
@@ -103,16 +104,12 @@ final class ScanExecutor implements AutoCloseable {
     threads.shutdown();
   }
 
-  /** A scan whose worst-case plan exceeds the budget runs alone. Its directories must fit. */
+  /** A scan whose worst-case plan exceeds the budget runs alone. */
   private long estimateHeapBytes(ScanQuery query, long outputBytes) {
     int capacityBytes = heapBudget.getCapacityBytes();
-    long directoryBytes =
-        query.versions().stream().mapToLong(version -> version.object().directoryLength()).sum();
-    if (directoryBytes > capacityBytes) {
-      throw Arguments.createError(
-          ("the expression's segments have %d bytes of page directories, but this reader's"
-                  + " --memory-limit allows %d; use fewer large segments")
-              .formatted(directoryBytes, capacityBytes));
+    long directoryBytes = query.sumDirectoryLengths();
+    if (directoryBytes > maxDirectoryBytes) {
+      directoryBytes = 2 * maxDirectoryBytes; // Reads in flight, slices and their copies.
     }
     long planBytes = PLAN_BYTES_PER_OPERAND * query.versions().size();
     return Math.clamp(

@@ -28,6 +28,10 @@ public record ScanQuery(Expression expression, List<SegmentVersion> versions) {
     return versionsBySegment;
   }
 
+  long sumDirectoryLengths() {
+    return versions.stream().mapToLong(version -> version.object().directoryLength()).sum();
+  }
+
   /** Returns the version numbers by segment index. */
   public long[] getVersionNumbers() {
     return versions.stream().mapToLong(SegmentVersion::version).toArray();

@@ -10,7 +10,7 @@ import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
 import io.roost.query.cache.SegmentCache;
-import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.CountPartitioner.Readers;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -61,11 +61,11 @@ public final class ScanService implements AutoCloseable {
 
   /** Allocates 2 MiB off the heap in addition to the budgets in {@code settings}. */
   public ScanService(
-      ScanSettings settings, SegmentCache cache, RangeFetcher fetcher, ScanFleet fleet) {
+      ScanSettings settings, SegmentCache cache, ScanFetcher fetcher, ScanFleet fleet) {
     this(settings, PageCache.of(cache), fetcher, fleet);
   }
 
-  ScanService(ScanSettings settings, PageCache cache, RangeFetcher fetcher, ScanFleet fleet) {
+  ScanService(ScanSettings settings, PageCache cache, ScanFetcher fetcher, ScanFleet fleet) {
     this.fleet = fleet;
     this.requestBudget = new ByteBudget("waiting requests", settings.heapBytes() / 4);
     this.exportBudget = new ByteBudget("open exports", settings.heapBytes() / 4);

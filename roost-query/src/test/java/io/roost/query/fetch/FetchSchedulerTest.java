@@ -27,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,54 @@ class FetchSchedulerTest {
     fetchMany(1500, 1, SCAN).forEach(fetch -> assertFetched(fetch, 0, 1));
     assertThat(scheduler.getStatistics().backgroundConcurrencyLimit()).isLessThan(30);
     assertThat(scheduler.getStatistics().checkConcurrencyLimit()).isGreaterThan(120);
+  }
+
+  @Test
+  void deferredFetchesTakeNoBufferAndDoNotBlockEachOther() throws InterruptedException {
+    var bufferRequests = Stream.generate(CompletableFuture<Boolean>::new).limit(200).toList();
+    var fetches =
+        bufferRequests.stream()
+            .map(request -> scheduler.fetchDeferred("key", 7, MIB, request, _ -> {}))
+            .toList();
+    waitUntil(
+        () -> scheduler.getStatistics().inFlightCount() == FetchDispatcher.MAX_EARLY_REQUESTS);
+    assertThat(scheduler.getStatistics().usedBufferBytes()).isZero();
+
+    for (int i = fetches.size() - 1; i >= 10; i--) {
+      bufferRequests.get(i).complete(true);
+      assertFetched(fetches.get(i), 7, MIB);
+    }
+    fetches.forEach(fetch -> fetch.cancel(true));
+    waitUntil(() -> scheduler.getStatistics().inFlightCount() == 0);
+  }
+
+  @Test
+  void retryKeepsItsBufferWhileLaterReadsWait() throws InterruptedException {
+    Semaphore response = new Semaphore(0);
+    requestHook =
+        number -> {
+          response.acquireUninterruptibly();
+          failIf(number == 1, Kind.UNAVAILABLE);
+        };
+    CompletableFuture<FetchedRange> retried = fetch(0, MIB, SCAN);
+    waitUntil(response::hasQueuedThreads);
+    List<CompletableFuture<FetchedRange>> later = fetchMany(7, MIB, SCAN);
+    response.release(1000);
+
+    assertFetched(retried, 0, MIB);
+    later.forEach(fetch -> assertFetched(fetch, 0, MIB));
+  }
+
+  @Test
+  void readThatCannotFitInAFragmentedPoolStopsBlockingOthers() {
+    List<FetchedRange> held =
+        fetchMany(7, MIB, SCAN).stream().map(CompletableFuture::join).toList();
+    List.of(1, 3, 5).forEach(index -> held.get(index).close());
+
+    CompletableFuture<FetchedRange> blocked = fetch(0, 2 * MIB, SCAN);
+    assertFetched(fetch(0, MIB, SCAN), 0, MIB);
+    assertFails(blocked, ErrorCode.OVERLOADED);
+    held.forEach(FetchedRange::close);
   }
 
   private CompletableFuture<FetchedRange> fetch(int offset, int length, Priority priority) {

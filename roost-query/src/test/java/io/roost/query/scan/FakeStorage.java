@@ -8,6 +8,8 @@ import io.roost.bitmap.RoaringDecoder;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.Expression;
 import io.roost.query.fetch.RangeFetcher;
+import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.query.fetch.ScanFetcher;
 import io.roost.storage.SegmentVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,7 +27,7 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Objects in memory behind a counting fetcher, and a cache whose content the test decides. */
-final class FakeStorage implements RangeFetcher, PageCache {
+final class FakeStorage implements ScanFetcher, PageCache {
   final AtomicLong requestCount = new AtomicLong();
   final AtomicLong fetchedBytes = new AtomicLong();
   final AtomicLong heldBytes = new AtomicLong();
@@ -49,13 +51,23 @@ final class FakeStorage implements RangeFetcher, PageCache {
       SegmentObject object =
           SegmentObject.encode(
               RoaringDecoder.open(() -> new ByteArrayInputStream(portable.array())));
-      var version = new SegmentVersion(name, objects.size() + 1, 0, 0, object.getDescriptor());
-      versions.put(name, version);
-      objects.put(version.getObjectKey(), object);
-      return version;
+      return addObject(name, object);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Adds a segment that shares the object of {@code source}. */
+  void copySegment(String source, String name) {
+    SegmentObject object = objects.get(versions.get(source).getObjectKey());
+    addObject(name, object);
+  }
+
+  private SegmentVersion addObject(String name, SegmentObject object) {
+    var version = new SegmentVersion(name, objects.size() + 1, 0, 0, object.getDescriptor());
+    versions.put(name, version);
+    objects.put(version.getObjectKey(), object);
+    return version;
   }
 
   ScanQuery createQuery(String text) {
@@ -68,24 +80,32 @@ final class FakeStorage implements RangeFetcher, PageCache {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> fetch(
-      String key, long offset, int length, Priority priority, Consumer<MemorySegment> verifier) {
-    assertThat(length).isBetween(1, MAX_LENGTH);
+  public CompletableFuture<FetchedRange> fetchDeferred(
+      String key,
+      long offset,
+      int length,
+      CompletableFuture<?> bufferRequest,
+      Consumer<MemorySegment> verifier) {
+    assertThat(length).isBetween(1, RangeFetcher.MAX_LENGTH);
     requestCount.incrementAndGet();
     fetchedBytes.addAndGet(length);
-    peakHeldBytes.accumulateAndGet(heldBytes.addAndGet(length), Math::max);
-    byte[] bytes =
-        objects.get(key).getBytes().asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
-    var range = new PoisonedRange(MemorySegment.ofArray(bytes));
-    CompletableFuture<FetchedRange> result =
-        gate.thenApply(_ -> {
-          responseFault.accept(range.getBytes());
-          verifier.accept(range.getBytes());
-          return range;
+    CompletableFuture<FetchedRange> buffer =
+        bufferRequest.thenApply(_ -> {
+          peakHeldBytes.accumulateAndGet(heldBytes.addAndGet(length), Math::max);
+          MemorySegment bytes = objects.get(key).getBytes().asSlice(offset, length);
+          return new PoisonedRange(MemorySegment.ofArray(bytes.toArray(ValueLayout.JAVA_BYTE)));
         });
+    CompletableFuture<FetchedRange> result =
+        buffer.thenCombine(
+            gate,
+            (range, _) -> {
+              responseFault.accept(range.getBytes());
+              verifier.accept(range.getBytes());
+              return range;
+            });
     var _ =
         result.exceptionally(_ -> {
-          range.close();
+          var _ = buffer.thenAccept(FetchedRange::close);
           return null;
         });
     return result;

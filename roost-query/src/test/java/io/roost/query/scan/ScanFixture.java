@@ -68,12 +68,16 @@ abstract class ScanFixture {
             IntStream.range(0, readerCount)
                 .mapToObj(i -> new Member("r" + i, HostPort.parse("127.0.0.1:" + (i + 1))))
                 .toList());
-    var settings = new ScanSettings(2, windowBytes, 16 << 20);
+    var settings = new ScanSettings(2, windowBytes, 16 << 20, getDirectoryBytes());
     for (Member member : placement.getMembers()) {
       services.put(
           member.id(), new ScanService(settings, storage, storage, createFleet(member.id())));
     }
     return services.get("r0");
+  }
+
+  long getDirectoryBytes() {
+    return 2 << 20;
   }
 
   void waitUntilIdle() throws InterruptedException {

@@ -90,6 +90,49 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void counts256SegmentsWhoseDirectoriesExceedTheHeapBudget() throws Exception {
+    RoaringBitmap large = addDenseSegment("s0", 9000);
+    RoaringBitmap expected = RoaringBitmap.xor(large, addDenseSegment("s255", 64));
+    IntStream.range(1, 255).forEach(i -> storage.copySegment("s0", "s" + i));
+    ScanQuery query =
+        storage.createQuery(
+            String.join(" XOR ", IntStream.range(0, 256).mapToObj(i -> "s" + i).toList()));
+
+    assertThat(query.sumDirectoryLengths()).isGreaterThan(8 << 20);
+    assertThat(service.count(query, new IdRange(5, 6_000_000)).get())
+        .isEqualTo(expected.rangeCardinality(5, 6_000_001));
+  }
+
+  @Test
+  void countSendsRequestsBeyondItsWindow() throws Exception {
+    long expected =
+        RoaringBitmap.andCardinality(addDenseSegment("a", 1024), addDenseSegment("b", 1024));
+    storage.gate = new CompletableFuture<>();
+    var count = countAll("a AND b");
+    waitUntil(() -> storage.fetchedBytes.get() >= 16 << 20);
+    storage.gate.complete(null);
+
+    assertThat(count.get()).isEqualTo(expected);
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
+  }
+
+  @Test
+  void scanResumesAfterARefusedRead() throws Exception {
+    long expected =
+        RoaringBitmap.andCardinality(addDenseSegment("a", 256), addDenseSegment("b", 256));
+    var responseCount = new AtomicInteger();
+    storage.responseFault =
+        _ -> {
+          if (responseCount.incrementAndGet() == 3) {
+            throw new RoostException(ErrorCode.OVERLOADED, "injected refusal");
+          }
+        };
+
+    assertThat(countAll("a AND b").get()).isEqualTo(expected);
+    assertThat(responseCount).hasValueGreaterThan(4);
+  }
+
+  @Test
   void overloadRefusesWithRetryHint() throws Exception {
     RoaringBitmap expected =
         RoaringBitmap.and(addDenseSegment("a", 256), addDenseSegment("b", 256));

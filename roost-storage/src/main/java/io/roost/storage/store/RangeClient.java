@@ -142,10 +142,11 @@ final class RangeClient implements AutoCloseable {
     private HttpResponse sendRequest(String request) throws IOException, HttpException {
       boolean isReused = connection.isConnected();
       try {
-        if (isBodyDeferred) {
-          connection.limitReceiveBuffer();
-        }
         if (!isReused) {
+          // Only before connecting: shrinking an advertised TCP window would drop packets.
+          if (isBodyDeferred) {
+            connection.limitReceiveBuffer();
+          }
           connection.connect(bucketUrl.getHost(), port, tlsFactory);
         }
         return connection.sendRequest(request);

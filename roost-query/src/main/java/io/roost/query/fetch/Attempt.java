@@ -1,0 +1,54 @@
+package io.roost.query.fetch;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One GET in flight. Guarded by the scheduler's lock.
+ *
+ * <p>An attempt is suspended while its response waits for the fetch's first buffer. It then holds
+ * no concurrency permit, so that it cannot block the reads before it, and its clock is stopped.
+ */
+final class Attempt {
+  final Thread thread;
+
+  /** The buffer that this attempt owns, once its response has started. */
+  @Nullable MemorySegment buffer;
+
+  private final ConcurrencyLimit concurrencyLimit;
+  private long startNanos = System.nanoTime();
+  private long suspendNanos;
+  private boolean isSuspended;
+
+  /** Takes a permit. The caller starts {@link #thread}, which runs {@code body}. */
+  Attempt(ConcurrencyLimit concurrencyLimit, Consumer<Attempt> body) {
+    this.concurrencyLimit = concurrencyLimit;
+    this.thread = Thread.ofVirtual().unstarted(() -> body.accept(this));
+    concurrencyLimit.acquirePermit();
+  }
+
+  long getElapsedNanos(long now) {
+    return now - startNanos;
+  }
+
+  /** Returns the permit. Idempotent. */
+  void suspend() {
+    if (!isSuspended) {
+      isSuspended = true;
+      suspendNanos = System.nanoTime();
+      concurrencyLimit.releasePermit();
+    }
+  }
+
+  /** Takes a permit again, even above the limit, and wakes the thread. Idempotent. */
+  void resume() {
+    if (isSuspended) {
+      isSuspended = false;
+      startNanos += System.nanoTime() - suspendNanos;
+      concurrencyLimit.acquirePermit();
+    }
+    LockSupport.unpark(thread);
+  }
+}
