@@ -43,3 +43,17 @@ wrong or stale. The run is invalid as a benchmark, because resident memory reach
 The cause of the last row was not isolated. One hypothesis is that readers starved of CPU look silent,
 so that their peers fetch the same data again and add to the load. The gains of standby hints and of
 hot copies have not been measured on real processes.
+
+## Address reuse
+
+Membership alone did not stop a reader of another store that took a dead member's address: until the next probe, peers
+and clients reconnected and accepted its answers. `AddressReuseTest` got a wrong answer that way.
+
+| Option | Result |
+| --- | --- |
+| Compare bucket name and endpoint in HELLO | Not built. One store has many endpoint spellings, and a port can be reused too. |
+| A random store id in the bucket | Not built. A copied bucket keeps the id and then diverges. |
+| HELLO names the expected process incarnation | Chosen. It adds no round trip and no work per request. |
+
+The cost is that a client cannot use a restarted reader until another member or a seed names the new incarnation.
+The incarnation is part of the member list hash, so the next reply triggers that refresh.

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The client's view of the fleet. It is only a hint, since any reader answers any query. The seed
- * addresses serve when no advertised address does, as behind a load balancer. Thread-safe.
+ * addresses serve when no advertised address does, as behind a load balancer or after every member
+ * has restarted. Only seeds are trusted by address alone. Thread-safe.
  */
 final class Router {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
@@ -76,10 +77,9 @@ final class Router {
 
   private synchronized List<Member> installMembers(List<Member> members) {
     var placement = new Placement(members);
-    List<HostPort> addresses = placement.getMembers().stream().map(Member::address).toList();
-    view = new View(placement, addresses.stream().map(pool::getEndpoint).toList());
-    Set<HostPort> retained = new HashSet<>(addresses);
-    seeds.forEach(seed -> retained.add(seed.getAddress()));
+    view = new View(placement, placement.getMembers().stream().map(pool::getEndpoint).toList());
+    Set<ReaderEndpoint> retained = new HashSet<>(view.endpoints());
+    retained.addAll(seeds);
     pool.retainEndpoints(retained);
     return members;
   }

@@ -5,5 +5,14 @@ package io.roost.protocol;
  *
  * @param id the identity that determines the reader's slots; it survives a restart
  * @param address where clients and peers connect
+ * @param incarnation a random number that identifies one process. Callers name it when they
+ *     connect, so that no other process answers at {@code address}.
  */
-public record Member(String id, HostPort address) {}
+public record Member(String id, HostPort address, long incarnation) {
+  /** Matches every process. */
+  public static final long ANY_INCARNATION = 0;
+
+  public Member(String id, HostPort address) {
+    this(id, address, ANY_INCARNATION);
+  }
+}

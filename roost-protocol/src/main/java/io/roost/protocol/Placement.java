@@ -26,7 +26,7 @@ public final class Placement {
     this.seeds = this.members.stream().mapToLong(member -> hashText(0, member.id())).toArray();
     long hash = 0;
     for (Member member : this.members) {
-      hash = hashText(hash, member.id() + " " + member.address() + " ");
+      hash = hashText(hash + member.incarnation(), member.id() + " " + member.address() + " ");
     }
     this.memberListHash = (int) hash;
   }
@@ -44,7 +44,7 @@ public final class Placement {
     return seeds.length;
   }
 
-  /** Returns the hash of ids and addresses that replies carry, so that clients notice a change. */
+  /** Returns the hash of the members that replies carry, so that clients notice a change. */
   public int getMemberListHash() {
     return memberListHash;
   }

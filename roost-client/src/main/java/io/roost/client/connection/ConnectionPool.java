@@ -3,6 +3,7 @@ package io.roost.client.connection;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The endpoints of one process. Thread-safe. The caller owns the event loop group. */
 public final class ConnectionPool implements AutoCloseable {
+  private record Key(HostPort address, long incarnation) {}
+
   private final List<ConnectionScheduler> schedulers = new ArrayList<>();
   private final ConnectionOptions options;
-  private final Map<HostPort, ReaderEndpoint> endpoints = new ConcurrentHashMap<>();
+  private final Map<Key, ReaderEndpoint> endpoints = new ConcurrentHashMap<>();
   private final AtomicInteger createdCount = new AtomicInteger();
 
   public ConnectionPool(EventLoopGroup group, ConnectionOptions options) {
@@ -22,23 +25,33 @@ public final class ConnectionPool implements AutoCloseable {
     this.options = options;
   }
 
-  /** Returns the same endpoint for {@code address} as long as it is retained. Does not connect. */
+  /** Returns an endpoint that trusts whichever process listens at {@code address}. */
   public ReaderEndpoint getEndpoint(HostPort address) {
-    return endpoints.computeIfAbsent(address, this::createEndpoint);
+    return getEndpoint(address, Member.ANY_INCARNATION);
+  }
+
+  /** Returns an endpoint that only {@code member}'s process answers. */
+  public ReaderEndpoint getEndpoint(Member member) {
+    return getEndpoint(member.address(), member.incarnation());
+  }
+
+  /** Returns the same endpoint as long as it is retained. Does not connect. */
+  public ReaderEndpoint getEndpoint(HostPort address, long incarnation) {
+    return endpoints.computeIfAbsent(new Key(address, incarnation), this::createEndpoint);
   }
 
   /** Drops every other endpoint. Its connections close once their calls have finished. */
-  public void retainEndpoints(Set<HostPort> addresses) {
-    endpoints.forEach((address, endpoint) -> {
-      if (!addresses.contains(address) && endpoints.remove(address, endpoint)) {
+  public void retainEndpoints(Set<ReaderEndpoint> retained) {
+    endpoints.forEach((key, endpoint) -> {
+      if (!retained.contains(endpoint) && endpoints.remove(key, endpoint)) {
         endpoint.retire();
       }
     });
   }
 
-  private ReaderEndpoint createEndpoint(HostPort address) {
+  private ReaderEndpoint createEndpoint(Key key) {
     int defaultIndex = Math.floorMod(createdCount.getAndIncrement(), schedulers.size());
-    return new ReaderEndpoint(address, options, schedulers, defaultIndex);
+    return new ReaderEndpoint(key.address(), key.incarnation(), options, schedulers, defaultIndex);
   }
 
   /** Closes all connections asynchronously. Calls in flight and later calls fail. */

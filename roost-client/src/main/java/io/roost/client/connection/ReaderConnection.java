@@ -76,7 +76,7 @@ final class ReaderConnection {
       socket = new FrameSocket(this);
       socket.open();
       roundTripTicks = UNMEASURED;
-      sendControlRequest(Requests.createHello(endpoint.options.token()));
+      sendControlRequest(Requests.createHello(endpoint.options.token(), endpoint.incarnation));
     } else if (!socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }

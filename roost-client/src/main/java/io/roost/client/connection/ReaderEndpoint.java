@@ -19,6 +19,7 @@ public final class ReaderEndpoint {
   private static final int MAX_PROBE_DELAY_MILLIS = 500;
 
   final ConnectionOptions options;
+  final long incarnation;
 
   private final HostPort address;
   private final ReaderConnection[] connections;
@@ -31,10 +32,12 @@ public final class ReaderEndpoint {
 
   ReaderEndpoint(
       HostPort address,
+      long incarnation,
       ConnectionOptions options,
       List<ConnectionScheduler> schedulers,
       int defaultConnectionIndex) {
     this.address = address;
+    this.incarnation = incarnation;
     this.options = options;
     this.defaultConnectionIndex = defaultConnectionIndex;
     this.connections =

@@ -11,7 +11,7 @@ public final class Frames {
   /** The first byte of every frame. It starts no HTTP, RESP or TLS message. */
   public static final byte MAGIC = (byte) 0xB7;
 
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
   public static final int HEADER_LENGTH = 16;
   public static final int MAX_RANGE_COUNT = 1 << 16;
 

@@ -41,6 +41,7 @@ public final class ReplyWriter {
     for (Member member : members) {
       Frames.writeString(output, member.id());
       Frames.writeString(output, member.address().toString());
+      output.writeLongLE(member.incarnation());
     }
     Frames.endFrame(output, frameOffset);
   }

@@ -6,9 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
+import io.roost.protocol.Member;
+import io.roost.protocol.RoostException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,10 +61,18 @@ public final class RequestFrame {
       case COUNT -> validateQuery(Frames.RANGE_LENGTH, 0, Frames.MAX_RANGE_COUNT);
       case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
-      case HELLO ->
-          Arguments.checkRange("protocol version", readShortField(), 1, Frames.PROTOCOL_VERSION);
+      case HELLO -> validateHello();
       case PING, CANCEL, MEMBER_LIST, STATUS, PEER_MESSAGE -> {}
       case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
+    }
+  }
+
+  private void validateHello() {
+    Arguments.checkRange(
+        "protocol version", readShortField(), Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION);
+    bodyOffset += Long.BYTES;
+    if (bodyOffset > endOffset) {
+      throw createTruncationError();
     }
   }
 
@@ -189,6 +200,16 @@ public final class RequestFrame {
   /** Returns the unvalidated byte limit of PAGE. */
   public int getMaxBytes() {
     return buffer.getIntLE(bodyOffset + Frames.RANGE_LENGTH + Integer.BYTES);
+  }
+
+  /** Throws {@code reader_unavailable} if HELLO is meant for another process than {@code self}. */
+  public void checkIncarnation(Member self) {
+    long expected = buffer.getLongLE(bodyOffset - Long.BYTES);
+    if (expected != Member.ANY_INCARNATION && expected != self.incarnation()) {
+      throw new RoostException(
+          ErrorCode.READER_UNAVAILABLE,
+          "reader incarnation %016x no longer listens at this address".formatted(expected));
+    }
   }
 
   /** Returns the token of HELLO, which is empty if the caller has none. */

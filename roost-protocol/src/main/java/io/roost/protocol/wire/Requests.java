@@ -34,9 +34,18 @@ public final class Requests {
 
   /** Returns the first request of a connection. An empty {@code token} means none. */
   public static Request<Boolean> createHello(String token) {
+    return createHello(token, Member.ANY_INCARNATION);
+  }
+
+  /** As above. A reader of another {@code incarnation} refuses the connection. */
+  public static Request<Boolean> createHello(String token, long incarnation) {
     return new ControlRequest<>(
         FrameType.HELLO,
-        output -> output.writeShortLE(Frames.PROTOCOL_VERSION).writeCharSequence(token, UTF_8),
+        output ->
+            output
+                .writeShortLE(Frames.PROTOCOL_VERSION)
+                .writeLongLE(incarnation)
+                .writeCharSequence(token, UTF_8),
         payload -> true);
   }
 
@@ -160,7 +169,8 @@ public final class Requests {
   }
 
   private static Member readMember(ByteBuf input) {
-    return new Member(Frames.readString(input), HostPort.parse(Frames.readString(input)));
+    return new Member(
+        Frames.readString(input), HostPort.parse(Frames.readString(input)), input.readLongLE());
   }
 
   private static <T> List<T> readList(ByteBuf payload, Function<ByteBuf, T> elementDecoder) {

@@ -12,6 +12,7 @@ import io.roost.query.cache.WarmHint;
 import io.roost.query.check.PeerRouter;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.store.ObjectStore;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -61,8 +62,9 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
    * @param self an id that survives restarts, such as the advertised address, and that address
    */
   public Cluster(Member self, ObjectStore store, ConnectionPool pool) {
-    this.self = self;
-    this.membership = new Membership(self, pool, this::onViewChange);
+    this.self =
+        new Member(self.id(), self.address(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    this.membership = new Membership(this.self, pool, this::onViewChange);
     this.registry = new MemberRegistry(store, membership.getRegistration(), System::nanoTime);
     this.discovery = new Discovery(membership, registry);
   }
@@ -120,7 +122,7 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
     } else {
       var _ =
           membership.sendMessage(
-              owner.endpoint().getAddress(),
+              owner.endpoint(),
               PeerMessage.Type.READ_AHEAD,
               List.of(hint),
               Discovery.STATUS_TIMEOUT);

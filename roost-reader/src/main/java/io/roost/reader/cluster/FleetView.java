@@ -29,7 +29,7 @@ final class FleetView implements PeerRouter {
     readers = new RemoteReader[members.size()];
     for (int i = 0; i < readers.length; i++) {
       if (i != selfIndex) {
-        readers[i] = new RemoteReader(pool.getEndpoint(current.getMember(i).address()));
+        readers[i] = new RemoteReader(pool.getEndpoint(current.getMember(i)));
       }
     }
   }

@@ -51,7 +51,11 @@ final class Handover {
       if (!member.address().equals(membership.getRegistration().address())) {
         transfers.add(
             membership
-                .sendMessage(member.address(), PeerMessage.Type.PULL_HINTS, List.of(), PULL_TIMEOUT)
+                .sendMessage(
+                    membership.getEndpoint(member),
+                    PeerMessage.Type.PULL_HINTS,
+                    List.of(),
+                    PULL_TIMEOUT)
                 .thenAcceptAsync(reply -> applyHints(reply.hints()), Thread::startVirtualThread));
       }
     }
@@ -62,9 +66,13 @@ final class Handover {
   List<CompletableFuture<?>> pushHints() {
     List<CompletableFuture<?>> transfers = new ArrayList<>();
     exportHintsBySuccessor()
-        .forEach((address, hints) ->
+        .forEach((successor, hints) ->
             transfers.add(
-                membership.sendMessage(address, PeerMessage.Type.HAND_OVER, hints, WARM_TIMEOUT)));
+                membership.sendMessage(
+                    membership.getEndpoint(successor),
+                    PeerMessage.Type.HAND_OVER,
+                    hints,
+                    WARM_TIMEOUT)));
     return transfers;
   }
 
@@ -83,12 +91,13 @@ final class Handover {
     int peerCount = membership.getView().getPlacement().getMemberCount() - 1;
     if (membership.getState() == MemberState.ACTIVE && peerCount > 0) {
       exportHintsBySuccessor()
-          .forEach((address, hints) -> {
+          .forEach((successor, hints) -> {
             byte[] payload =
                 membership
                     .createMessage(PeerMessage.Type.STANDBY, hints)
                     .encode(StandbyHints.MAX_TOTAL_BYTES / peerCount);
-            transfers.add(membership.sendPayload(address, payload, PULL_TIMEOUT));
+            transfers.add(
+                membership.sendPayload(membership.getEndpoint(successor), payload, PULL_TIMEOUT));
           });
     }
     return transfers;
@@ -127,7 +136,7 @@ final class Handover {
   }
 
   /** Describes what is cached in this reader's slots, by the reader that would inherit them. */
-  private Map<HostPort, List<WarmHint>> exportHintsBySuccessor() {
+  private Map<Member, List<WarmHint>> exportHintsBySuccessor() {
     FleetView view = membership.refreshView();
     HostPort selfAddress = membership.getRegistration().address();
     Placement successors =
@@ -139,8 +148,7 @@ final class Handover {
         ? Map.of()
         : cache.exportHints(view::ownsSlotNow).stream()
             .collect(
-                groupingBy(
-                    hint -> successors.getMember(successors.getOwnerIndex(hint.slot())).address()));
+                groupingBy(hint -> successors.getMember(successors.getOwnerIndex(hint.slot()))));
   }
 
   /** Describes what is cached in the slots that {@code joiner} will take from this reader. */

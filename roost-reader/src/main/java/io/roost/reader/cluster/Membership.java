@@ -3,11 +3,11 @@ package io.roost.reader.cluster;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.ReaderEndpoint;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.wire.Requests;
 import io.roost.query.cache.WarmHint;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>A peer is a member if it registered in the store, has said that it owns slots, and has not
  * been unresponsive for {@link #REMOVAL_TICK_COUNT} ticks. No reader judges for another, so one
  * that is cut off cannot evict healthy readers. Opinions may differ: that costs cache hits, never
- * correctness. Only registered incarnations count, so a reader of another bucket that reuses a
- * member's address does not become a member.
+ * correctness. Only registered incarnations count, and every connection names one, so a reader of
+ * another bucket that reuses a member's address answers nothing.
  */
 final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
@@ -62,7 +62,7 @@ final class Membership {
 
   Membership(Member self, ConnectionPool pool, Runnable viewListener) {
     this.self = self;
-    this.registration = new Registration(self.address(), new SecureRandom().nextLong());
+    this.registration = Registration.of(self);
     this.pool = pool;
     this.viewListener = viewListener;
     this.view = new FleetView(self, List.of(self), List.of(self), pool);
@@ -113,7 +113,7 @@ final class Membership {
                 !registered.contains(peer.registration)
                     && (peer.state == MemberState.LEFT || peer.isLost()));
     refreshView();
-    pool.retainEndpoints(listPeers().stream().map(Registration::address).collect(toSet()));
+    pool.retainEndpoints(listPeers().stream().map(this::getEndpoint).collect(toSet()));
   }
 
   /** Records the state of a message's sender, unless it is not registered. */
@@ -129,7 +129,7 @@ final class Membership {
   synchronized void runTick() {
     for (PeerStatus peer : peers.values()) {
       if (peer.state != MemberState.LEFT && !peer.isLost()) {
-        boolean isResponsive = pool.getEndpoint(peer.registration.address()).isResponsive();
+        boolean isResponsive = getEndpoint(peer.registration).isResponsive();
         peer.unresponsiveTickCount = isResponsive ? 0 : peer.unresponsiveTickCount + 1;
         isViewStale |= peer.isLost();
       }
@@ -166,13 +166,13 @@ final class Membership {
 
   /** Sends a message, and records the state that the reply carries. */
   CompletableFuture<PeerMessage> sendMessage(
-      HostPort address, PeerMessage.Type type, List<WarmHint> hints, Duration timeout) {
-    return sendPayload(address, createMessage(type, hints).encode(), timeout);
+      ReaderEndpoint peer, PeerMessage.Type type, List<WarmHint> hints, Duration timeout) {
+    return sendPayload(peer, createMessage(type, hints).encode(), timeout);
   }
 
-  CompletableFuture<PeerMessage> sendPayload(HostPort address, byte[] payload, Duration timeout) {
-    return pool.getEndpoint(address)
-        .send(Requests.createPeerMessage(payload), timeout)
+  CompletableFuture<PeerMessage> sendPayload(
+      ReaderEndpoint peer, byte[] payload, Duration timeout) {
+    return peer.send(Requests.createPeerMessage(payload), timeout)
         .thenApply(bytes -> {
           PeerMessage reply = PeerMessage.decode(bytes);
           recordSender(reply);
@@ -180,23 +180,25 @@ final class Membership {
         });
   }
 
-  /** Exchanges states with {@code peer}. It has ended if another process answers in its place. */
+  /** Exchanges states with {@code peer}. A reply makes a lost peer a member again. */
   CompletableFuture<Void> exchangeStatus(Registration peer, Duration timeout) {
-    return sendMessage(peer.address(), PeerMessage.Type.STATUS, List.of(), timeout)
-        .thenAccept(reply -> recordResponder(peer, reply.sender()));
+    return sendMessage(getEndpoint(peer), PeerMessage.Type.STATUS, List.of(), timeout)
+        .thenRun(() -> recordReply(peer));
   }
 
-  /** A lost peer returns only on its own reply, because any process may answer a ping. */
-  private synchronized void recordResponder(Registration expected, Registration responder) {
-    PeerStatus peer = peers.get(expected);
-    if (peer == null) {
-      return;
-    }
-    if (responder.equals(expected)) {
+  ReaderEndpoint getEndpoint(Member peer) {
+    return pool.getEndpoint(peer);
+  }
+
+  private ReaderEndpoint getEndpoint(Registration peer) {
+    return pool.getEndpoint(peer.address(), peer.incarnation());
+  }
+
+  private synchronized void recordReply(Registration responder) {
+    PeerStatus peer = peers.get(responder);
+    if (peer != null) {
       isViewStale |= peer.isLost();
       peer.unresponsiveTickCount = 0;
-    } else {
-      advancePeer(peer, MemberState.LEFT);
     }
   }
 
@@ -211,15 +213,25 @@ final class Membership {
    * members, which routing skips anyway, lest its list draw every client to itself.
    */
   private List<PeerStatus> selectOwners() {
-    List<PeerStatus> owners =
-        peers.values().stream().filter(peer -> peer.state.ownsSlots()).toList();
+    // A restarted reader replaces its predecessor, which may not have been found lost yet.
+    Map<HostPort, PeerStatus> ownerByAddress = new LinkedHashMap<>();
+    for (PeerStatus peer : peers.values()) {
+      if (peer.state.ownsSlots()) {
+        ownerByAddress.merge(
+            peer.registration.address(),
+            peer,
+            (earlier, later) -> later.isLost() ? earlier : later);
+      }
+    }
+    List<PeerStatus> owners = List.copyOf(ownerByAddress.values());
     List<PeerStatus> reachable = owners.stream().filter(peer -> !peer.isLost()).toList();
     return 2 * (reachable.size() + 1) < owners.size() + 1 ? owners : reachable;
   }
 
   private List<Member> toMembers(Stream<PeerStatus> selectedPeers, boolean includesSelf) {
     return Stream.concat(
-            selectedPeers.map(peer -> new Member(peer.id, peer.registration.address())),
+            selectedPeers.map(peer ->
+                new Member(peer.id, peer.registration.address(), peer.registration.incarnation())),
             includesSelf ? Stream.of(self) : Stream.<Member>empty())
         .distinct()
         .sorted(

@@ -41,7 +41,7 @@ record PeerMessage(
   }
 
   Member getSenderMember() {
-    return new Member(senderId, sender.address());
+    return new Member(senderId, sender.address(), sender.incarnation());
   }
 
   /** Encodes the message with as many of its first hints as fit one frame. */

@@ -1,6 +1,7 @@
 package io.roost.reader.cluster;
 
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -17,6 +18,10 @@ record Registration(HostPort address, long incarnation) {
   static final String PREFIX = "members/v1/";
 
   private static final Pattern KEY_SYNTAX = Pattern.compile(PREFIX + "(.+)-([0-9a-f]{16})");
+
+  static Registration of(Member member) {
+    return new Registration(member.address(), member.incarnation());
+  }
 
   static Optional<Registration> parseKey(String key) {
     Matcher matcher = KEY_SYNTAX.matcher(key);

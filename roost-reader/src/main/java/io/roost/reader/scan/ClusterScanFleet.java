@@ -27,13 +27,13 @@ public record ClusterScanFleet(Cluster cluster, ConnectionPool pool) implements 
 
   @Override
   public boolean isAvailable(Member peer) {
-    return pool.getEndpoint(peer.address()).isResponsive();
+    return pool.getEndpoint(peer).isResponsive();
   }
 
   @Override
   public CompletableFuture<long[]> countRanges(Member peer, ScanQuery query, List<IdRange> ranges) {
     var peerQuery = Query.forPeer(query.expression().getText(), query.getVersionNumbers());
-    var reply = pool.getEndpoint(peer.address()).send(Requests.createCount(peerQuery, ranges));
+    var reply = pool.getEndpoint(peer).send(Requests.createCount(peerQuery, ranges));
     CompletableFuture<long[]> counts = reply.thenApply(Reply::getValue);
     var _ = counts.whenComplete((_, _) -> reply.cancel(false));
     return counts;

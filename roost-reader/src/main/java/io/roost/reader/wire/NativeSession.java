@@ -80,6 +80,7 @@ final class NativeSession implements Session {
           ErrorCode.UNAUTHENTICATED, "The first frame must be HELLO, got " + frame.getType());
     }
     frame.validatePayload();
+    frame.checkIncarnation(services.cluster().getSelf());
     if (!services.token().accepts(frame.getToken())) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }

@@ -63,7 +63,9 @@ class ClusterTest {
 
     startNode("c", third.getPort(), store);
     waitForMembers(first, "a", "b", "c");
-    assertThat(first.cluster.getPlacement().getMemberListHash()).isEqualTo(memberListHash);
+    assertThat(first.cluster.getPlacement().getMemberListHash())
+        .as("the hash tells clients of the new incarnation")
+        .isNotEqualTo(memberListHash);
     assertAllAnswers(first);
   }
 

@@ -130,6 +130,10 @@ final class TestNode implements AutoCloseable {
         int requestId = frame.getRequestId();
         switch (frame.getType()) {
           case CANCEL -> {}
+          case HELLO -> {
+            frame.checkIncarnation(cluster.getSelf());
+            sendReply(context, CompletableFuture.completedFuture(requestId), replies::writeEmpty);
+          }
           case PEER_MESSAGE ->
               sendReply(
                   context,
@@ -149,6 +153,11 @@ final class TestNode implements AutoCloseable {
               sendReply(context, CompletableFuture.completedFuture(requestId), replies::writeEmpty);
         }
       }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      var _ = context.close();
     }
 
     private <T> void sendReply(
