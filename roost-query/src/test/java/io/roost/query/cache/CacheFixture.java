@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -34,6 +35,12 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
   long readBytes;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int openBufferCount;
+
+  /** Runs the completion of each read. */
+  Executor readExecutor = tasks::add;
+
+  /** The error with which reads complete, or null. */
+  ErrorCode readError;
 
   CacheFixture(long dataBytes, long metadataBytes) {
     cache =
@@ -114,6 +121,9 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
     MemorySegment bytes = MemorySegment.ofArray(objects.get(objectKey)).asSlice(offset, length);
     return CompletableFuture.supplyAsync(
         () -> {
+          if (readError != null) {
+            throw new RoostException(readError, "injected failure");
+          }
           try {
             verifier.accept(bytes);
           } catch (CorruptDataException failure) {
@@ -132,7 +142,7 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
             }
           };
         },
-        tasks::add);
+        readExecutor);
   }
 
   @Override
