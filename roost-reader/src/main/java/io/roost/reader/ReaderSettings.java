@@ -8,7 +8,9 @@ import io.roost.protocol.Member;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.net.Listener;
 import io.roost.server.AccessToken;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +42,6 @@ public record ReaderSettings(
   InetSocketAddress resolveListenAddress() {
     InetSocketAddress address = listenAddress.toSocketAddress();
     createToken().validateListenAddress(address);
-    if (advertisedAddress == null && address.getAddress().isAnyLocalAddress()) {
-      throw Arguments.createError(
-          "--listen " + listenAddress + " needs --advertise HOST:PORT, the address for peers");
-    }
     return address;
   }
 
@@ -51,8 +49,23 @@ public record ReaderSettings(
     HostPort address =
         advertisedAddress != null
             ? advertisedAddress
-            : new HostPort(listenAddress.host(), boundPort);
+            : new HostPort(selectAdvertisedHost(), boundPort);
     return new Member(memberId != null ? memberId : address.toString(), address);
+  }
+
+  private String selectAdvertisedHost() {
+    if (!resolveListenAddress().getAddress().isAnyLocalAddress()) {
+      return listenAddress.host();
+    }
+    try {
+      InetAddress local = InetAddress.getLocalHost();
+      // Debian maps the host name to a loopback address, but peers resolve it to the real one.
+      return local.isLoopbackAddress() ? local.getHostName() : local.getHostAddress();
+    } catch (UnknownHostException failure) {
+      throw Arguments.createError(
+          "--listen %s needs --advertise HOST:PORT, because this host's name has no address: %s"
+              .formatted(listenAddress, failure.getMessage()));
+    }
   }
 
   /** Connections may retain half of the network memory. Peers and the allocator need the rest. */

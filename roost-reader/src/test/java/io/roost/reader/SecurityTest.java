@@ -2,6 +2,7 @@ package io.roost.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
@@ -13,6 +14,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.server.ServerTls;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,8 +60,27 @@ class SecurityTest {
   void validatesWildcardAddressBeforeBinding() {
     assertThatThrownBy(() -> createWildcardSettings("").resolveListenAddress())
         .hasMessageContaining("a token is required");
-    assertThatThrownBy(() -> createWildcardSettings(TOKEN).resolveListenAddress())
-        .hasMessageContaining("--advertise");
+  }
+
+  @Test
+  void advertisesHostAddressInPlaceOfWildcard() throws Exception {
+    assumeThatCode(InetAddress::getLocalHost).doesNotThrowAnyException();
+    InetAddress local = InetAddress.getLocalHost();
+    assertThat(createWildcardSettings(TOKEN).createMember(7400).address())
+        .isIn(new HostPort(local.getHostAddress(), 7400), new HostPort(local.getHostName(), 7400));
+  }
+
+  @Test
+  void refusesKeyOfAnotherCertificate(@TempDir Path directory) throws Exception {
+    var builder = new CertificateBuilder().subject("CN=reader").setIsCertificateAuthority(true);
+    Path certificate =
+        Files.writeString(
+            directory.resolve("certificate.pem"), builder.buildSelfSigned().getCertificatePEM());
+    Path key =
+        Files.writeString(
+            directory.resolve("key.pem"), builder.buildSelfSigned().getPrivateKeyPEM());
+    assertThatThrownBy(() -> ServerTls.loadContext(certificate, key))
+        .hasMessageContaining("does not match");
   }
 
   private static ReaderSettings createWildcardSettings(String token) {
@@ -101,7 +122,9 @@ class SecurityTest {
       }
       var plain =
           RoostClient.builder(address).setToken(TOKEN).setConnectTimeout(Duration.ofMillis(500));
-      assertThatThrownBy(plain::connect).isInstanceOf(RoostException.class);
+      assertThatThrownBy(plain::connect)
+          .isInstanceOf(RoostException.class)
+          .hasMessageContaining("TLS");
     }
   }
 }

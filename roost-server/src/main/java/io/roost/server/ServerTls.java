@@ -1,31 +1,77 @@
 package io.roost.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import javax.net.ssl.SSLException;
+import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.KeyFactory;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Loads the TLS identity of a service. */
 public final class ServerTls {
   private static final int SESSION_CACHE_SIZE = 256;
+  private static final Map<String, String> SIGNATURE_BY_KEY_ALGORITHM =
+      Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "EdDSA", "EdDSA");
 
   private ServerTls() {}
 
   /** Loads a PEM certificate chain and its unencrypted PKCS#8 PEM private key. */
   public static SslContext loadContext(Path certificateChain, Path privateKey) {
     try {
-      return SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
-          .protocols("TLSv1.3", "TLSv1.2")
-          .sessionCacheSize(SESSION_CACHE_SIZE)
-          .build();
-    } catch (SSLException | IllegalArgumentException failure) {
+      var builder = SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile());
+      verifyKeyPair(certificateChain, privateKey);
+      return builder.protocols("TLSv1.3", "TLSv1.2").sessionCacheSize(SESSION_CACHE_SIZE).build();
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
           "Cannot load the PEM certificate %s with the PKCS#8 key %s: %s"
               .formatted(certificateChain, privateKey, failure.getMessage()),
           failure);
     }
+  }
+
+  /** Netty accepts the key of another certificate, with which every handshake then fails. */
+  private static void verifyKeyPair(Path certificateChain, Path privateKey)
+      throws IOException, GeneralSecurityException {
+    var certificate = new ByteArrayInputStream(readPemBlock(certificateChain, "CERTIFICATE"));
+    PublicKey publicKey =
+        CertificateFactory.getInstance("X.509").generateCertificate(certificate).getPublicKey();
+    String signatureAlgorithm = SIGNATURE_BY_KEY_ALGORITHM.get(publicKey.getAlgorithm());
+    if (signatureAlgorithm == null) {
+      return;
+    }
+    var encodedKey = new PKCS8EncodedKeySpec(readPemBlock(privateKey, "PRIVATE KEY"));
+    Signature signature = Signature.getInstance(signatureAlgorithm);
+    signature.initSign(
+        KeyFactory.getInstance(publicKey.getAlgorithm()).generatePrivate(encodedKey));
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(publicKey);
+    if (!signature.verify(signatureBytes)) {
+      throw new KeyException("the key does not match the first certificate");
+    }
+  }
+
+  private static byte[] readPemBlock(Path file, String label) throws IOException {
+    Matcher block =
+        Pattern.compile("BEGIN " + label + "-+([^-]+)").matcher(Files.readString(file, ISO_8859_1));
+    if (!block.find()) {
+      throw new IOException(file + " has no 'BEGIN " + label + "' line");
+    }
+    return Base64.getMimeDecoder().decode(block.group(1));
   }
 }

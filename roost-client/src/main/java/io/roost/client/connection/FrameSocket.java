@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -37,6 +38,7 @@ final class FrameSocket extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private @Nullable ByteBuf output;
   private boolean isConnected;
+  private boolean hasInput;
   private boolean isClosed;
 
   FrameSocket(ReaderConnection connection) {
@@ -122,6 +124,7 @@ final class FrameSocket extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
+    hasInput = true;
     while (!isClosed) {
       connection.recordInput();
       int frameLength = Frames.getFrameLength(input, Frames.MAX_REPLY_PAYLOAD_LENGTH);
@@ -140,7 +143,9 @@ final class FrameSocket extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     if (!isClosed) {
-      connection.fail(new UnreachableException(address, "closed the connection", null));
+      boolean mayRequireTls = !hasInput && connection.endpoint.options.tlsContext() == null;
+      String hint = mayRequireTls ? " before its first reply; it may require TLS" : "";
+      connection.fail(new UnreachableException(address, "closed the connection" + hint, null));
     }
     super.channelInactive(context);
   }
@@ -153,8 +158,11 @@ final class FrameSocket extends ByteToMessageDecoder {
 
   void reportFailure(Throwable failure) {
     if (!isClosed) {
-      connection.fail(
-          new UnreachableException(address, "is unreachable: " + failure.getMessage(), failure));
+      String problem =
+          failure instanceof NotSslRecordException
+              ? "does not use TLS"
+              : "is unreachable: " + failure.getMessage();
+      connection.fail(new UnreachableException(address, problem, failure));
     }
   }
 
