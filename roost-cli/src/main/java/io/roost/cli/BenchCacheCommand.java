@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     description =
-        "Simulates the fleet's cache policy on a workload, in virtual time, and prints miss ratios.",
+        "Simulate the fleet's cache policy on a workload, in virtual time, and print miss ratios.",
     sortOptions = false,
     abbreviateSynopsis = true)
 final class BenchCacheCommand implements Runnable {

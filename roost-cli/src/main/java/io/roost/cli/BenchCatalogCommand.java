@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 /** Runs {@link CatalogBenchmark} in a temporary directory. */
 @Command(
     description =
-        "Measures the start-up time, memory and idle store requests of readers on a generated catalog.")
+        "Measure the start-up time, memory and idle store requests of readers on a generated catalog.")
 final class BenchCatalogCommand implements Callable<Integer> {
   @Option(
       names = "--segments",

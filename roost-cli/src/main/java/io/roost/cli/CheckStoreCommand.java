@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 /** {@code roost check-store}. */
 @Command(
     name = "check-store",
-    description = "Tests that the store is consistent and that its conditional writes are atomic.")
+    description = "Test that the store is consistent and that its conditional writes are atomic.")
 final class CheckStoreCommand implements Callable<Integer> {
   @Mixin private StoreOptions storeOptions = new StoreOptions();
 

@@ -16,10 +16,10 @@ final class ContainsCommand extends QueryCommand<boolean[]> {
   private List<String> ids = List.of();
 
   @Override
-  Function<RoostClient, QueryResult<boolean[]>> prepareQuery() {
+  Function<RoostClient, QueryResult<boolean[]>> prepareQuery(String query) {
     Ids.checkBatchSize(ids.size());
     long[] parsedIds = ids.stream().mapToLong(id -> parseId("ID", id)).toArray();
-    return client -> client.containsEach(expression, parsedIds);
+    return client -> client.containsEach(query, parsedIds);
   }
 
   @Override

@@ -14,9 +14,9 @@ final class CountCommand extends QueryCommand<Long> {
   @Mixin private final RangeOptions rangeOptions = new RangeOptions();
 
   @Override
-  Function<RoostClient, QueryResult<Long>> prepareQuery() {
+  Function<RoostClient, QueryResult<Long>> prepareQuery(String query) {
     IdRange range = rangeOptions.getRange();
-    return client -> client.count(expression, range);
+    return client -> client.count(query, range);
   }
 
   @Override

@@ -58,6 +58,7 @@ final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Arguments.checkRange("--readers", readerCount, 1, MAX_READER_COUNT);
+    ReaderCommand.parseSize("--memory-limit", memoryLimit);
     if (firstReaderPort != LocalCluster.ANY_PORT) {
       Arguments.checkRange("--port", firstReaderPort, 1 - STORE_PORT_OFFSET, 65_536 - readerCount);
     }

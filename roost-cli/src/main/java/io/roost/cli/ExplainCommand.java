@@ -15,9 +15,9 @@ final class ExplainCommand extends QueryCommand<Explanation> {
   private String id = "";
 
   @Override
-  Function<RoostClient, QueryResult<Explanation>> prepareQuery() {
+  Function<RoostClient, QueryResult<Explanation>> prepareQuery(String query) {
     long parsedId = parseId("ID", id);
-    return client -> client.explain(expression, parsedId);
+    return client -> client.explain(query, parsedId);
   }
 
   @Override
@@ -33,7 +33,7 @@ final class ExplainCommand extends QueryCommand<Explanation> {
   @Override
   void writeJsonProperties(Explanation explanation, JsonGenerator json) {
     json.writeBooleanProperty("member", explanation.isMember());
-    json.writeObjectPropertyStart("segments");
+    json.writeObjectPropertyStart("operands");
     explanation.membershipBySegment().forEach(json::writeBooleanProperty);
     json.writeEndObject();
   }

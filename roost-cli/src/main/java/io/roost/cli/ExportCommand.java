@@ -4,12 +4,9 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
-import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -21,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
@@ -40,6 +38,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class ExportCommand implements Callable<Integer> {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int READ_TIMEOUT_MILLIS = 300_000;
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   enum Format {
     TEXT,
@@ -65,19 +65,16 @@ final class ExportCommand implements Callable<Integer> {
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     String target = createRequestTarget();
     if (outputFile != null) {
       validateOutputFile(outputFile.toAbsolutePath());
     }
-    HttpURLConnection connection = connectToAnyReader(target);
-    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-      throw readError(connection);
-    }
+    HttpURLConnection connection = startExport(target);
     try (InputStream body = connection.getInputStream()) {
       if (outputFile == null) {
         // System.out would hide a full disk or a closed pipe.
-        body.transferTo(new FileOutputStream(FileDescriptor.out));
+        body.transferTo(StandardOutput.STREAM);
       } else {
         replaceFile(body, outputFile);
       }
@@ -89,13 +86,13 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private String createRequestTarget() {
-    Expression.parse(expression);
+    String query = QueryCommand.requireFirstVersions(expression);
     IdRange range = rangeOptions.getRange();
     boolean hasRoaringExtension = outputFile != null && outputFile.toString().endsWith(".roaring");
     Format chosen = format != null ? format : hasRoaringExtension ? Format.ROARING : Format.TEXT;
     return "/v1/export?q=%s&format=%s&from=%s&to=%s"
         .formatted(
-            URLEncoder.encode(expression, StandardCharsets.UTF_8),
+            URLEncoder.encode(query, StandardCharsets.UTF_8),
             chosen.name().toLowerCase(Locale.ROOT),
             range.from(),
             range.to());
@@ -113,19 +110,50 @@ final class ExportCommand implements Callable<Integer> {
     }
   }
 
+  /** Retries refusals for as long as the Java client does for the other queries. */
+  private HttpURLConnection startExport(String target) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return connectToAnyReader(target);
+      } catch (RoostException error) {
+        if (!isTransientRefusal(error) || System.nanoTime() - deadlineNanos > 0) {
+          throw error;
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private static boolean isTransientRefusal(RoostException error) {
+    return error.getCode() == ErrorCode.OVERLOADED
+        || error.getCode() == ErrorCode.STORE_UNAVAILABLE;
+  }
+
+  /** Returns the connection to the first reader that accepts the export. */
   private HttpURLConnection connectToAnyReader(String target) {
     IOException lastFailure = null;
+    RoostException lastRefusal = null;
     for (HostPort reader : clientOptions.getReaders()) {
       try {
-        return sendRequest(reader, target);
+        HttpURLConnection connection = sendRequest(reader, target);
+        if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+          return connection;
+        }
+        lastRefusal = readError(connection);
+        if (!isTransientRefusal(lastRefusal)) {
+          break;
+        }
       } catch (IOException failure) {
         lastFailure = failure;
       }
     }
-    throw new RoostException(
-        ErrorCode.READER_UNAVAILABLE,
-        "no reader of " + clientOptions.getReaders() + " replied: " + lastFailure,
-        lastFailure);
+    throw lastRefusal != null
+        ? lastRefusal
+        : new RoostException(
+            ErrorCode.READER_UNAVAILABLE,
+            "no reader of " + clientOptions.getReaders() + " replied: " + lastFailure,
+            lastFailure);
   }
 
   private HttpURLConnection sendRequest(HostPort reader, String target) throws IOException {

@@ -1,12 +1,18 @@
 package io.roost.cli;
 
+import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
@@ -52,13 +58,25 @@ public final class Main {
           "bench-catalog",
           "bench-scan",
           "bench-overload",
-          "simulate-cache",
           "fault-test");
+
+  /** Their exit code tells whether a version was published, even if their output is lost. */
+  private static final List<String> PUBLISHING_COMMAND_NAMES =
+      List.of("publish", "publish-all", "rollback", "delete");
 
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    System.setOut(new PrintStream(StandardOutput.STREAM, true, System.out.charset()));
+    int exitCode = createCommandLine(arguments).execute(arguments);
+    IOException outputFailure = StandardOutput.STREAM.getFailure();
+    if (exitCode == 0 && outputFailure != null) {
+      if (!StandardOutput.STREAM.isPipeClosed()) {
+        System.err.println("roost: cannot write to standard output: " + outputFailure.getMessage());
+      }
+      exitCode = PUBLISHING_COMMAND_NAMES.contains(arguments[0]) ? 0 : 1;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns a command line that can execute {@code arguments} and maps errors to exit codes. */
@@ -66,7 +84,10 @@ public final class Main {
     var commandLine = new CommandLine(new Main());
     boolean isKnown = arguments.length > 0 && COMMAND_NAMES.contains(arguments[0]);
     for (String name : isKnown ? List.of(arguments[0]) : COMMAND_NAMES) {
-      addSubcommand(commandLine, name);
+      commandLine.addSubcommand(name, loadCommandClass(name));
+    }
+    if (!isKnown) {
+      commandLine.addSubcommand(new HelpCommand());
     }
     return commandLine
         .registerConverter(HostPort.class, Main::parseAddress)
@@ -76,15 +97,12 @@ public final class Main {
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }
 
-  private static void addSubcommand(CommandLine parent, String name) {
+  private static Class<?> loadCommandClass(String name) {
     String className =
         Arrays.stream(name.split("-"))
             .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
             .collect(Collectors.joining("", "io.roost.cli.", "Command"));
-    Class<?> commandClass = Class.forName(Main.class.getModule(), className);
-    if (commandClass != null) {
-      parent.addSubcommand(name, commandClass);
-    }
+    return Objects.requireNonNull(Class.forName(Main.class.getModule(), className), className);
   }
 
   private static HostPort parseAddress(String text) {
@@ -97,7 +115,7 @@ public final class Main {
 
   private static int reportUsageError(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
-    command.getErr().println("roost: " + failure.getMessage());
+    command.getErr().println("roost: " + describeUsageError(failure));
     if (command.getParent() == null) {
       command.usage(command.getErr());
     }
@@ -106,9 +124,38 @@ public final class Main {
     return 2;
   }
 
+  /** Omits the value of an unknown option, which may be a misspelt {@code --token}. */
+  private static String describeUsageError(ParameterException failure) {
+    if (failure instanceof UnmatchedArgumentException unmatched) {
+      for (String argument : unmatched.getUnmatched()) {
+        if (argument.startsWith("--")) {
+          return "Unknown option: " + Arguments.quoteValue(argument.split("=", 2)[0]);
+        }
+      }
+      Object command = failure.getCommandLine().getCommand();
+      if (command instanceof QueryCommand || command instanceof ExportCommand) {
+        return failure.getMessage() + ". Quote EXPR if it has spaces.";
+      }
+    }
+    return String.valueOf(failure.getMessage());
+  }
+
+  /** Omits the class name of the exceptions that Roost throws with a complete message. */
+  private static String describeFailure(Exception failure, RoostException error) {
+    boolean hasCompleteMessage =
+        failure.getMessage() != null
+            && List.of(IOException.class, UncheckedIOException.class, IllegalStateException.class)
+                .contains(failure.getClass());
+    return hasCompleteMessage
+        ? String.valueOf(failure.getMessage())
+        : error.getCode().getWireName() + ": " + error.getMessage();
+  }
+
   private static int reportFailure(Exception failure, CommandLine command) {
     RoostException error = RoostException.from(failure);
-    command.getErr().println("roost: " + error.getCode().getWireName() + ": " + error.getMessage());
+    if (!StandardOutput.STREAM.isPipeClosed() || !(failure instanceof IOException)) {
+      command.getErr().println("roost: " + describeFailure(failure, error));
+    }
     if (System.getenv("ROOST_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }

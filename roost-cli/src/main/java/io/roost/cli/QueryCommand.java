@@ -6,6 +6,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,7 +33,7 @@ abstract class QueryCommand<T> implements Runnable {
   @Spec private CommandSpec command;
 
   /** Validates the arguments, before any connection is made, and returns the call to make. */
-  abstract Function<RoostClient, QueryResult<T>> prepareQuery();
+  abstract Function<RoostClient, QueryResult<T>> prepareQuery(String query);
 
   abstract void printText(QueryResult<T> result, PrintWriter output);
 
@@ -42,10 +43,18 @@ abstract class QueryCommand<T> implements Runnable {
     return Integer.toUnsignedLong(Ids.parseId(parameter, text));
   }
 
+  /**
+   * Validates {@code expression} and adds {@code @>=1} to its operands. A reader then reads the
+   * pointer of a name that is not in its catalog yet, so a query can follow a first publish at
+   * once.
+   */
+  static String requireFirstVersions(String expression) {
+    return Expression.parse(expression).formatWithMinimumVersions(_ -> 1);
+  }
+
   @Override
   public final void run() {
-    Expression.parse(expression);
-    Function<RoostClient, QueryResult<T>> query = prepareQuery();
+    Function<RoostClient, QueryResult<T>> query = prepareQuery(requireFirstVersions(expression));
     PrintWriter output = command.commandLine().getOut();
     try (RoostClient client = clientOptions.connect()) {
       QueryResult<T> result = query.apply(client);
@@ -57,15 +66,21 @@ abstract class QueryCommand<T> implements Runnable {
     }
   }
 
-  /** Uses the streaming API, because starting the object mapper takes longer than the query. */
   private String formatJson(QueryResult<T> result) {
-    var text = new StringWriter();
-    try (JsonGenerator json = new JsonFactory().createGenerator(ObjectWriteContext.empty(), text)) {
-      json.writeStartObject();
+    return formatJsonObject(json -> {
       writeJsonProperties(result.getValue(), json);
       json.writeObjectPropertyStart("versions");
       result.getVersions().forEach(json::writeNumberProperty);
-      json.writeEndObject().writeEndObject();
+      json.writeEndObject();
+    });
+  }
+
+  /** Uses the streaming API, because starting the object mapper takes longer than the query. */
+  static String formatJsonObject(Consumer<JsonGenerator> propertyWriter) {
+    var text = new StringWriter();
+    try (JsonGenerator json = new JsonFactory().createGenerator(ObjectWriteContext.empty(), text)) {
+      propertyWriter.accept(json.writeStartObject());
+      json.writeEndObject();
     }
     return text.toString();
   }

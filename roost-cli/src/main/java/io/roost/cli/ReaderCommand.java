@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Serves queries over HTTP, RESP and the native protocol on one port.")
+@Command(description = "Serve queries over HTTP, RESP and the native protocol on one port.")
 final class ReaderCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderCommand.class);
 
@@ -43,7 +43,8 @@ final class ReaderCommand implements Callable<Integer> {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "The address that peers and clients connect to. Default: --listen.")
+      description =
+          "The address that peers and clients connect to. Default: --listen, with this host's address in place of a wildcard.")
   private @Nullable HostPort advertisedAddress;
 
   @Option(

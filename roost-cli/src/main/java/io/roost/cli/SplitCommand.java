@@ -22,9 +22,9 @@ final class SplitCommand extends QueryCommand<List<ResultPart>> {
   @Mixin private final RangeOptions rangeOptions = new RangeOptions();
 
   @Override
-  Function<RoostClient, QueryResult<List<ResultPart>>> prepareQuery() {
+  Function<RoostClient, QueryResult<List<ResultPart>>> prepareQuery(String query) {
     IdRange range = rangeOptions.getRange();
-    return client -> client.split(expression, range, partCount);
+    return client -> client.split(query, range, partCount);
   }
 
   @Override

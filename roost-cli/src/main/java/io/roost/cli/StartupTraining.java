@@ -1,12 +1,8 @@
 package io.roost.cli;
 
 import java.io.IOException;
-import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * The run from which {@code bin/roost} creates the JVM's ahead-of-time cache. It sends queries to a
@@ -22,10 +18,7 @@ final class StartupTraining {
       runCommand("contains", "a AND b", "1", "--token", "", "--reader", reader);
       runCommand("export", "a", "--token", "", "--reader", reader);
     }
-    try (JsonGenerator json =
-        new JsonFactory().createGenerator(ObjectWriteContext.empty(), Writer.nullWriter())) {
-      json.writeStartObject().writeNumberProperty("count", 1L).writeEndObject();
-    }
+    QueryCommand.formatJsonObject(json -> json.writeNumberProperty("count", 1L));
   }
 
   private static void runCommand(String... arguments) {

@@ -5,13 +5,18 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.ReaderStatus;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
@@ -20,19 +25,9 @@ import picocli.CommandLine.Mixin;
       "Exits with 1 if a reader does not reply."
     })
 final class StatusCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-22s %-12s %10s %10s %9s %12s %12s %12s %10s%n";
-
-  @Mixin private final ClientOptions clientOptions = new ClientOptions();
-
-  @Override
-  public Integer call() {
-    try (RoostClient client = clientOptions.connect()) {
-      List<HostPort> members = client.getReaders().stream().map(Member::address).toList();
-      // A reader that has never reached the store knows no members.
-      List<HostPort> addresses = members.isEmpty() ? clientOptions.getReaders() : members;
-      var statuses = addresses.stream().map(client::getStatusAsync).toList();
-      System.out.printf(
-          ROW_FORMAT,
+  private static final String ROW_FORMAT = "%-22s %-12s %10s %10s %9s %12s %12s %12s %10s";
+  private static final String HEADER =
+      ROW_FORMAT.formatted(
           "READER",
           "STATE",
           "UPTIME",
@@ -42,31 +37,73 @@ final class StatusCommand implements Callable<Integer> {
           "CACHE MiB",
           "CHECKS",
           "HIT RATIO");
+
+  @Option(names = "--json", description = "Print one JSON object per reader.")
+  private boolean printsJson;
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  @SuppressWarnings("NullAway.Init") // picocli sets the field.
+  @Spec
+  private CommandSpec command;
+
+  @Override
+  public Integer call() {
+    try (RoostClient client = clientOptions.connect()) {
+      List<HostPort> members = client.getReaders().stream().map(Member::address).toList();
+      // A reader that has never reached the store knows no members.
+      List<HostPort> addresses = members.isEmpty() ? clientOptions.getReaders() : members;
+      var statuses = addresses.stream().map(client::getStatusAsync).toList();
+      PrintWriter output = command.commandLine().getOut();
+      if (!printsJson) {
+        output.println(HEADER);
+      }
       boolean allReplied = true;
       for (int i = 0; i < addresses.size(); i++) {
-        allReplied &= printReader(addresses.get(i), statuses.get(i));
+        HostPort address = addresses.get(i);
+        ReaderStatus status = awaitStatus(statuses.get(i));
+        output.println(printsJson ? formatJson(address, status) : formatRow(address, status));
+        allReplied &= status != null;
       }
       return allReplied ? 0 : 1;
     }
   }
 
-  /** Prints one row, and returns whether the reader replied. */
-  private static boolean printReader(HostPort address, CompletableFuture<ReaderStatus> status) {
+  /** Returns null, after printing the cause, if the reader does not reply. */
+  private @Nullable ReaderStatus awaitStatus(CompletableFuture<ReaderStatus> status) {
     try {
-      printRow(address, status.join());
-      return true;
+      return status.join();
     } catch (CompletionException failure) {
-      System.out.printf("%-22s unreachable%n", address);
-      System.err.println("roost: " + RoostException.from(failure).getMessage());
-      return false;
+      command.commandLine().getErr().println("roost: " + RoostException.from(failure).getMessage());
+      return null;
     }
   }
 
-  private static void printRow(HostPort address, ReaderStatus status) {
+  private static String formatJson(HostPort address, @Nullable ReaderStatus status) {
+    return QueryCommand.formatJsonObject(json -> {
+      json.writeStringProperty("reader", address.toString())
+          .writeStringProperty("state", status == null ? "unreachable" : status.state());
+      if (status != null) {
+        json.writeNumberProperty("uptime_ms", status.uptimeMillis())
+            .writeNumberProperty("freshness_age_ms", status.freshnessAgeMillis())
+            .writeNumberProperty("segments", status.segmentCount())
+            .writeNumberProperty("resident_bytes", status.residentBytes())
+            .writeNumberProperty("memory_limit_bytes", status.memoryLimitBytes())
+            .writeNumberProperty("cache_used_bytes", status.cacheUsedBytes())
+            .writeNumberProperty("cache_capacity_bytes", status.cacheCapacityBytes())
+            .writeNumberProperty("checks", status.checkCount())
+            .writeNumberProperty("misses", status.missCount());
+      }
+    });
+  }
+
+  private static String formatRow(HostPort address, @Nullable ReaderStatus status) {
+    if (status == null) {
+      return "%-22s unreachable".formatted(address);
+    }
     Duration uptime = Duration.ofMillis(status.uptimeMillis());
     long hitCount = Math.max(0, status.checkCount() - status.missCount());
-    System.out.printf(
-        ROW_FORMAT,
+    return ROW_FORMAT.formatted(
         address,
         status.state(),
         "%d:%02d:%02d".formatted(uptime.toHours(), uptime.toMinutesPart(), uptime.toSecondsPart()),

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code roost store}. */
-@Command(name = "store", description = "Runs the S3-like test store until interrupted.")
+@Command(name = "store", description = "Run the S3-like test store until interrupted.")
 final class StoreCommand implements Callable<Integer> {
   private static final int MAX_LATENCY_MILLIS = 600_000;
 

@@ -4,18 +4,25 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.reflect.Modifier;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 class MainTest {
   private static final String FIRST_CHUNK =
@@ -38,11 +45,61 @@ class MainTest {
           count a --from 9 --to 3     | to must be an integer from 9
           count a --reader nowhere    | address must be HOST:PORT
           export a --output .         | --output must be a regular file
+          count a AND b               | Quote EXPR
+          dev --memory-limit 1x       | --memory-limit must be a whole number
           dev --readers 0             | --readers must be an integer from 1
           """)
   void rejectsInvalidUsageBeforeConnecting(String arguments, String expectedMessage) {
     assertThat(runCommand(arguments.split(" "))).isEqualTo(2);
     assertThat(errors.toString()).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count a --tokn=secret", "count a --tokn secret", "list --token secret"})
+  void omitsValueOfUnknownOption(String arguments) {
+    assertThat(runCommand(arguments.split(" "))).isEqualTo(2);
+    assertThat(errors.toString()).contains("Unknown option: '--tok").doesNotContain("secret");
+  }
+
+  @Test
+  void registersEveryCommandClass() throws Exception {
+    Path packageDirectory = Path.of(Main.class.getResource("Main.class").toURI()).getParent();
+    List<Class<?>> commandClasses = new ArrayList<>(List.of(CommandLine.HelpCommand.class));
+    for (String file :
+        packageDirectory.toFile().list((_, name) -> name.endsWith("Command.class"))) {
+      Class<?> candidate = Class.forName("io.roost.cli." + file.replace(".class", ""));
+      if (!Modifier.isAbstract(candidate.getModifiers())) {
+        commandClasses.add(candidate);
+      }
+    }
+    assertThat(listSubcommandClasses(Main.createCommandLine()))
+        .containsExactlyInAnyOrderElementsOf(commandClasses);
+  }
+
+  private static Stream<Class<?>> listSubcommandClasses(CommandLine parent) {
+    return parent.getSubcommands().values().stream()
+        .flatMap(child ->
+            Stream.concat(Stream.of(child.getCommand().getClass()), listSubcommandClasses(child)));
+  }
+
+  @Test
+  void printsHelpOfEveryCommand() {
+    for (String name : Main.createCommandLine().getSubcommands().keySet()) {
+      for (String[] arguments : new String[][] {{"help", name}, {name, "--help"}}) {
+        var output = new StringWriter();
+        CommandLine command = Main.createCommandLine(arguments).setOut(new PrintWriter(output));
+        assertThat(command.execute(arguments)).isZero();
+        assertThat(output.toString()).contains("Usage: roost " + name);
+      }
+    }
+  }
+
+  @Test
+  void retriesExportAfterRefusal() throws IOException {
+    Path file = directory.resolve("ids.txt");
+    String refusal = "HTTP/1.1 429 Busy\r\nConnection: close\r\n\r\n{\"code\":\"overloaded\"}";
+    assertThat(runExport(file, refusal, FIRST_CHUNK + "0\r\n\r\n")).isZero();
+    assertThat(file).hasContent("7");
   }
 
   @Test
@@ -61,18 +118,21 @@ class MainTest {
     assertThat(directory.toFile().list()).containsExactly("ids.txt");
   }
 
-  private int runExport(Path file, String response) throws IOException {
+  private int runExport(Path file, String... responses) throws IOException {
     try (var server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       server.setSoTimeout(60_000);
       String reader = "127.0.0.1:" + server.getLocalPort();
       var exitCode =
           CompletableFuture.supplyAsync(
               () -> runCommand("export", "a", "-o", file.toString(), "--reader", reader));
-      try (Socket socket = server.accept()) {
-        socket.getOutputStream().write(response.getBytes(US_ASCII));
-        socket.shutdownOutput();
-        return exitCode.join();
+      for (String response : responses) {
+        try (Socket socket = server.accept()) {
+          socket.getOutputStream().write(response.getBytes(US_ASCII));
+          socket.shutdownOutput();
+          socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
       }
+      return exitCode.join();
     }
   }
 

@@ -56,7 +56,10 @@ public final class Arguments {
 
   private static RoostException createRangeError(
       String parameter, String value, long minimum, long maximum) {
-    return createError(
-        parameter + " must be an integer from " + minimum + " to " + maximum + ", got " + value);
+    String expected =
+        minimum == maximum
+            ? Long.toString(minimum)
+            : "an integer from " + minimum + " to " + maximum;
+    return createError(parameter + " must be " + expected + ", got " + value);
   }
 }

@@ -1,7 +1,11 @@
 package io.roost.protocol;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 
 /**
  * An immutable, parsed set expression.
@@ -22,6 +26,8 @@ public final class Expression {
 
   /** Membership is not known yet. */
   public static final byte UNKNOWN = 2;
+
+  private static final Pattern WORD_WITH_VERSION = Pattern.compile("([\\w.:-]+)(@(>=)?\\d+)?");
 
   /** A node of the syntax tree. */
   public sealed interface Node {}
@@ -76,6 +82,24 @@ public final class Expression {
   /** Returns the N of {@code name@N}, or 0. */
   public long getPinnedVersion(int segmentIndex) {
     return segments[segmentIndex].pinnedVersion();
+  }
+
+  /**
+   * Returns the source text with each unpinned segment as {@code name@>=N}. N is the larger of the
+   * segment's own minimum and {@code minimumVersionByName}'s.
+   */
+  public String formatWithMinimumVersions(ToLongFunction<String> minimumVersionByName) {
+    Map<String, String> operands = new HashMap<>();
+    for (Segment segment : segments) {
+      if (segment.pinnedVersion() == 0) {
+        long version =
+            Math.max(segment.minimumVersion(), minimumVersionByName.applyAsLong(segment.name()));
+        operands.put(segment.name(), segment.name() + "@>=" + version);
+      }
+    }
+    return WORD_WITH_VERSION
+        .matcher(text)
+        .replaceAll(match -> operands.getOrDefault(match.group(1), match.group()));
   }
 
   /**

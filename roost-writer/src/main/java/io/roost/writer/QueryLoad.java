@@ -21,14 +21,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the publish of a query's result. */
 public final class QueryLoad {
-  private static final Pattern OPERAND = Pattern.compile("([\\w.:-]+)(@(>=)?\\d+)?");
   private static final int POINTER_READ_PARALLELISM = 32;
 
   private QueryLoad() {}
@@ -81,7 +79,7 @@ public final class QueryLoad {
    * publishing {@code a OR b} as {@code a} could otherwise undo the base version's changes.
    */
   static String requireCurrentVersions(MetadataReader metadata, Expression expression) {
-    Map<String, String> operands = new ConcurrentHashMap<>();
+    Map<String, Long> versions = new ConcurrentHashMap<>();
     StorageEnvironment.SYSTEM.forEachInParallel(
         IntStream.range(0, expression.getSegmentCount())
             .filter(index -> expression.getPinnedVersion(index) == 0)
@@ -90,11 +88,8 @@ public final class QueryLoad {
         POINTER_READ_PARALLELISM,
         index -> {
           String name = expression.getSegment(index);
-          long version = metadata.readExistingPointer(name).pointer().getVersion();
-          operands.put(name, name + "@>=" + Math.max(version, expression.getMinimumVersion(index)));
+          versions.put(name, metadata.readExistingPointer(name).pointer().getVersion());
         });
-    return OPERAND
-        .matcher(expression.getText())
-        .replaceAll(match -> operands.getOrDefault(match.group(1), match.group()));
+    return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
   }
 }

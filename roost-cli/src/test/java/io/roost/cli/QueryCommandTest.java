@@ -1,0 +1,168 @@
+package io.roost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.HostPort;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.reader.ReaderServer;
+import io.roost.reader.ReaderSettings;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the query commands against a reader in this process. */
+class QueryCommandTest {
+  private static final long MIB = 1 << 20;
+
+  @AutoClose private static Publisher publisher;
+  @AutoClose private static ReaderServer reader;
+
+  private final StringWriter errors = new StringWriter();
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  @Timeout(60)
+  static void startReader() throws InterruptedException {
+    var store = new InMemoryObjectStore();
+    publisher = new Publisher(store);
+    publisher.publishSegment("vip", IdSet.of(1));
+    publisher.publishSegment("vip", IdSet.of(0, 7, 65_536, Integer.MIN_VALUE, -1));
+    publisher.publishSegment("eu:out.2", IdSet.of(7));
+    publisher.publishSegment("deleted", IdSet.of(1));
+    publisher.deleteSegment("deleted", LoadOptions.DEFAULT);
+    var settings =
+        new ReaderSettings(
+            new HostPort("127.0.0.1", 0),
+            null,
+            null,
+            MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB),
+            1,
+            new ConnectionOptions("secret", null),
+            null);
+    reader = new ReaderServer(settings, (_, _) -> store);
+    while (!reader.isReady()) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void containsPrintsOneLinePerId() {
+    assertThat(runCommand(0, "contains", "vip EXCLUDING eu:out.2", "4294967295", "7", "0").lines())
+        .containsExactly("true", "false", "true");
+  }
+
+  @Test
+  void countAppliesRangeAndPinnedVersion() {
+    assertThat(runCommand(0, "count", "vip", "--from=7", "--to=2147483648")).isEqualTo("3");
+    assertThat(runCommand(0, "count", "vip AND vip@1")).isEqualTo("1");
+  }
+
+  @Test
+  void explainPrintsEachOperand() {
+    assertThat(runCommand(0, "explain", "vip and eu:out.2", "0").lines())
+        .containsExactly("vip and eu:out.2: false", "  vip@2: true", "  eu:out.2@1: false");
+  }
+
+  @Test
+  void splitPrintsRangesThatCoverAllIds() {
+    assertThat(runCommand(0, "split", "vip EXCLUDING eu:out.2", "2"))
+        .matches("0\t\\d+\t2\\R\\d+\t4294967295\t2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          contains vip 7 8 | {"members":[true,false],"versions":{"vip":2}}
+          count vip        | {"count":5,"versions":{"vip":2}}
+          explain vip 7    | {"member":true,"operands":{"vip":true},"versions":{"vip":2}}
+          split vip@1 1    | {"parts":[{"from":0,"to":4294967295,"count":1}],"versions":{"vip":1}}
+          """)
+  void printsJsonWithVersions(String arguments, String expectedJson) {
+    assertThat(runCommand(0, (arguments + " --json").split(" "))).isEqualTo(expectedJson);
+  }
+
+  @Test
+  void exportSelectsFormatByExtension() throws IOException {
+    Path text = directory.resolve("ids.txt");
+    Path roaring = directory.resolve("ids.roaring");
+    runCommand(0, "export", "vip", "--from=8", "--output=" + text);
+    runCommand(0, "export", "vip", "--output=" + roaring);
+
+    assertThat(Files.readAllLines(text)).containsExactly("65536", "2147483648", "4294967295");
+    assertThat(new ImmutableRoaringBitmap(ByteBuffer.wrap(Files.readAllBytes(roaring))).toArray())
+        .containsExactly(0, 7, 65_536, Integer.MIN_VALUE, -1);
+  }
+
+  @Test
+  void findsNewSegmentsBeforeTheNextCatalogPoll() {
+    for (int i = 0; i < 5; i++) {
+      publisher.publishSegment("new-" + i, IdSet.of(7, 8));
+      assertThat(runCommand(0, "count", "vip AND new-" + i)).isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "vip OR misspelt, segment_not_found: segment misspelt does not exist",
+    "vip OR deleted, segment_not_found: segment deleted was deleted in version 2",
+    "vip@>=3, version_not_found"
+  })
+  void reportsErrorsWithoutAResult(String expression, String expectedMessage) {
+    Path file = directory.resolve("ids.txt");
+    assertThat(runCommand(1, "contains", expression, "7")).isEmpty();
+    runCommand(1, "export", expression, "--output=" + file);
+
+    assertThat(file).doesNotExist();
+    assertThat(errors.toString().lines())
+        .hasSize(2)
+        .allSatisfy(line -> assertThat(line).startsWith("roost: " + expectedMessage));
+  }
+
+  @Test
+  void statusPrintsOneRowPerReader() {
+    assertThat(runCommand(0, "status"))
+        .hasLineCount(2)
+        .containsSubsequence("READER", "HIT RATIO", reader.getAddress().toString(), "/512");
+    JsonNode status = JsonMapper.shared().readTree(runCommand(0, "status", "--json"));
+    assertThat(status.get("reader").asString()).isEqualTo(reader.getAddress().toString());
+    assertThat(status.get("memory_limit_bytes").asLong()).isEqualTo(512 * MIB);
+  }
+
+  /** Returns standard output. */
+  private String runCommand(int expectedExitCode, String... command) {
+    String[] arguments =
+        Stream.concat(
+                Stream.of(command), Stream.of("--reader=" + reader.getAddress(), "--token=secret"))
+            .toArray(String[]::new);
+    var output = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments);
+    assertThat(exitCode).as("exit code; standard error: %s", errors).isEqualTo(expectedExitCode);
+    return output.toString().strip();
+  }
+}
