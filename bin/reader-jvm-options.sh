@@ -25,8 +25,12 @@ network_mib=$((8 + memory_limit_mib / 128))
 
 # shellcheck disable=SC2034
 reader_jvm_options=(
-  "-Xms${heap_mib}m" "-Xmx${heap_mib}m" -XX:NewRatio=3
-  -XX:+UseSerialGC -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
+  "-Xms${heap_mib}m" "-Xmx${heap_mib}m"
+  # A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/check-latency.md.
+  -XX:+UseShenandoahGC -XX:ConcGCThreads=1 -XX:ParallelGCThreads=1
+  # Store reads need little CPU time, and each idle carrier thread is woken to look for work.
+  "-Djdk.virtualThreadScheduler.parallelism=$((2 + memory_limit_mib / 1024))"
+  -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
   -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k -XX:MetaspaceSize=64m
   -XX:CompileCommand=quiet '-XX:CompileCommand=MemLimit,*.*,24m'
   -XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000
