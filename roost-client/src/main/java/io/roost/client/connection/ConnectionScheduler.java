@@ -25,6 +25,7 @@ final class ConnectionScheduler {
   private static final int MAX_BATCH_SIZE = 1024;
 
   final EventLoop eventLoop;
+  final SilenceThreshold silenceThreshold = new SilenceThreshold(System.nanoTime());
 
   private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();

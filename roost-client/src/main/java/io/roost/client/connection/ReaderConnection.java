@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReaderConnection {
   private static final int PING_TICKS = 2;
-  private static final int SILENCE_TICKS = 5;
 
   /** Repeating a count elsewhere can read gigabytes, so a short pause must not cause it. */
   private static final int COSTLY_CALL_SILENCE_TICKS = 80;
@@ -50,6 +49,7 @@ final class ReaderConnection {
   private int lastRequestId;
   private boolean isMonitored;
   private int silentTickCount;
+  private boolean isSilenceReported;
   private int roundTripTicks = UNMEASURED;
   private boolean isControlReplyPending;
   private long controlSentNanos;
@@ -137,7 +137,15 @@ final class ReaderConnection {
   }
 
   void recordInput() {
+    if (isSilenceReported) {
+      scheduler.silenceThreshold.recordFalsePositive(System.nanoTime());
+    }
+    resetSilence();
+  }
+
+  private void resetSilence() {
     silentTickCount = 0;
+    isSilenceReported = false;
   }
 
   /** Handles the frame whose payload is the readable bytes. Throws if the frame is malformed. */
@@ -185,7 +193,7 @@ final class ReaderConnection {
     }
     isMonitored = !pendingCalls.isEmpty();
     if (isMonitored) {
-      checkSilence();
+      checkSilence(nowNanos);
     } else if (endpoint.isRetired()) {
       close();
     }
@@ -205,13 +213,14 @@ final class ReaderConnection {
     nextDeadlineNanos = nowNanos + shortestRemainingNanos;
   }
 
-  private void checkSilence() {
+  private void checkSilence(long nowNanos) {
     silentTickCount++;
     if (silentTickCount >= RECONNECT_TICKS) {
       fail(
           createError(
               "sent nothing for " + silentTickCount * ConnectionScheduler.TICK_MILLIS + " ms"));
-    } else if (silentTickCount >= SILENCE_TICKS + 2 * Math.max(0, roundTripTicks)) {
+    } else if (silentTickCount
+        >= scheduler.silenceThreshold.getTickCount(nowNanos) + 2 * Math.max(0, roundTripTicks)) {
       reportSilence();
     } else if (!isControlReplyPending && (silentTickCount >= PING_TICKS || roundTripTicks > 0)) {
       // A long round trip is measured again, since a slow start-up may have caused it.
@@ -220,6 +229,7 @@ final class ReaderConnection {
   }
 
   private void reportSilence() {
+    isSilenceReported = true;
     endpoint.markUnresponsive();
     for (Call<?> call : pendingCalls.values()) {
       FrameType type = call.request.getType();
@@ -246,7 +256,7 @@ final class ReaderConnection {
       socket.close();
       socket = null;
     }
-    silentTickCount = 0;
+    resetSilence();
     if (!pendingCalls.isEmpty()) {
       List<Call<?>> calls = copyPendingCalls();
       pendingCalls.clear();
