@@ -38,6 +38,9 @@ final class CacheController {
 
   private static final double MAX_UNTRIMMED_BUDGET_SHARE = 0.9;
 
+  /** The amortized number of table entries that one hint may cause to be rated. */
+  private static final int RATED_ENTRIES_PER_HINT = 64;
+
   /** An empty key range. */
   private static final int NO_KEY = -1;
 
@@ -152,12 +155,32 @@ final class CacheController {
           } else {
             popularity.importHistory(cached, firstEntry, lastEntry, hint);
           }
-          rateVersion(cached);
+          rateHintedRange(cached, firstEntry, lastEntry);
           CompletableFuture<Void> completion =
               prefetcher.considerRange(cached, firstEntry, lastEntry);
           prefetcher.startReads();
           return completion;
         });
+  }
+
+  /**
+   * A handover sends hundreds of hints for a large version. Rating all its pages for each would be
+   * quadratic and delay misses, so most hints rely on the previous estimate.
+   */
+  private void rateHintedRange(CachedVersion cached, int firstEntry, int lastEntry) {
+    PageTable table = cached.table;
+    cached.unratedHintCount++;
+    if (cached.estimateTick != popularity.tick
+        || cached.unratedHintCount * RATED_ENTRIES_PER_HINT >= table.getEntryCount()) {
+      rateVersion(cached);
+      return;
+    }
+    for (int entry = firstEntry; entry <= lastEntry; entry++) {
+      CachedPage page = table.getPage(entry);
+      if (page != null && page.isCached) {
+        queue.updateRank(page, popularity.getRank(cached, table, entry));
+      }
+    }
   }
 
   void warmNewVersion(SegmentVersion version) {
@@ -341,6 +364,7 @@ final class CacheController {
   }
 
   private void rateVersion(CachedVersion cached) {
+    cached.unratedHintCount = 0;
     popularity.updateEstimate(cached);
     PageTable table = cached.table;
     double cachedHitRate = 0;

@@ -46,6 +46,9 @@ final class CachedVersion extends HitHistory {
   /** The tick of the {@link Popularity} estimate in the next fields. Rates are per tick. */
   int estimateTick;
 
+  /** The hints applied since all pages were last rated. */
+  int unratedHintCount;
+
   float hitRate;
   float cachedHitRate;
 
