@@ -13,6 +13,7 @@ import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.ScanSettings;
+import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.cluster.Cluster;
 import io.roost.reader.http.HttpApi;
@@ -65,6 +66,7 @@ public final class ReaderServer implements AutoCloseable {
           Transports.createEventLoopGroup("roost-io", settings.eventLoopCount());
       closeActions.push(
           () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+      eventLoops.forEach(eventLoop -> eventLoop.execute(TimeSlice::requestShortSlice));
       var listener = new Listener(address, eventLoops, settings.getListenerSettings());
       closeActions.push(listener::close);
       services = startServices(settings, stores, eventLoops, listener);

@@ -3,11 +3,10 @@ package io.roost.query.memory;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.roost.query.system.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /**
  * Allocates large zeroed regions. On Linux a region is an anonymous mapping on transparent huge
@@ -34,28 +33,19 @@ public final class OffHeapMemory {
 
   /** Returns {@code byteCount} zeroed, page-aligned bytes that live until {@code arena} closes. */
   public static MemorySegment allocate(Arena arena, long byteCount) {
-    if (byteCount == 0 || !"Linux".equals(System.getProperty("os.name"))) {
+    if (byteCount == 0 || !Libc.IS_LINUX) {
       return arena.allocate(byteCount, PAGE_BYTES);
     }
     long address =
-        callLibc("mmap", MMAP, 0L, byteCount, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        Libc.callFunction(
+            "mmap", MMAP, 0L, byteCount, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
     if (address == MAP_FAILED) {
       throw new OutOfMemoryError("mmap failed for byteCount=" + byteCount);
     }
     // A kernel without transparent huge pages refuses the advice, and the region still works.
-    var _ = callLibc("madvise", MADVISE, address, byteCount, MADV_HUGEPAGE);
+    var _ = Libc.callFunction("madvise", MADVISE, address, byteCount, MADV_HUGEPAGE);
     return MemorySegment.ofAddress(address)
-        .reinterpret(byteCount, arena, _ -> callLibc("munmap", MUNMAP, address, byteCount));
-  }
-
-  private static long callLibc(String name, FunctionDescriptor descriptor, Object... arguments) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle function =
-        linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    try {
-      return ((Number) function.invokeWithArguments(arguments)).longValue();
-    } catch (Throwable failure) {
-      throw new IllegalStateException("The call to " + name + " failed", failure);
-    }
+        .reinterpret(
+            byteCount, arena, _ -> Libc.callFunction("munmap", MUNMAP, address, byteCount));
   }
 }
