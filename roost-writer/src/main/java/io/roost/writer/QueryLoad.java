@@ -53,17 +53,25 @@ public final class QueryLoad {
         Optional.ofNullable(options.loadId())
             .flatMap(loadId -> metadata.findLoad(target, loadId))
             .filter(record -> query.equals(record.notes().get("query")) && !record.isDeleted());
-    IdSource source;
+    SegmentChange change;
     if (published.isPresent()) {
       // A repeated load id has its original result, although the operands may have changed since.
-      IdSet ids =
-          new ObjectLoader(store, StorageEnvironment.SYSTEM)
-              .loadObject(requireNonNull(published.get().data()));
-      source = _ -> new InputIds(ids, ids.getCardinality());
+      VersionRecord original = published.get();
+      change =
+          new SegmentChange.Repeat(
+              original,
+              _ -> {
+                IdSet ids =
+                    new ObjectLoader(store, StorageEnvironment.SYSTEM)
+                        .loadObject(requireNonNull(original.data()));
+                return new InputIds(ids, ids.getCardinality());
+              });
     } else {
       QueryResult<ResultIterator> result =
           client.iterateMembers(requireCurrentVersions(metadata, expression));
-      source = listener -> InputReader.readIterator(result.getValue(), listener);
+      change =
+          new SegmentChange.Replace(
+              listener -> InputReader.readIterator(result.getValue(), listener));
       annotated =
           annotated.withNote(
               "source_versions",
@@ -71,7 +79,7 @@ public final class QueryLoad {
                   .map(entry -> entry.getKey() + "@" + entry.getValue())
                   .collect(Collectors.joining(" ")));
     }
-    return new LoadRequest(segment, new SegmentChange.Replace(source), annotated, expectedRowCount);
+    return new LoadRequest(segment, change, annotated, expectedRowCount);
   }
 
   /**

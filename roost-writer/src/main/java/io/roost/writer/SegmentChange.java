@@ -1,5 +1,6 @@
 package io.roost.writer;
 
+import io.roost.storage.metadata.VersionRecord;
 import org.jspecify.annotations.Nullable;
 
 /** How a new version is derived. */
@@ -9,4 +10,11 @@ public sealed interface SegmentChange {
 
   /** The new version is the base version plus {@code added}, then minus {@code removed}. */
   record Update(@Nullable IdSource added, @Nullable IdSource removed) implements SegmentChange {}
+
+  /**
+   * The load id has already won with this content.
+   *
+   * @param source the ids of {@code original}, which only a preview reads
+   */
+  record Repeat(VersionRecord original, IdSource source) implements SegmentChange {}
 }

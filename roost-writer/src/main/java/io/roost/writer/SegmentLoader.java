@@ -2,6 +2,8 @@ package io.roost.writer;
 
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.IdSetBuilder;
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.ObjectEncoder;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
@@ -11,7 +13,11 @@ import io.roost.storage.publish.Publisher;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  * Share one instance in a process: large loads wait for each other to fit in the heap.
  */
 public final class SegmentLoader {
+  /** Identifies the ids that an update added and removed, after its base has been collected. */
+  private static final String UPDATE_NOTE = "update";
+
+  private record Content(IdSet ids, long rowCount, Map<String, String> notes) {
+    Content(InputIds input) {
+      this(input.ids(), input.rowCount(), Map.of());
+    }
+  }
+
   private final Publisher publisher;
   private final LongConsumer progress;
   private final MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory());
@@ -37,12 +52,20 @@ public final class SegmentLoader {
   public VersionRecord publishSegment(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
-      InputIds content = readContent(request, load, reservation);
+      if (request.change() instanceof SegmentChange.Repeat repeat) {
+        checkRowCount(request, repeat.original().getCardinality());
+        return load.repeatVersion(repeat.original()::equals);
+      }
+      Content content = readContent(request, load, reservation);
       checkRowCount(request, content.rowCount());
+      if (request.change() instanceof SegmentChange.Update && hasExpiredBase(load)) {
+        return load.repeatVersion(
+            original -> original.notes().entrySet().containsAll(content.notes().entrySet()));
+      }
       if (load.getPolicy().maxRemovedShare() < 1) {
         reserveBase(load, reservation);
       }
-      return load.publishIds(content.ids());
+      return load.publishIds(content.ids(), content.notes());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -54,7 +77,7 @@ public final class SegmentLoader {
   public LoadPreview previewSegment(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
-      InputIds content = readContent(request, load, reservation);
+      Content content = readContent(request, load, reservation);
       reserveBase(load, reservation);
       IdSet ids = content.ids();
       DiffSampler samples = DiffSampler.sampleDiff(load.readBase(), ids);
@@ -72,7 +95,7 @@ public final class SegmentLoader {
     }
   }
 
-  private InputIds readContent(LoadRequest request, Load load, ReadListener reservation)
+  private Content readContent(LoadRequest request, Load load, ReadListener reservation)
       throws IOException {
     var listener =
         new ReadListener() {
@@ -88,7 +111,8 @@ public final class SegmentLoader {
           }
         };
     return switch (request.change()) {
-      case SegmentChange.Replace(IdSource source) -> source.readIds(listener);
+      case SegmentChange.Replace(IdSource source) -> new Content(source.readIds(listener));
+      case SegmentChange.Repeat repeat -> new Content(repeat.source().readIds(listener));
       case SegmentChange.Update update -> {
         SegmentVersion base = load.getBaseData();
         if (base == null && request.options().baseVersion() == null) {
@@ -105,22 +129,46 @@ public final class SegmentLoader {
     };
   }
 
-  private static InputIds applyUpdate(SegmentChange.Update update, Load load, ReadListener listener)
+  private static Content applyUpdate(SegmentChange.Update update, Load load, ReadListener listener)
       throws IOException {
     var builder = new IdSetBuilder();
     long rowCount = 0;
+    var summary = new StringJoiner(" ");
     if (update.added() != null) {
       InputIds added = update.added().readIds(listener);
       builder.addAll(added.ids());
       rowCount += added.rowCount();
+      summary.add("+" + summarizeIds(added.ids()));
     }
-    builder.addAll(load.readBase());
+    if (!hasExpiredBase(load)) {
+      builder.addAll(load.readBase());
+    }
     if (update.removed() != null) {
       InputIds removed = update.removed().readIds(listener);
       builder.removeAll(removed.ids());
       rowCount += removed.rowCount();
+      summary.add("-" + summarizeIds(removed.ids()));
     }
-    return new InputIds(builder.build(), rowCount);
+    return new Content(builder.build(), rowCount, Map.of(UPDATE_NOTE, summary.toString()));
+  }
+
+  /** Returns the cardinality and the root checksum of {@code ids}. */
+  private static String summarizeIds(IdSet ids) throws IOException {
+    ObjectDescriptor object = ObjectEncoder.encode(ids, OutputStream.nullOutputStream());
+    return object.cardinality() + ":" + HexFormat.of().toHexDigits(object.directoryChecksum());
+  }
+
+  /** Returns whether the load id has already won on a base that has since been collected. */
+  private static boolean hasExpiredBase(Load load) {
+    try {
+      var _ = load.readBase();
+      return false;
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.VERSION_EXPIRED || !load.isRepeated()) {
+        throw failure;
+      }
+      return true;
+    }
   }
 
   private static void reserveBase(Load load, ReadListener reservation) {
@@ -129,7 +177,7 @@ public final class SegmentLoader {
   }
 
   private static @Nullable RoostException findRefusal(
-      LoadRequest request, Load load, InputIds content) {
+      LoadRequest request, Load load, Content content) {
     try {
       checkRowCount(request, content.rowCount());
       load.checkGuards(content.ids());

@@ -8,8 +8,10 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.SetDiff;
@@ -39,6 +41,35 @@ class SegmentLoaderTest {
 
     assertThat(TestInputs.listIds(publisher.beginLoad("a", LoadOptions.DEFAULT).readBase()))
         .containsExactly(2, 3, 70000, Ids.MAX_ID);
+  }
+
+  @Test
+  void aRepeatedUpdateSucceedsAfterItsBaseIsCollected() {
+    VersionRecord original = publishWithLoadId(new SegmentChange.Update(createSource("3 4"), null));
+    replaceAndCollectVersions();
+
+    assertThat(publishWithLoadId(new SegmentChange.Update(createSource("4 3"), null)))
+        .isEqualTo(original);
+    assertFails(
+        () -> publishWithLoadId(new SegmentChange.Update(createSource("3 5"), null)),
+        ErrorCode.INVALID_ARGUMENT,
+        "other content");
+    assertFails(
+        () -> publishWithLoadId(new SegmentChange.Update(null, createSource("3 4"))),
+        ErrorCode.INVALID_ARGUMENT,
+        "other content");
+  }
+
+  @Test
+  void aRepeatedQueryLoadSucceedsAfterItsResultIsCollected() {
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("query");
+    VersionRecord original =
+        publisher.publishSegment("a", IdSet.of(5), options.withNote("query", "b OR c"));
+    replaceAndCollectVersions();
+
+    assertThat(
+            loader.publishSegment(QueryLoad.createRequest(store, null, "a", "b OR c", options, 1L)))
+        .isEqualTo(original);
   }
 
   @Test
@@ -125,6 +156,17 @@ class SegmentLoaderTest {
       assertThat(waiting.join(Duration.ofMillis(100))).isFalse();
     }
     assertThat(waiting.join(Duration.ofMinutes(1))).isTrue();
+  }
+
+  private VersionRecord publishWithLoadId(SegmentChange change) {
+    return loader.publishSegment(
+        new LoadRequest("a", change, LoadOptions.DEFAULT.withLoadId("update"), null));
+  }
+
+  private void replaceAndCollectVersions() {
+    var replaced = store.list(ObjectKey.PREFIX);
+    publisher.publishSegment("a", IdSet.of(9));
+    replaced.forEach(object -> store.delete(object.key()));
   }
 
   private static LoadRequest createRequest(SegmentChange change) {

@@ -10,6 +10,7 @@ import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to replace a fixed base version, with the publish guards. Not thread-safe. */
@@ -83,8 +84,29 @@ public final class Load {
 
   /** Publishes {@code ids} as the base version's successor. See {@link Publisher} for outcomes. */
   public VersionRecord publishIds(IdSet ids) {
-    return transaction.publishVersion(
-        ids, collectNotes(ids.getCardinality() == 0), () -> checkGuards(ids));
+    return publishIds(ids, Map.of());
+  }
+
+  /** As above, with {@code extraNotes} for the history that were unknown when the load began. */
+  public VersionRecord publishIds(IdSet ids, Map<String, String> extraNotes) {
+    Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
+    notes.putAll(extraNotes);
+    return transaction.publishVersion(ids, notes, () -> checkGuards(ids));
+  }
+
+  /** Returns whether this load id has already won a version. */
+  public boolean isRepeated() {
+    return transaction.getCommitted() != null;
+  }
+
+  /**
+   * Acknowledges a {@linkplain #isRepeated repeated} load without its ids, whose sources may have
+   * been collected.
+   *
+   * @param hasSameContent tests the original version; false fails with {@code invalid_argument}
+   */
+  public VersionRecord repeatVersion(Predicate<VersionRecord> hasSameContent) {
+    return transaction.repeatVersion(hasSameContent);
   }
 
   VersionRecord publishTombstone() {

@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.ObjectEncoder;
@@ -28,6 +30,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,20 +118,37 @@ final class PointerTransaction {
    * @param guard throws to refuse the load; it runs again whenever the policy changes
    */
   VersionRecord publishVersion(@Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
+    return finishLoad(
+        () -> commitVersion(ids, notes, guard), record -> hasContent(record.data(), ids));
+  }
+
+  /** Returns the version that this load id is known to have won. */
+  @Nullable VersionRecord getCommitted() {
+    return committed;
+  }
+
+  /** Announces the version that this load id has already won. */
+  VersionRecord repeatVersion(Predicate<VersionRecord> hasSameContent) {
+    VersionRecord record = requireNonNull(committed, "the load id has not won");
+    return finishLoad(() -> record, hasSameContent);
+  }
+
+  private VersionRecord finishLoad(
+      Supplier<VersionRecord> commit, Predicate<VersionRecord> hasSameContent) {
     if (isUsed) {
       throw new IllegalStateException("load " + loadId + " has ended; begin a new load to retry");
     }
     isUsed = true;
     VersionRecord record;
     try {
-      record = committed == null ? commitVersion(ids, notes, guard) : committed;
+      record = commit.get();
       announcer.announceEntry(observed.toCatalogEntry());
     } catch (RuntimeException failure) {
       throw hasUnresolvedWrite || committed != null
           ? new OutcomeUnknownException(segment, baseVersion, loadId, failure)
           : failure;
     }
-    if (!hasContent(record.data(), ids)) {
+    if (!hasSameContent.test(record)) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
           "load id %s already published %s@%d with other content"

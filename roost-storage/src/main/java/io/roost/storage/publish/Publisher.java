@@ -81,6 +81,10 @@ public final class Publisher implements AutoCloseable {
           ErrorCode.INVALID_ARGUMENT,
           "version " + version + " of " + segment + " is a tombstone and has no content");
     }
+    if (load.isRepeated()) {
+      return load.repeatVersion(
+          record -> record.data() != null && record.data().object().equals(data.object()));
+    }
     return load.publishIds(loader.loadObject(data));
   }
 

@@ -210,4 +210,16 @@ class PublisherTest extends StorageFixture {
       publisher.publishSegment("vip", IdSet.of(100 + index));
     }
   }
+
+  @Test
+  void repeatedRollbackSucceedsAfterItsSourceIsCollected() {
+    publisher.publishSegment("rolled", IdSet.of(1));
+    publisher.publishSegment("rolled", IdSet.of(2));
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("undo");
+    var original = publisher.rollBackSegment("rolled", 1, options);
+    runCollections(2);
+
+    assertThat(publisher.rollBackSegment("rolled", 1, options)).isEqualTo(original);
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> publisher.rollBackSegment("rolled", 2, options));
+  }
 }
