@@ -94,7 +94,8 @@ public record CatalogBenchmark(int segmentCount, int readerCount, String memoryL
       encoder.finish();
       upload.complete();
     }
-    CatalogHead head = CatalogHead.createRebuilding(snapshot.incarnation()).withSnapshot(snapshot);
+    CatalogHead head =
+        CatalogHead.createRebuilding(snapshot.incarnation(), 0).withSnapshot(snapshot);
     store.put(CatalogHead.KEY, head.encode(), WriteCondition.IF_ABSENT);
   }
 

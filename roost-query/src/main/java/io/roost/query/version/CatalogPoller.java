@@ -5,13 +5,17 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.ConditionalRead;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -34,9 +38,13 @@ final class CatalogPoller {
 
   private static final long WARNING_INTERVAL_MILLIS = 10_000;
 
-  private record AppliedHead(String etag, Timestamp receivedAt) {}
+  /** The answers to one poll. The guard, if the head has one, was read first. */
+  private record PollResponse(@Nullable HeadGuard guard, ConditionalRead head) {}
+
+  private record AppliedHead(String etag, @Nullable HeadGuard guard, Timestamp receivedAt) {}
 
   private final ObjectStore store;
+  private final MetadataReader metadata;
   private final TimeSource time;
   private final CatalogState state;
   private final AtomicLong failureCount = new AtomicLong();
@@ -45,13 +53,15 @@ final class CatalogPoller {
   private final CatalogFollower follower;
   private volatile @Nullable AppliedHead appliedHead;
   private volatile boolean hasSeenPointer;
+  private volatile boolean isHeadGuarded;
   private volatile Timestamp lastWarningAt = Timestamp.NEVER;
 
   CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
     this.store = store;
     this.time = time;
     this.state = state;
-    this.follower = new CatalogFollower(new MetadataReader(store));
+    this.metadata = new MetadataReader(store);
+    this.follower = new CatalogFollower(metadata);
   }
 
   /** Starts polls on schedule until the thread is interrupted. */
@@ -76,13 +86,13 @@ final class CatalogPoller {
     AppliedHead known = appliedHead;
     Timestamp sentAt = Timestamp.read(time);
     try {
-      ConditionalRead response = readHead(known, sentAt);
+      PollResponse response = readHead(known, sentAt);
       state.confirmStoreReached(sentAt);
       boolean isApplied =
-          switch (response) {
+          switch (response.head) {
             case ConditionalRead.Unchanged _ -> true;
             case ConditionalRead.Missing _ -> known == null && isBucketEmpty();
-            case StoredObject object -> applyHead(object, sentAt);
+            case StoredObject object -> applyHead(object, response.guard, sentAt);
           };
       if (isApplied) {
         state.confirmCatalog(sentAt);
@@ -111,18 +121,25 @@ final class CatalogPoller {
     return appliedHead == null && followerLock.isLocked();
   }
 
-  private ConditionalRead readHead(@Nullable AppliedHead known, Timestamp sentAt) {
+  private PollResponse readHead(@Nullable AppliedHead known, Timestamp sentAt) {
     requestsInFlight.put(Thread.currentThread(), sentAt);
     try {
-      return known != null
-          ? store.getIfChanged(CatalogHead.KEY, known.etag)
-          : store
-              .get(CatalogHead.KEY)
-              .map(ConditionalRead.class::cast)
-              .orElseGet(ConditionalRead.Missing::new);
+      HeadGuard guard = isHeadGuarded ? readGuard() : null;
+      return new PollResponse(
+          guard,
+          known != null && Objects.equals(guard, known.guard)
+              ? store.getIfChanged(CatalogHead.KEY, known.etag)
+              : store
+                  .get(CatalogHead.KEY)
+                  .map(ConditionalRead.class::cast)
+                  .orElseGet(ConditionalRead.Missing::new));
     } finally {
       requestsInFlight.remove(Thread.currentThread());
     }
+  }
+
+  private HeadGuard readGuard() {
+    return metadata.beginHeadTransaction().readGuard();
   }
 
   /** A missing head proves nothing, but the absence of pointers proves that no segment exists. */
@@ -133,9 +150,16 @@ final class CatalogPoller {
     return !hasSeenPointer;
   }
 
-  private boolean applyHead(StoredObject object, Timestamp sentAt) {
+  private boolean applyHead(
+      StoredObject object, @Nullable HeadGuard polledGuard, Timestamp sentAt) {
     Timestamp receivedAt = Timestamp.read(time);
     CatalogHead head = CatalogHead.decode(object.content());
+    isHeadGuarded = head.isGuarded();
+    HeadGuard guard = null;
+    if (head.isGuarded()) {
+      guard = polledGuard != null ? polledGuard : readGuard();
+      guard.checkHead(head);
+    }
     if (head.isRebuilding() || !followerLock.tryLock()) {
       return false;
     }
@@ -143,11 +167,24 @@ final class CatalogPoller {
       AppliedHead previous = appliedHead;
       // An overlapping poll can return an older head, which must not cause a snapshot download.
       boolean mayBeOlder = previous != null && sentAt.isBefore(previous.receivedAt);
-      if ((mayBeOlder && follower.needsSnapshot(head))
-          || !follower.advance(head, state::applyEntry)) {
+      boolean needsSnapshot = follower.needsSnapshot(head);
+      if (mayBeOlder && needsSnapshot) {
         return false;
       }
-      appliedHead = new AppliedHead(object.etag(), receivedAt);
+      Set<String> unknownSegments = new HashSet<>();
+      follower.advance(
+          head,
+          entry -> {
+            if (entry.isUnknown()) {
+              unknownSegments.add(entry.segment());
+            } else {
+              state.applyEntry(entry);
+            }
+          });
+      if (needsSnapshot) {
+        state.setUnknownSegments(unknownSegments);
+      }
+      appliedHead = new AppliedHead(object.etag(), guard, receivedAt);
       return true;
     } finally {
       followerLock.unlock();

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code confirmedAt}: the table holds everything that the catalog held at that poll;
- *   <li>a pointer read, for its own segment, while the catalog is unusable or if the table had no
- *       room for the segment;
+ *   <li>a pointer read, for its own segment, while the catalog is unusable, does not know the
+ *       segment's version, or has no room for it in the table;
  *   <li>a {@link Deferral}: the last poll that lacked a hot segment's new version. The old version
  *       is served for a while longer, so that every reader has warmed the new one before the first
  *       reply reveals it and clients demand it everywhere. Further versions do not extend it.
@@ -65,6 +66,7 @@ final class CatalogState {
       new LinkedHashMap<>();
   private final SequencedMap<String, PointerProof> pointerProofs = new LinkedHashMap<>();
   private boolean isTableIncomplete;
+  private Set<String> unknownSegments = Set.of();
 
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
@@ -105,6 +107,12 @@ final class CatalogState {
         listener.onSegmentChange(entry);
       }
     }
+  }
+
+  /** Sets the segments whose catalog entries are {@linkplain CatalogEntry#isUnknown unknown}. */
+  synchronized void setUnknownSegments(Set<String> segments) {
+    unknownSegments = segments;
+    generation.incrementAndGet();
   }
 
   /** Records that the store answered a poll, whatever the state of the head. */
@@ -229,7 +237,8 @@ final class CatalogState {
   /** Returns the newest known entry, without regard to freshness or deferrals. */
   synchronized CatalogEntry getLatestEntry(String segment) {
     PointerProof proof = isCoveredByPolls(segment) ? null : pointerProofs.get(segment);
-    return proof == null ? table.getEntry(segment) : proof.entry;
+    CatalogEntry entry = table.getEntry(segment);
+    return proof == null ? entry : CatalogEntry.selectNewer(entry, proof.entry);
   }
 
   /** Lists the newest versions. That ends their deferrals, since the caller has now seen them. */
@@ -270,7 +279,8 @@ final class CatalogState {
   }
 
   private boolean isCoveredByPolls(String segment) {
-    return !isTableIncomplete || table.getEntry(segment).version() != 0;
+    return !unknownSegments.contains(segment)
+        && (!isTableIncomplete || table.getEntry(segment).version() != 0);
   }
 
   private String describeFullTable() {
@@ -299,7 +309,7 @@ final class CatalogState {
     }
     generation.incrementAndGet();
     addEarlierVersion(previous);
-    if (entry.data() == null) {
+    if (entry.data() == null || unknownSegments.contains(segment)) {
       deferrals.remove(segment);
     } else if (requestRates.isHot(segment) && deferrals.size() < MAX_RECENT_ENTRY_COUNT) {
       deferrals.putIfAbsent(segment, new Deferral(previousData, confirmedAt));

@@ -26,6 +26,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.OutcomeUnknownException;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.KeyCreatingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
@@ -51,10 +52,8 @@ final class Simulation {
   private static final long ROUND_MILLIS = 240_000;
 
   private final Scheduler scheduler = new Scheduler();
-  private final ObjectStore store =
-      new InMemoryObjectStore(
-          () -> Instant.ofEpochMilli(scheduler.currentTimeMillis() / 1000 * 1000));
-  private final PromiseChecker checker = new PromiseChecker(store, scheduler);
+  private final ObjectStore store;
+  private final PromiseChecker checker;
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final RandomGenerator random;
   private final List<String> segments;
@@ -63,6 +62,11 @@ final class Simulation {
   private int loadCount;
 
   Simulation(long seed) {
+    ObjectStore strictStore =
+        new InMemoryObjectStore(
+            () -> Instant.ofEpochMilli(scheduler.currentTimeMillis() / 1000 * 1000));
+    store = seed % 3 == 2 ? new KeyCreatingObjectStore(strictStore) : strictStore;
+    checker = new PromiseChecker(store, scheduler);
     random = new SplittableRandom(seed);
     // A wide run announces enough changes for the head to be trimmed and compacted.
     boolean isWide = random.nextInt(10) == 0;
@@ -184,6 +188,7 @@ final class Simulation {
         case 1 ->
             store.put(CatalogHead.KEY, "not a catalog head".getBytes(UTF_8), WriteCondition.NONE);
         case 2, 3 -> catalog.rebuildCatalog();
+        case 6 -> catalog.repairHead();
         case 4, 5 ->
             new Publisher(connection, createEnvironment()).updatePolicy(drawSegment(), _ -> policy);
         default -> new MetadataReader(connection).readHead().ifPresent(catalog::writeSnapshot);

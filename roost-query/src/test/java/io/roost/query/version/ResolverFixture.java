@@ -27,7 +27,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** A publisher and a resolver on one in-memory store. The test drives the clock and every read. */
 public final class ResolverFixture implements TimeSource {
-  public final ObjectStore store = new InMemoryObjectStore();
+  public final ObjectStore store;
   public final Publisher publisher;
   public final VersionResolver resolver;
   public VersionListener listener = _ -> {};
@@ -48,6 +48,11 @@ public final class ResolverFixture implements TimeSource {
   }
 
   ResolverFixture(long maxCatalogBytes) {
+    this(new InMemoryObjectStore(), maxCatalogBytes);
+  }
+
+  ResolverFixture(ObjectStore store, long maxCatalogBytes) {
+    this.store = store;
     var environment =
         new StorageEnvironment(this, new Random(1), Runnable::run, Duration.ofSeconds(1));
     publisher = new Publisher(store, environment);

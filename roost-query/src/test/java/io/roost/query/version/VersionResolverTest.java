@@ -235,7 +235,7 @@ class VersionResolverTest {
       case "corrupt" -> fixture.store.put(CatalogHead.KEY, new byte[40], WriteCondition.NONE);
       default ->
           fixture.store.put(
-              CatalogHead.KEY, CatalogHead.createRebuilding(7).encode(), WriteCondition.NONE);
+              CatalogHead.KEY, CatalogHead.createRebuilding(7, 0).encode(), WriteCondition.NONE);
     }
     advanceAndPoll(1000);
     advanceAndPoll(1000);

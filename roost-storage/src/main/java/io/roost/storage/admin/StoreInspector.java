@@ -70,11 +70,16 @@ public final class StoreInspector {
     this.catalog = new CatalogTable(metadata);
   }
 
-  /** Returns all segments in name order, deleted ones included, even if the catalog is damaged. */
+  /**
+   * Returns all segments in name order, deleted ones included, even if the catalog is damaged.
+   * Omits those whose pointer was corrupt.
+   */
   public synchronized List<CatalogEntry> listSegments() {
-    return catalog.refreshEntries().isPresent()
-        ? List.copyOf(catalog.getEntries().values())
-        : CatalogTable.scanPointers(metadata, environment);
+    Collection<CatalogEntry> entries =
+        catalog.refreshEntries().isPresent()
+            ? catalog.getEntries().values()
+            : CatalogTable.scanPointers(metadata, environment, () -> {});
+    return entries.stream().filter(entry -> !entry.isUnknown()).toList();
   }
 
   /** Returns a segment's latest {@code limit} versions, newest first. */
@@ -153,6 +158,7 @@ public final class StoreInspector {
   private void verifyHistory(Pointer pointer) {
     CatalogEntry entry = catalog.getEntries().get(pointer.segment());
     if (entry != null
+        && !entry.isUnknown()
         && (entry.version() > pointer.getVersion()
             || !Objects.equals(
                 entry.data(), metadata.readRecord(pointer, entry.version()).data()))) {

@@ -70,12 +70,7 @@ public final class Announcer implements AutoCloseable {
 
   private CatalogHead writeBatch(List<CatalogEntry> entries) {
     CatalogHead head = catalog.announceEntries(entries);
-    // Only an incarnation's first announcer scans the pointers, not every job that publishes.
-    String firstSegment = head.log().changes().getFirst().entry().segment();
-    boolean ownsRebuild =
-        head.isRebuilding()
-            && entries.stream().map(CatalogEntry::segment).anyMatch(firstSegment::equals);
-    if ((ownsRebuild || catalog.isSnapshotDue(head)) && snapshotPermit.tryAcquire()) {
+    if ((head.isRebuilding() || catalog.isSnapshotDue(head)) && snapshotPermit.tryAcquire()) {
       executor.execute(() -> writeSnapshot(head));
     }
     return head;
@@ -83,7 +78,11 @@ public final class Announcer implements AutoCloseable {
 
   private void writeSnapshot(CatalogHead head) {
     try {
-      catalog.writeSnapshot(head);
+      if (head.isRebuilding()) {
+        catalog.claimRebuild(head);
+      } else {
+        catalog.writeSnapshot(head);
+      }
     } catch (RoostException failure) {
       LOGGER.warn(
           "Left the catalog snapshot to a later publisher or collector: {}", failure.getMessage());

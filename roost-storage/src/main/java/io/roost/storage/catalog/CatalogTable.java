@@ -1,11 +1,13 @@
 package io.roost.storage.catalog;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -15,14 +17,21 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The whole catalog on the heap, for the collector and for administration. One thread refreshes it;
  * between refreshes any thread may use it.
  */
 public final class CatalogTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTable.class);
   private static final int POINTER_READ_PARALLELISM = 128;
+
+  /** Bounds the names that each reader keeps outside its compact table. */
+  private static final int MAX_UNKNOWN_ENTRY_COUNT = 4096;
 
   private final MetadataReader metadata;
   private SortedMap<String, CatalogEntry> entries = new ConcurrentSkipListMap<>();
@@ -31,14 +40,35 @@ public final class CatalogTable {
     this.metadata = metadata;
   }
 
-  /** Returns what the catalog should hold, in name order. Fails if any pointer is unreadable. */
+  /**
+   * Returns what the catalog should hold, in name order. A corrupt pointer yields an {@linkplain
+   * CatalogEntry#isUnknown unknown} entry.
+   */
   public static List<CatalogEntry> scanPointers(
-      MetadataReader metadata, StorageEnvironment environment) {
+      MetadataReader metadata, StorageEnvironment environment, Runnable progressListener) {
+    List<String> segments = new ArrayList<>();
+    metadata.forEachPointer((segment, _) -> {
+      progressListener.run();
+      segments.add(segment);
+    });
     Queue<CatalogEntry> scanned = new ConcurrentLinkedQueue<>();
+    AtomicInteger unknownCount = new AtomicInteger();
     environment.forEachInParallel(
-        metadata.listPointerEtags().keySet(),
+        segments,
         POINTER_READ_PARALLELISM,
-        segment -> scanned.add(metadata.readPointer(segment).toCatalogEntry()));
+        segment -> {
+          progressListener.run();
+          try {
+            scanned.add(metadata.readPointer(segment).toCatalogEntry());
+          } catch (RoostException failure) {
+            if (failure.getCode() != ErrorCode.CORRUPT_DATA
+                || unknownCount.incrementAndGet() > MAX_UNKNOWN_ENTRY_COUNT) {
+              throw failure;
+            }
+            LOGGER.warn("The version of {} is unknown: {}", segment, failure.getMessage());
+            scanned.add(CatalogEntry.createUnknown(segment));
+          }
+        });
     return scanned.stream()
         .filter(entry -> entry.version() > 0)
         .sorted(Comparator.comparing(CatalogEntry::segment))
@@ -72,7 +102,7 @@ public final class CatalogTable {
   /** Returns the version that the catalog shows, or 0 for an unknown segment. */
   public long getVersion(String segment) {
     CatalogEntry entry = entries.get(segment);
-    return entry == null ? 0 : entry.version();
+    return entry == null || entry.isUnknown() ? 0 : entry.version();
   }
 
   /** Remembers the ETag of a pointer that a fence or a policy changed after its announcement. */

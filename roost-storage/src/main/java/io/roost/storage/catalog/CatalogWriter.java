@@ -7,6 +7,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.ChangeLog;
 import io.roost.storage.metadata.ChangeLog.Change;
+import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SnapshotEncoder;
 import io.roost.storage.metadata.SnapshotReference;
@@ -106,6 +107,38 @@ public final class CatalogWriter {
         current -> hasSameEpoch(current, head) ? current.withNextEpoch() : current);
   }
 
+  /**
+   * Ensures that no stalled write can undo {@code head}'s changes. Returns false if one may have.
+   */
+  public boolean confirmHead(CatalogHead head) {
+    return !head.isGuarded() || HeadGuard.of(head).accepts(updater.updateHead(current -> current));
+  }
+
+  /**
+   * Replaces a missing or corrupt head, and finishes a rebuild unless another process is doing so.
+   */
+  public void repairHead() {
+    CatalogHead head = updater.updateHead(current -> current);
+    if (head.isRebuilding()) {
+      claimRebuild(head);
+    }
+  }
+
+  /** Finishes the rebuild of {@code head} unless another process is doing so. */
+  void claimRebuild(CatalogHead head) {
+    RebuildLease lease = new RebuildLease(store, environment, head.incarnation());
+    if (!lease.tryAcquire()) {
+      return;
+    }
+    // The previous holder may have released the lease because it has finished.
+    CatalogHead latest = updater.updateHead(current -> current);
+    if (latest.isRebuilding()) {
+      finishRebuild(latest, lease);
+    } else {
+      lease.release();
+    }
+  }
+
   static boolean isCatalogDamage(RoostException failure) {
     return failure.getCode() == ErrorCode.CORRUPT_DATA
         || (failure instanceof StoreException error
@@ -147,14 +180,20 @@ public final class CatalogWriter {
   }
 
   private CatalogHead restartIncarnation(long oldIncarnation) {
-    CatalogHead empty = CatalogHead.createRebuilding(environment.random().nextLong());
-    CatalogHead head =
-        updater.updateHead(current -> current.incarnation() == oldIncarnation ? empty : current);
+    CatalogHead head = updater.replaceIncarnation(oldIncarnation);
     return head.isRebuilding() ? finishRebuild(head) : head;
   }
 
   private CatalogHead finishRebuild(CatalogHead head) {
-    return installSnapshot(head, CatalogTable.scanPointers(metadata, environment)::forEach);
+    return finishRebuild(head, new RebuildLease(store, environment, head.incarnation()));
+  }
+
+  private CatalogHead finishRebuild(CatalogHead head, RebuildLease lease) {
+    CatalogHead latest =
+        installSnapshot(
+            head, CatalogTable.scanPointers(metadata, environment, lease::renewIfDue)::forEach);
+    lease.release();
+    return latest;
   }
 
   private void mergeLog(SnapshotReference snapshot, ChangeLog log, Consumer<CatalogEntry> sink) {

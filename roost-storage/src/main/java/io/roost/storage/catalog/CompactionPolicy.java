@@ -27,18 +27,17 @@ final class CompactionPolicy {
   /** Bounds the entries that a bulk load rewrites per announcement. */
   private static final int MAX_WRITE_AMPLIFICATION = 64;
 
-  private static final int ABANDONED_REBUILD_SECONDS = 300;
-
   private CompactionPolicy() {}
 
   /** Returns whether the changes since the snapshot, if there is one, justify a new snapshot. */
   static boolean isSnapshotDue(CatalogHead head, long epochSecond) {
     SnapshotReference snapshot = head.snapshot();
-    List<Change> changes = head.log().getChangesAfter(snapshot == null ? 0 : snapshot.sequence());
-    long ageSeconds = changes.isEmpty() ? 0 : epochSecond - changes.getFirst().epochSecond();
     if (snapshot == null) {
-      return changes.size() >= BULK_CHANGE_COUNT || ageSeconds >= ABANDONED_REBUILD_SECONDS;
+      return false;
     }
+    List<Change> changes = head.log().getChangesAfter(snapshot.sequence());
+    long ageSeconds = changes.isEmpty() ? 0 : epochSecond - changes.getFirst().epochSecond();
+
     return changes.size()
         >= (ageSeconds >= STEADY_AGE_SECONDS
             ? STEADY_CHANGE_COUNT

@@ -5,13 +5,16 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.HeadTransaction;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
-import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,10 @@ import org.slf4j.LoggerFactory;
 /** Makes every write of the catalog head. Thread-safe. */
 final class HeadUpdater {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeadUpdater.class);
+
+  private static final String PROBE_PREFIX = "catalog/probes/";
+  private static final WriteCondition PROBE_CONDITION =
+      WriteCondition.ifMatch("\"" + "0".repeat(32) + "\"");
 
   private final ObjectStore store;
   private final MetadataReader metadata;
@@ -44,6 +51,18 @@ final class HeadUpdater {
 
   /** As above, and runs {@code beforeRetry} before every attempt but the first. */
   CatalogHead updateHead(UnaryOperator<CatalogHead> change, Runnable beforeRetry) {
+    return retryUpdate(_ -> true, change, beforeRetry);
+  }
+
+  /**
+   * Returns a head of another incarnation than {@code oldIncarnation}, and starts one if needed.
+   */
+  CatalogHead replaceIncarnation(long oldIncarnation) {
+    return retryUpdate(head -> head.incarnation() != oldIncarnation, head -> head, () -> {});
+  }
+
+  private CatalogHead retryUpdate(
+      Predicate<CatalogHead> isKept, UnaryOperator<CatalogHead> change, Runnable beforeRetry) {
     AtomicBoolean isRetry = new AtomicBoolean();
     lock.lock();
     try {
@@ -53,27 +72,19 @@ final class HeadUpdater {
             if (isRetry.getAndSet(true)) {
               beforeRetry.run();
             }
-            return attemptUpdate(change);
+            return attemptUpdate(isKept, change);
           });
     } finally {
       lock.unlock();
     }
   }
 
-  private CatalogHead attemptUpdate(UnaryOperator<CatalogHead> change) {
-    WriteCondition[] condition = {WriteCondition.IF_ABSENT};
+  private CatalogHead attemptUpdate(
+      Predicate<CatalogHead> isKept, UnaryOperator<CatalogHead> change) {
+    HeadTransaction transaction = metadata.beginHeadTransaction();
     Optional<CatalogHead> current;
     try {
-      current =
-          metadata.readVerified(() -> {
-            Optional<StoredObject> object = store.get(CatalogHead.KEY);
-            condition[0] =
-                object
-                    .map(StoredObject::etag)
-                    .map(WriteCondition::ifMatch)
-                    .orElse(WriteCondition.IF_ABSENT);
-            return object.map(StoredObject::content).map(CatalogHead::decode);
-          });
+      current = transaction.readHead().filter(isKept);
     } catch (RoostException failure) {
       if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
         throw failure;
@@ -81,12 +92,30 @@ final class HeadUpdater {
       LOGGER.warn("Starting a catalog rebuild: {}", failure.getMessage());
       current = Optional.empty();
     }
-    CatalogHead next =
-        change.apply(
-            current.orElseGet(() -> CatalogHead.createRebuilding(environment.random().nextLong())));
+    CatalogHead next = change.apply(current.orElseGet(() -> createIncarnation(transaction)));
     if (!current.equals(Optional.of(next))) {
-      store.put(CatalogHead.KEY, next.encode(), condition[0]);
+      transaction.writeHead(next);
     }
+    transaction.advanceGuard(next);
     return next;
+  }
+
+  private CatalogHead createIncarnation(HeadTransaction transaction) {
+    long generation = canIfMatchCreateKey() ? transaction.readGuard().generation() + 1 : 0;
+    return CatalogHead.createRebuilding(environment.random().nextLong(), generation);
+  }
+
+  private boolean canIfMatchCreateKey() {
+    String key = PROBE_PREFIX + HexFormat.of().toHexDigits(environment.random().nextLong());
+    try {
+      store.put(key, new byte[0], PROBE_CONDITION);
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      return false;
+    }
+    store.delete(key);
+    return true;
   }
 }

@@ -85,6 +85,8 @@ public final class GarbageCollector {
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
     private final Queue<CatalogEntry> unannounced = new ConcurrentLinkedQueue<>();
 
+    private volatile boolean hasRestoredPointer;
+
     Pass(boolean isDryRun) {
       this.isDryRun = isDryRun;
     }
@@ -97,10 +99,10 @@ public final class GarbageCollector {
             catalogWriter::repairCatalog);
         head = isDryRun ? head : catalog.refreshEntries();
       }
-      if (head.isPresent()) {
+      if (head.isPresent() && (isDryRun || catalogWriter.confirmHead(head.get()))) {
         collectAll(head.get());
       } else if (!isDryRun) {
-        problems.add("catalog: the rebuild was superseded, so nothing was collected");
+        problems.add("catalog: the head was replaced meanwhile, so nothing was collected");
       }
       return new CollectionReport(
           actions.stream()
@@ -119,6 +121,14 @@ public final class GarbageCollector {
       runStep("multipart uploads", this::abortUploads);
       runStep("snapshots", () -> collectSnapshots(head));
       runStep("announcement hints", this::deleteHints);
+      if (hasRestoredPointer) {
+        runStep(
+            "catalog",
+            () ->
+                applyAction(
+                    new CollectorAction(Kind.REBUILD_CATALOG, CatalogHead.KEY),
+                    catalogWriter::rebuildCatalog));
+      }
     }
 
     private void deleteHints() {
@@ -153,6 +163,11 @@ public final class GarbageCollector {
     private void collectSegment(String segment) {
       long catalogVersion = catalog.getVersion(segment);
       StoredPointer stored = metadata.readPointer(segment);
+      CatalogEntry entry = catalog.getEntries().get(segment);
+      if (entry != null && entry.isUnknown()) {
+        hasRestoredPointer = true;
+        return;
+      }
       if (stored.pointer().getVersion() > catalogVersion) {
         unannounced.add(stored.toCatalogEntry());
       } else {

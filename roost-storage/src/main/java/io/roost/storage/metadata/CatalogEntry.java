@@ -13,6 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record CatalogEntry(
     String segment, long version, @Nullable SegmentVersion data, long pointerEtagHash) {
+  /** Wins every merge: a late announcement of an old version must not hide an unknown newer one. */
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
+  /** Returns the entry of a segment whose pointer was corrupt during a rebuild. */
+  public static CatalogEntry createUnknown(String segment) {
+    return new CatalogEntry(segment, UNKNOWN_VERSION, null, 0);
+  }
+
+  /** Returns whether only the segment's pointer tells its version, until the next rebuild. */
+  public boolean isUnknown() {
+    return version == UNKNOWN_VERSION;
+  }
+
   /** Returns the 64-bit FNV-1a hash of {@code etag}. */
   public static long hashEtag(String etag) {
     long hash = 0xCBF29CE484222325L;

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * snapshot, a higher epoch or a higher sequence number, so no content ever repeats.
  *
  * @param snapshot null until the incarnation's rebuild has finished
+ * @param generation orders the incarnations of a store that needs a {@link HeadGuard}; 0 elsewhere
  */
 public record CatalogHead(
-    long incarnation, long epoch, @Nullable SnapshotReference snapshot, ChangeLog log) {
+    long incarnation,
+    long generation,
+    long epoch,
+    @Nullable SnapshotReference snapshot,
+    ChangeLog log) {
   public static final String KEY = "catalog/head";
 
   public CatalogHead {
@@ -25,8 +30,8 @@ public record CatalogHead(
   }
 
   /** Returns the first head of an incarnation. */
-  public static CatalogHead createRebuilding(long incarnation) {
-    return new CatalogHead(incarnation, 0, null, ChangeLog.EMPTY);
+  public static CatalogHead createRebuilding(long incarnation, long generation) {
+    return new CatalogHead(incarnation, generation, 0, null, ChangeLog.EMPTY);
   }
 
   /** Returns whether the catalog is incomplete, in which case readers must read pointers. */
@@ -34,16 +39,21 @@ public record CatalogHead(
     return snapshot == null;
   }
 
+  /** Returns whether this head counts only if the {@link HeadGuard} accepts it. */
+  public boolean isGuarded() {
+    return generation > 0;
+  }
+
   public CatalogHead withLog(ChangeLog newLog) {
-    return new CatalogHead(incarnation, epoch, snapshot, newLog);
+    return new CatalogHead(incarnation, generation, epoch, snapshot, newLog);
   }
 
   public CatalogHead withSnapshot(SnapshotReference newSnapshot) {
-    return new CatalogHead(incarnation, epoch, newSnapshot, log);
+    return new CatalogHead(incarnation, generation, epoch, newSnapshot, log);
   }
 
   public CatalogHead withNextEpoch() {
-    return new CatalogHead(incarnation, epoch + 1, snapshot, log);
+    return new CatalogHead(incarnation, generation, epoch + 1, snapshot, log);
   }
 
   public byte[] encode() {
@@ -58,6 +68,9 @@ public record CatalogHead(
       encoder.writeVarint(snapshot.entryCount());
     }
     log.write(encoder);
+    if (isGuarded()) {
+      encoder.writeVarint(generation);
+    }
     return encoder.finish();
   }
 
@@ -77,6 +90,8 @@ public record CatalogHead(
                 decoder.readVarint(),
                 decoder.readVarint(Integer.MAX_VALUE))
             : null;
-    return new CatalogHead(incarnation, epoch, snapshot, ChangeLog.read(decoder));
+    ChangeLog log = ChangeLog.read(decoder);
+    long generation = decoder.hasRemaining() ? decoder.readVarint() : 0;
+    return new CatalogHead(incarnation, generation, epoch, snapshot, log);
   }
 }

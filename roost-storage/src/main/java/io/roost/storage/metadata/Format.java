@@ -10,6 +10,7 @@ enum Format {
   POINTER("RPTR"),
   HISTORY("RHIS"),
   HEAD("RHED"),
+  GUARD("RGRD"),
   HINT("RHNT"),
   SNAPSHOT_BLOCK("RSNP");
 

@@ -9,9 +9,10 @@ import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,13 +59,23 @@ public final class MetadataReader {
   }
 
   /** Returns the ETag of every pointer by segment name. */
-  public SortedMap<String, String> listPointerEtags() {
-    SortedMap<String, String> etags = new TreeMap<>();
+  public NavigableMap<String, String> listPointerEtags() {
+    NavigableMap<String, String> etags = new TreeMap<>();
+    forEachPointer(etags::put);
+    return etags;
+  }
+
+  /** Visits each pointer's segment name and ETag. Skips keys that Roost cannot have written. */
+  public void forEachPointer(BiConsumer<String, String> visitor) {
     store.forEachObject(
         Pointer.PREFIX,
         retrier,
-        object -> etags.put(object.key().substring(Pointer.PREFIX.length()), object.etag()));
-    return etags;
+        object -> {
+          String segment = object.key().substring(Pointer.PREFIX.length());
+          if (SegmentNames.isValid(segment)) {
+            visitor.accept(segment, object.etag());
+          }
+        });
   }
 
   /**
@@ -98,7 +109,11 @@ public final class MetadataReader {
 
   /** Reads the head. Empty means that the catalog needs a rebuild, never that it has no entries. */
   public Optional<CatalogHead> readHead() {
-    return readObject(CatalogHead.KEY, object -> CatalogHead.decode(object.content()));
+    return beginHeadTransaction().readHead();
+  }
+
+  public HeadTransaction beginHeadTransaction() {
+    return new HeadTransaction(store, this);
   }
 
   /**

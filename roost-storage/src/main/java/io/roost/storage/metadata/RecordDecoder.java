@@ -65,6 +65,10 @@ final class RecordDecoder {
     return new RoostException(ErrorCode.CORRUPT_DATA, key + " is corrupt: " + reason);
   }
 
+  boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   boolean readBoolean() {
     return readVarint(1) == 1;
   }

@@ -187,4 +187,20 @@ class CatalogTest extends StorageFixture {
     assertThat(writeCount.get()).isLessThanOrEqualTo(3);
     assertThat(readCatalog()).hasSize(21);
   }
+
+  @Test
+  void publisherTakesOverARebuildOnlyAfterItsLeaseExpires() {
+    store.delete(CatalogHead.KEY);
+    CatalogWriter failing =
+        new CatalogWriter(
+            interceptAll(Operation.PUT, SnapshotReference.PREFIX, _ -> throwTimeout()),
+            environment.withRetryTimeout(Duration.ZERO));
+    assertFails(ErrorCode.STORE_UNAVAILABLE, failing::repairHead);
+
+    publisher.publishSegment("early", IdSet.of(1));
+    assertThat(readHead().isRebuilding()).isTrue();
+    time.sleep(Duration.ofSeconds(5));
+    publisher.publishSegment("late", IdSet.of(1));
+    assertThat(readCatalog()).containsOnlyKeys("vip", "early", "late");
+  }
 }

@@ -39,7 +39,8 @@ class MetadataFuzzTest {
     return Stream.of(
             record.encode(),
             Pointer.createInitial("a").withVersion(record).encode(),
-            new CatalogHead(0, 0, new SnapshotReference(0, 0, 0, 0, 2), log).encode(),
+            new HeadGuard(1, 2, 3, 4).encode(),
+            new CatalogHead(0, 1, 0, new SnapshotReference(0, 0, 0, 0, 2), log).encode(),
             Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length))
         .map(bytes -> Arrays.copyOfRange(bytes, Integer.BYTES + 1, bytes.length - Integer.BYTES));
   }
@@ -51,6 +52,7 @@ class MetadataFuzzTest {
         sealRecord(Format.POINTER, 1, fields),
         bytes -> Pointer.decode("a", bytes),
         Pointer::encode);
+    checkRoundTrip(sealRecord(Format.GUARD, 1, fields), HeadGuard::decode, HeadGuard::encode);
     checkRoundTrip(sealRecord(Format.HEAD, 1, fields), CatalogHead::decode, CatalogHead::encode);
     checkRoundTrip(
         sealRecord(Format.HISTORY, 1, fields),

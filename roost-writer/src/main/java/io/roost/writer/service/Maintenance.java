@@ -2,6 +2,8 @@ package io.roost.writer.service;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
@@ -15,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The writer's periodic tasks: garbage collection with catalog repair, and the readiness probe. */
+/** The writer's periodic tasks: garbage collection, head repair and the readiness probe. */
 final class Maintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -30,7 +32,7 @@ final class Maintenance implements AutoCloseable {
   private final WriterMetrics metrics;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
+          3, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
   private volatile boolean isStoreReachable;
 
   Maintenance(ObjectStore store, WriterMetrics metrics) {
@@ -41,6 +43,8 @@ final class Maintenance implements AutoCloseable {
   void startTasks(CollectorOptions options, Duration collectionInterval) {
     var collector = new GarbageCollector(store, options);
     scheduleTask(this::probeStore, PROBE_INTERVAL);
+    var catalog = new CatalogWriter(store, StorageEnvironment.SYSTEM);
+    scheduleTask(() -> repairHead(catalog), PROBE_INTERVAL);
     scheduleTask(() -> collectGarbage(collector), collectionInterval);
   }
 
@@ -67,6 +71,17 @@ final class Maintenance implements AutoCloseable {
       isStoreReachable = false;
     }
     metrics.storeReachable.set(isStoreReachable ? 1 : 0);
+  }
+
+  /** Readers serve few segments without the head, so this cannot wait for the next collection. */
+  private void repairHead(CatalogWriter catalog) {
+    try {
+      catalog.repairHead();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      if (!scheduler.isShutdown()) {
+        LOGGER.warn("Cannot check or repair the catalog head: {}", failure.getMessage());
+      }
+    }
   }
 
   private void collectGarbage(GarbageCollector collector) {

@@ -85,6 +85,22 @@ class WriterServerTest {
   }
 
   @Test
+  void rebuildsADeletedHeadBetweenCollections() throws Exception {
+    server.close();
+    server = startServer(null, Duration.ofHours(1));
+    assertThat(putSegment("a", "1")).startsWith("HTTP/1.1 200");
+    var metadata = new MetadataReader(backend);
+    // The collection at start-up can explain only one rebuild.
+    for (int round = 0; round < 3; round++) {
+      backend.delete(CatalogHead.KEY);
+      while (metadata.readHead().map(CatalogHead::isRebuilding).orElse(true)) {
+        Thread.sleep(20);
+      }
+      assertThat(metadata.readHead().orElseThrow().snapshot().entryCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void onlyProbesNeedNoToken() throws IOException {
     assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
     assertThat(sendRequest("GET /metrics HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 401");
@@ -226,6 +242,10 @@ class WriterServerTest {
   }
 
   private WriterServer startServer(SslContext tls) {
+    return startServer(tls, Duration.ofSeconds(1));
+  }
+
+  private WriterServer startServer(SslContext tls, Duration collectionInterval) {
     var store =
         new InterceptingObjectStore(backend) {
           @Override
@@ -245,7 +265,7 @@ class WriterServerTest {
             2,
             Duration.ofMinutes(1),
             CollectorOptions.DEFAULT,
-            Duration.ofSeconds(1)),
+            collectionInterval),
         store);
   }
 

@@ -1,0 +1,36 @@
+# Recovering from catalog damage
+
+## A deleted head that comes back
+
+On MinIO, `If-Match` creates a missing key. An announcer reads head H1 and stalls, another acknowledges version 6 in
+H2, an operator deletes the head, and the stalled write creates it again without version 6. A reader that never saw H2
+then serves version 5, which breaks P6.
+
+| Option | Result |
+| --- | --- |
+| The announcer checks after its write | Not built. It can die first. |
+| A starting reader compares the catalog with a listing of the pointers | Not built. It takes 1,000 LIST requests for a million segments, and misses a running reader that was paused across H2. |
+| An immutable receipt for each head | Not built. Readers would need a LIST for each change, and receipts need collecting. |
+| A second CAS object, the guard, that must cover a head before an acknowledgement | Chosen |
+
+The guard costs a GET and a PUT for each batch of announcements and a GET for each poll. S3 does not need it, so each
+new incarnation probes the store and records the result in the head.
+
+Reading the guard only when the head changes is not enough. The recreated head can appear between the write of H2 and
+the write of its guard, and a reader that accepted it then would see "unchanged" forever. So every poll reads the guard
+first.
+
+A third of the simulation's seeds now run on a store with MinIO's behaviour.
+
+## A corrupt pointer during a rebuild
+
+One corrupt pointer used to fail the rebuild, which left every reader with about 380 fresh segments. Omitting the
+segment would answer `segment_not_found`, or let a running reader serve an old version. A marker that any announcement
+replaces is wrong too, since a stalled announcer may bring an old version. So the marker has the highest version, and
+only another rebuild removes it.
+
+## Who rebuilds
+
+Only an incarnation's first announcer used to scan the pointers, and other publishers took over after 5 minutes. A
+shorter fixed delay would make hundreds of jobs repeat any scan that takes longer than it. A lease that the scan renews
+tells a slow rebuild from an abandoned one, so the delay is now 4 s.

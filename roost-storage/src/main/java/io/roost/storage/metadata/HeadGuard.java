@@ -1,0 +1,60 @@
+package io.roost.storage.metadata;
+
+/**
+ * A position that the catalog head has reached, kept on stores such as MinIO where {@code If-Match}
+ * creates a missing key. There a stalled write can bring back a deleted head with old content.
+ *
+ * <p>Invariant: the guard covers every acknowledged announcement. It is never deleted, and moves
+ * only by compare-and-swap to a head that it {@linkplain #accepts accepts}. So a head holds
+ * everything that was acknowledged before the read of a guard that accepts it.
+ */
+public record HeadGuard(long generation, long incarnation, long sequence, long digest) {
+  /** Outside {@code catalog/}, which an operator may delete. */
+  public static final String KEY = "guard/catalog-head";
+
+  static final HeadGuard ABSENT = new HeadGuard(0, 0, 0, 0);
+
+  public static HeadGuard of(CatalogHead head) {
+    long sequence = head.log().getSequence();
+    return new HeadGuard(
+        head.generation(), head.incarnation(), sequence, head.log().computeDigest(sequence));
+  }
+
+  /** Returns whether {@code head} continues this position or starts a later incarnation. */
+  public boolean accepts(CatalogHead head) {
+    if (head.incarnation() != incarnation) {
+      return head.generation() > generation && head.isRebuilding();
+    }
+    return head.log().covers(sequence) && head.log().computeDigest(sequence) == digest;
+  }
+
+  /** Throws {@code corrupt_data} unless this guard accepts {@code head}. */
+  public void checkHead(CatalogHead head) {
+    if (!accepts(head)) {
+      throw RecordDecoder.createCorruptionError(
+          CatalogHead.KEY, "it does not continue " + this + " in " + KEY);
+    }
+  }
+
+  public byte[] encode() {
+    RecordEncoder encoder = new RecordEncoder(Format.GUARD);
+    encoder.writeVarint(generation);
+    encoder.writeLong(incarnation);
+    encoder.writeVarint(sequence);
+    encoder.writeLong(digest);
+    return encoder.finish();
+  }
+
+  public static HeadGuard decode(byte[] bytes) {
+    return RecordDecoder.decode(
+        Format.GUARD,
+        KEY,
+        bytes,
+        decoder ->
+            new HeadGuard(
+                decoder.readVarint(),
+                decoder.readLong(),
+                decoder.readVarint(),
+                decoder.readLong()));
+  }
+}
