@@ -5,6 +5,7 @@ import static io.roost.bitmap.Containers.getWord;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The AND of a node's bitmap containers, each optionally complemented. By De Morgan's law it also
@@ -20,6 +21,8 @@ final class BitmapIntersection {
   private final BoundContainer[] bitmaps;
   private final long[] negationMasks;
   private int bitmapCount;
+  private int nodeCount;
+  private @Nullable BoundContainer excludedArray;
 
   BitmapIntersection(int capacity) {
     bitmaps = new BoundContainer[capacity + STREAM_COUNT - 1];
@@ -32,50 +35,60 @@ final class BitmapIntersection {
 
   void clear() {
     bitmapCount = 0;
+    nodeCount = 0;
+    excludedArray = null;
   }
 
   boolean isEmpty() {
     return bitmapCount == 0;
   }
 
-  void addIfBitmap(EvaluationNode node, boolean negated) {
+  /** Adds a node. Negated nodes must follow all others. */
+  void addNode(EvaluationNode node, boolean negated) {
+    nodeCount++;
     if (isBitmap(node)) {
       for (int i = bitmapCount; i < bitmapCount + STREAM_COUNT; i++) {
         bitmaps[i] = ((OperandNode) node).container;
         negationMasks[i] = Kernels.getNegationMask(negated);
       }
       bitmapCount++;
+    } else if (negated && node instanceof OperandNode operand && operand.isSparse()) {
+      excludedArray = operand.container;
     }
   }
 
-  /** Returns whether {@link #countBits} covers all {@code nodeCount} nodes that were offered. */
-  boolean canCount(int nodeCount) {
-    return bitmapCount == nodeCount && bitmapCount <= STREAM_COUNT;
+  /** Returns whether the added nodes are up to three bitmaps, or two and a complemented array. */
+  boolean canCount() {
+    int arrayCount = excludedArray == null ? 0 : 1;
+    return bitmapCount > 0 && bitmapCount + arrayCount == nodeCount && nodeCount <= STREAM_COUNT;
   }
 
-  /** Returns the cardinality of the intersection of one to three bitmaps, without storing it. */
+  /** Returns the cardinality of the intersection of all added nodes, without storing it. */
   int countBits() {
-    MemorySegment a = bitmaps[0].memory;
-    MemorySegment b = bitmaps[1].memory;
-    MemorySegment c = bitmaps[2].memory;
-    long offsetA = bitmaps[0].offset;
-    long offsetB = bitmaps[1].offset;
-    long offsetC = bitmaps[2].offset;
-    long maskA = negationMasks[0];
-    long maskB = negationMasks[1];
-    long maskC = negationMasks[2];
-    int bitCount = 0;
-    for (int i = 0; i < WORD_COUNT; i++) {
-      bitCount +=
-          Long.bitCount(
-              (getWord(a, offsetA, i) ^ maskA)
-                  & (getWord(b, offsetB, i) ^ maskB)
-                  & (getWord(c, offsetC, i) ^ maskC));
-    }
-    return bitCount;
+    BoundContainer a = bitmaps[0];
+    BoundContainer b = bitmaps[1];
+    BoundContainer c = bitmaps[2];
+    // The probes come first, so that their instructions overlap the cache misses.
+    int excludedCount =
+        excludedArray == null
+            ? 0
+            : BitmapCounts.countValuesInBoth(
+                excludedArray, a, negationMasks[0], b, negationMasks[1]);
+    int negatedCount = (int) -(negationMasks[0] + negationMasks[1] + negationMasks[2]);
+    int bitCount =
+        switch (negatedCount) {
+          case 0 -> BitmapCounts.countAnd(a, b, c);
+          case 1 -> BitmapCounts.countAndExcludingLast(a, b, c);
+          case 2 -> BitmapCounts.countFirstExcludingRest(a, b, c);
+          default -> Chunks.MAX_CARDINALITY - BitmapCounts.countOr(a, b, c);
+        };
+    return bitCount - excludedCount;
   }
 
-  /** Overwrites {@code target} with the intersection, or with its complement if negated. */
+  /**
+   * Overwrites {@code target} with the intersection of the bitmaps alone, or with its complement if
+   * negated.
+   */
   void writeWords(long[] target, boolean negated) {
     long resultMask = Kernels.getNegationMask(negated);
     Arrays.fill(target, ~resultMask);

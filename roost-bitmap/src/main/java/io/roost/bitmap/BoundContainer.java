@@ -21,6 +21,24 @@ final class BoundContainer {
     cardinality = Page.getCardinality(pageMemory, pageOffset, chunkIndex);
   }
 
+  /** Returns the smallest value, or 0 for a bitmap. */
+  int getLowerBound() {
+    return switch (type) {
+      case ARRAY -> Containers.getValue(memory, offset, 0);
+      case BITMAP -> 0;
+      case RUN -> Containers.getRunFirst(memory, offset, 0);
+    };
+  }
+
+  /** Returns the largest value, or 65,535 for a bitmap. */
+  int getUpperBound() {
+    return switch (type) {
+      case ARRAY -> Containers.getValue(memory, offset, cardinality - 1);
+      case BITMAP -> Character.MAX_VALUE;
+      case RUN -> Containers.getRunLast(memory, offset, Containers.getRunCount(memory, offset) - 1);
+    };
+  }
+
   void bindEmpty() {
     cardinality = 0;
   }

@@ -62,11 +62,17 @@ final class IntersectionNode extends EvaluationNode {
     if (stepCount == 1) {
       return getNode(0).countValues();
     }
+    if (stepCount == 2
+        && getNode(0) instanceof OperandNode source
+        && getNode(1) instanceof OperandNode filter) {
+      int commonCount = PairCounts.countIntersection(source, filter, scratch.values);
+      return isNegated(1) ? source.countValues() - commonCount : commonCount;
+    }
     if (isSparse()) {
       return writeValues(scratch.values);
     }
     collectBitmaps();
-    return bitmaps.canCount(stepCount) ? bitmaps.countBits() : Chunks.countBits(materializeWords());
+    return bitmaps.canCount() ? bitmaps.countBits() : Chunks.countBits(materializeWords());
   }
 
   @Override
@@ -102,7 +108,7 @@ final class IntersectionNode extends EvaluationNode {
   private void collectBitmaps() {
     bitmaps.clear();
     for (int step = 0; step < stepCount; step++) {
-      bitmaps.addIfBitmap(getNode(step), isNegated(step));
+      bitmaps.addNode(getNode(step), isNegated(step));
     }
   }
 

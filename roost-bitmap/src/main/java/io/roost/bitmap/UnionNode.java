@@ -46,8 +46,14 @@ final class UnionNode extends EvaluationNode {
     if (activeCount == 1) {
       return active[0].countValues();
     }
+    if (activeCount == 2
+        && active[0] instanceof OperandNode left
+        && active[1] instanceof OperandNode right) {
+      int commonCount = PairCounts.countIntersection(left, right, scratch.values);
+      return left.countValues() + right.countValues() - (exclusive ? 2 : 1) * commonCount;
+    }
     collectComplements();
-    return complements.canCount(activeCount)
+    return complements.canCount()
         ? Chunks.MAX_CARDINALITY - complements.countBits()
         : Chunks.countBits(materializeWords());
   }
@@ -84,7 +90,7 @@ final class UnionNode extends EvaluationNode {
   private void collectComplements() {
     complements.clear();
     for (int i = 0; i < activeCount && !exclusive; i++) {
-      complements.addIfBitmap(active[i], true);
+      complements.addNode(active[i], true);
     }
   }
 }

@@ -33,6 +33,22 @@ class ChunkEvaluatorTest {
   }
 
   @Test
+  void agreesWithRoaringForEveryTripleOfContainerTypes() throws IOException {
+    List<Shape> shapes = List.of(Shape.LARGE_ARRAY, Shape.DENSE_BITMAP, Shape.SHORT_RUNS);
+    for (int i = 0; i < 27; i++) {
+      var operands =
+          new Operands(
+              Stream.of(i % 3, i / 3 % 3, i / 9).map(shapes::get).map(this::generateSet).toList());
+      for (SetOperator inner : SetOperator.values()) {
+        var pair = new Operation(inner, new Operand(0), new Operand(1));
+        for (SetOperator outer : SetOperator.values()) {
+          assertAgreement(new Operation(outer, pair, new Operand(2)), operands);
+        }
+      }
+    }
+  }
+
+  @Test
   void agreesWithRoaringForRandomExpressions() throws IOException {
     for (int i = 0; i < 40; i++) {
       assertAgreementOnRandomExpressions(
