@@ -44,6 +44,10 @@ final class LocalScan {
     chunk = new ResultChunk(query.expression());
   }
 
+  long sumObjectLengths() {
+    return query.versions().stream().mapToLong(version -> version.object().length()).sum();
+  }
+
   /** Limits the fetch buffers that read-ahead may take. */
   void limitReadAhead(int byteCount) {
     maxWindowBytes = byteCount;

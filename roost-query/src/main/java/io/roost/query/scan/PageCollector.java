@@ -15,6 +15,9 @@ final class PageCollector implements ChunkSink {
   /** The factor by which the scanned range, and the buffer, grow when they prove too small. */
   private static final int GROWTH_FACTOR = 8;
 
+  /** Reading this much takes less time than the round trip of a second pass. */
+  private static final long MAX_SINGLE_PASS_BYTES = 1 << 20;
+
   private final int maxBytes;
   private ByteBuffer chunks = ByteBuffer.allocate(0);
   private int remainingIdCount;
@@ -40,6 +43,9 @@ final class PageCollector implements ChunkSink {
     int chunkLength = ResultPage.getChunkLength((int) idsPerChunk);
     long keyCount =
         2 + (long) Math.min(1.25 * remainingIdCount / idsPerChunk, (double) maxBytes / chunkLength);
+    if (scan.sumObjectLengths() <= MAX_SINGLE_PASS_BYTES) {
+      keyCount = Chunks.KEY_COUNT;
+    }
     long key = range.getFirstKey();
     while (key <= range.getLastKey() && !isFull()) {
       scan.visitChunks(

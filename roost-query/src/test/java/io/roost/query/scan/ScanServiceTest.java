@@ -72,6 +72,15 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void pageOfSmallSegmentsReadsEachOnce() throws Exception {
+    storage.addSegment("a", RoaringBitmap.bitmapOf(0, 1, 1 << 31, -1));
+    storage.addSegment("b", RoaringBitmap.bitmapOfRange(0, 60_000));
+    var page = service.readMembers(storage.createQuery("a OR b"), IdRange.ALL, 70_000).get();
+    assertThat(page.getIdCount()).isEqualTo(60_002);
+    assertThat(storage.requestCount).hasValue(2);
+  }
+
+  @Test
   void unionOf256SegmentsStaysInsideTheWindow() throws Exception {
     var expected = new RoaringBitmap();
     var names = new ArrayList<String>();
