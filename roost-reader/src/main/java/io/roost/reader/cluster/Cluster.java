@@ -211,7 +211,7 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
       throw new RoostException(ErrorCode.OVERLOADED, "reader " + self.address() + " is starting");
     }
     return discovery
-        .requestListing()
+        .findRegistration(message.sender())
         .thenApply(_ -> {
           if (!membership.isRegistered(message.sender())) {
             throw Arguments.createError(

@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The background loops that keep a {@link Membership} current.
  *
- * <p>A new reader introduces itself to every registered one, which then lists the store. Periodic
- * listings only repair lost introductions, so their interval grows with the fleet, which sends
- * about two a second in all. Probes find dead readers that no check has been routed to.
+ * <p>A new reader introduces itself to every registered one, which then reads its registration.
+ * Periodic listings only repair lost introductions, so their interval grows with the fleet, which
+ * sends about two a second in all. Probes find dead readers that no check has been routed to.
  */
 final class Discovery {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
@@ -37,8 +37,12 @@ final class Discovery {
   private static final long MAX_LISTING_GAP_MILLIS = 2000;
   private static final long LISTING_GAP_MILLIS_PER_PEER = 10;
 
+  /** The burst of GETs for single registrations. One permit returns per tick. */
+  private static final int MAX_READ_PERMITS = 8;
+
   private final Membership membership;
   private final MemberRegistry registry;
+  private final Semaphore readPermits = new Semaphore(MAX_READ_PERMITS);
   private final Semaphore listingRequests = new Semaphore(0);
   private final CompletableFuture<Boolean> firstListing = new CompletableFuture<>();
   private final AtomicReference<CompletableFuture<Boolean>> nextListing =
@@ -53,8 +57,28 @@ final class Discovery {
     return firstListing;
   }
 
+  /**
+   * Adds {@code peer} to the membership if it is registered. A listing costs every reader time in
+   * proportion to the fleet, so it is used only when many peers arrive together or the GET fails.
+   */
+  CompletableFuture<Boolean> findRegistration(Registration peer) {
+    if (!readPermits.tryAcquire()) {
+      return requestListing();
+    }
+    return CompletableFuture.supplyAsync(() -> readRegistration(peer), Thread::startVirtualThread)
+        .exceptionallyCompose(_ -> requestListing());
+  }
+
+  private boolean readRegistration(Registration peer) {
+    boolean isRegistered = registry.hasRegistration(peer);
+    if (isRegistered) {
+      membership.addRegistration(peer);
+    }
+    return isRegistered;
+  }
+
   /** Asks for a listing that starts after this call. The result is whether it succeeded. */
-  CompletableFuture<Boolean> requestListing() {
+  private CompletableFuture<Boolean> requestListing() {
     CompletableFuture<Boolean> listing = nextListing.get();
     listingRequests.release();
     return listing;
@@ -98,6 +122,9 @@ final class Discovery {
       for (int i = 0; i < MAX_PROBES_PER_TICK && !round.isEmpty(); i++) {
         // A failure marks the endpoint unresponsive, which runTick observes.
         var _ = membership.exchangeStatus(round.remove(), STATUS_TIMEOUT);
+      }
+      if (readPermits.availablePermits() < MAX_READ_PERMITS) {
+        readPermits.release();
       }
       membership.runTick();
       Thread.sleep(TICK);

@@ -59,6 +59,10 @@ final class MemberRegistry {
     return selectPeers(objects, registeredAt.map(time -> time.minus(EXPIRY)).orElse(Instant.MIN));
   }
 
+  boolean hasRegistration(Registration peer) {
+    return !peer.address().equals(self.address()) && store.get(peer.getKey()).isPresent();
+  }
+
   synchronized void deregister() {
     isDeregistered = true;
     deleteRegistration(self);

@@ -103,9 +103,13 @@ final class Membership {
         .toList();
   }
 
+  synchronized void addRegistration(Registration registered) {
+    peers.computeIfAbsent(registered, PeerStatus::new);
+  }
+
   /** Applies a listing of the store. A peer that still answers outlives its registration. */
   synchronized void updateRegistrations(Set<Registration> registered) {
-    registered.forEach(peer -> peers.computeIfAbsent(peer, PeerStatus::new));
+    registered.forEach(this::addRegistration);
     isViewStale |=
         peers
             .values()

@@ -11,11 +11,15 @@ import io.roost.query.check.CheckEngine;
 import io.roost.query.version.RequestedVersions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,29 @@ class ClusterTest {
         .as("the hash tells clients of the new incarnation")
         .isNotEqualTo(memberListHash);
     assertAllAnswers(first);
+  }
+
+  @Test
+  void acceptsAJoiningReaderWithoutListingTheStore() throws InterruptedException {
+    var rejectsListings = new AtomicBoolean();
+    ObjectStore observerStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (operation == Operation.LIST && rejectsListings.get()) {
+              throw new StoreException(
+                  StoreException.Kind.REJECTED, "LIST " + key + " is rejected");
+            }
+            return request.get();
+          }
+        };
+    TestNode observer = startNode("d", 0, observerStore);
+    waitForMembers(observer, "a", "b", "c", "d");
+    rejectsListings.set(true);
+
+    startNode("e", 0, store);
+    waitForMembers(observer, "a", "b", "c", "d", "e");
+    assertAllAnswers(observer);
   }
 
   @Test
