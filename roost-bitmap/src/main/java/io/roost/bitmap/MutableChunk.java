@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One chunk of an {@link IdSetBuilder}: an unsorted list that grows into a bitmap. */
 final class MutableChunk {
-  /** One more doubling would make the list as large as the bitmap. */
-  private static final int MAX_LIST_LENGTH = Chunks.MAX_ARRAY_CARDINALITY / 2;
+  /** A longer list would save memory only briefly, and leave twice as much garbage behind. */
+  private static final int MAX_LIST_LENGTH = Chunks.MAX_ARRAY_CARDINALITY / 4;
 
   /** Longer lists are sorted through a bitmap. */
   private static final int MAX_COMPARISON_SORT_LENGTH = 64;

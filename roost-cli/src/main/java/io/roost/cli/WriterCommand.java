@@ -33,7 +33,7 @@ final class WriterCommand implements Callable<Integer> {
       names = "--token",
       paramLabel = "TOKEN",
       description =
-          "The publishing token. Default: ROOST_PUBLISH_TOKEN, which other users cannot see.")
+          "The publishing token. Default: ROOST_PUBLISH_TOKEN, or else ROOST_TOKEN.")
   private String token = System.getenv().getOrDefault("ROOST_PUBLISH_TOKEN", "");
 
   @Option(
@@ -66,8 +66,8 @@ final class WriterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (token.isEmpty() && !System.getenv().getOrDefault("ROOST_TOKEN", "").isEmpty()) {
-      throw Arguments.createError(
-          "ROOST_TOKEN is the readers' token and does not protect publishing; set ROOST_PUBLISH_TOKEN or pass --token");
+      token = System.getenv("ROOST_TOKEN");
+      LOGGER.warn("Using ROOST_TOKEN as the publishing token. If readers have the same value, every client can publish; set ROOST_PUBLISH_TOKEN.");
     }
     var settings =
         new WriterSettings(

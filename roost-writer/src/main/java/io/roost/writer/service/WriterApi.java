@@ -1,5 +1,7 @@
 package io.roost.writer.service;
 
+import static java.util.Objects.requireNonNull;
+import java.util.regex.Pattern;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -49,6 +51,8 @@ final class WriterApi {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
   private static final String SEGMENT_PATH_PREFIX = "/v1/segments/";
+  private static final Map<String, String> PARAMETERS_BY_OPTION = Map.of("--allow-empty", "allow_empty=true", "--override-policy", "override_policy=true", "--expect-rows", "expect_rows", "--column", "column=NAME", "--base 0", "base=0", "--format csv", "format=csv");
+  private static final Pattern OPTION = Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
   private final AccessToken token;
   private final SegmentLoader loader;
@@ -159,14 +163,19 @@ final class WriterApi {
     if (error.getCode().getHttpStatus() == HttpResponseStatus.INTERNAL_SERVER_ERROR.code()) {
       LOGGER.error("A request failed", error);
     }
-    return HttpResponses.createError(
-        error,
+    return HttpResponses.createError(renameOptions(error),
         json -> {
           if (error instanceof OutcomeUnknownException unknown) {
             json.writeNumberProperty("base", unknown.getBaseVersion());
             json.writeStringProperty("load_id", unknown.getLoadId());
           }
         });
+  }
+
+  /** The loader's messages name command-line options. */
+  private static RoostException renameOptions(RoostException error) {
+    String message = OPTION.matcher(error.getMessage()).replaceAll(match -> requireNonNull(PARAMETERS_BY_OPTION.get(match.group())));
+    return new RoostException(error.getCode(), message, error.getRetryAfterMillis(), error.getVersions(), error);
   }
 
   /** Refuses a request whose body would be read as less than the client meant to send. */

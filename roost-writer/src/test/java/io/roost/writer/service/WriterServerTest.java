@@ -54,6 +54,7 @@ class WriterServerTest {
           .startsWith("HTTP/1.1 200")
           .endsWith("{\"segment\":\"a\",\"version\":1,\"cardinality\":2}\n");
     }
+    assertThat(putSegment("a", "")).contains("use allow_empty=true");
     assertThat(putSegment("a?base=0", "1")).startsWith("HTTP/1.1 409");
     assertThat(putSegment("a?mode=add&expect_rows=2000000", "3\n".repeat(2_000_000)))
         .contains("\"version\":2,\"cardinality\":3");
