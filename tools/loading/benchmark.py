@@ -18,6 +18,8 @@ from pyroaring import BitMap  # type: ignore
 
 SEED = 1
 CORE_COUNT = 8
+# After a build, `roost dev` creates the start-up cache in the background.
+AOT_TRAINING_SECONDS = 15
 BATCH_SIZE = 1 << 20
 DEFAULT_SIZES = {"roaring": 2 * 10**9, "text": 2 * 10**8, "parquet": 2 * 10**8, "segments": 40_000}
 
@@ -72,7 +74,7 @@ def write_input(scenario: str, path: Path, size: int) -> dict[str, int]:
     return {"large": size}
 
 
-def time_command(arguments: list[str], expected: dict[str, int]) -> None:
+def time_command(arguments: list[str], expected: dict[str, int], row_count: int) -> None:
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-CORE_COUNT:]))
     start = time.monotonic()
     with open("results.jsonl", "w") as output:
@@ -87,7 +89,7 @@ def time_command(arguments: list[str], expected: dict[str, int]) -> None:
     count = int(subprocess.check_output(["roost", "count", f"{segment}@{version}"]))
     assert count == expected[segment], f"a reader counts {count} ids"
     print(
-        f"{seconds:.2f} s, {sum(expected.values()) / seconds / 1e6:.1f} million ids/s,"
+        f"{seconds:.2f} s, {row_count / seconds / 1e6:.1f} million rows/s,"
         f" {usage.ru_utime:.1f} s user, {usage.ru_stime:.1f} s system,"
         f" peak RSS {usage.ru_maxrss >> 10} MiB, load average {os.getloadavg()[0]:.0f}"
     )
@@ -98,17 +100,20 @@ def main() -> None:
     parser.add_argument("scenario", choices=DEFAULT_SIZES)
     parser.add_argument("--size", type=int, help="the number of ids, or of segments")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--copies", type=int, default=1, help="how often to pass the input file")
     options = parser.parse_args()
     size = options.size or DEFAULT_SIZES[options.scenario]
     # A child process inherits its parent's peak RSS, so the input is generated in another process.
     with ProcessPoolExecutor(1) as executor:
         expected = executor.submit(write_input, options.scenario, Path("input"), size).result()
+    time.sleep(AOT_TRAINING_SECONDS)
     print(f"{options.scenario}: size {size}, seed {SEED}")
     for _ in range(options.runs):
         if options.scenario == "segments":
-            time_command(["publish-all", "input"], expected)
+            time_command(["publish-all", "input"], expected, sum(expected.values()))
         else:
-            time_command(["publish", "large", "input", "--format", options.scenario], expected)
+            arguments = ["publish", "large", "--format", options.scenario]
+            time_command(arguments + ["input"] * options.copies, expected, size * options.copies)
 
 
 if __name__ == "__main__":

@@ -160,6 +160,8 @@ class InputFilesTest(unittest.TestCase):
         ]
         for values, value_type, message in cases:
             self.assert_refused("parquet", encode_parquet(values, value_type), message)
+        grouped = encode_parquet([*IDS, -1], row_group_size=7001)
+        self.assert_refused("parquet", grouped, f"row {len(IDS) + 1}: .* got -1")
 
     def test_damaged_and_unsupported_files_are_refused(self) -> None:
         content = encode_parquet(IDS, compression="none", write_page_checksum=True)

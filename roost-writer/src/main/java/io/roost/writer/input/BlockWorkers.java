@@ -1,5 +1,7 @@
 package io.roost.writer.input;
 
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import io.roost.storage.StorageEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,9 @@ final class BlockWorkers {
   static final int THREAD_COUNT = Math.min(16, Runtime.getRuntime().availableProcessors());
 
   private static final Semaphore THREAD_PERMITS = new Semaphore(THREAD_COUNT - 1);
+
+  /** Platform threads, since virtual ones that never block would starve the store's requests. */
+  private static final Executor EXECUTOR = task -> Thread.ofPlatform().daemon().name("roost-input").start(task);
 
   /** The state of one thread. */
   interface Worker {
@@ -35,11 +40,18 @@ final class BlockWorkers {
   static void processAll(Supplier<Worker> factory) {
     var workers = new BlockWorkers(factory);
     try {
-      workers.runWorker(workers::startThreads);
+      workers.runWorker(workers::startThread);
     } finally {
       StorageEnvironment.joinFuture(
           CompletableFuture.allOf(workers.threads.toArray(CompletableFuture<?>[]::new)));
     }
+  }
+
+  /** Applies a CPU-bound {@code action} to all items, {@code parallelism} at a time. */
+  static <T> void processEach(List<T> items, int parallelism, Consumer<T> action) {
+    StorageEnvironment system = StorageEnvironment.SYSTEM;
+    Executor executor = items.size() == 1 ? Runnable::run : EXECUTOR;
+    new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout()).forEachInParallel(items, parallelism, action);
   }
 
   private void runWorker(Runnable afterBlock) {
@@ -57,12 +69,12 @@ final class BlockWorkers {
     }
   }
 
-  private void startThreads() {
-    while (!isFinished && THREAD_PERMITS.tryAcquire()) {
+  private void startThread() {
+    if (!isFinished && THREAD_PERMITS.tryAcquire()) {
       threads.add(
           CompletableFuture.runAsync(
                   () -> runWorker(() -> {}),
-                  Thread.ofPlatform().daemon().name("roost-input")::start)
+                  EXECUTOR)
               .whenComplete((_, _) -> THREAD_PERMITS.release()));
     }
   }

@@ -1,5 +1,6 @@
 package io.roost.writer.input;
 
+import java.util.concurrent.Semaphore;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSetBuilder;
@@ -8,6 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Receives the ids of all parts of one read. Thread-safe. */
 final class IdCollector implements ChunkSink {
+  static final int MAX_DECODER_COUNT = 4;
+
+  /** Limits the Parquet decoders of all parts together, each of which holds several pages. */
+  final Semaphore decoderPermits = new Semaphore(MAX_DECODER_COUNT);
+
   private final IdSetBuilder builder = new IdSetBuilder();
   private final AtomicLong rowCount = new AtomicLong();
   private final ReadListener listener;

@@ -50,13 +50,7 @@ public final class InputReader {
     }
     var collector = new IdCollector(listener);
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
-    Consumer<InputPart> readAction =
-        part -> readPart(part, options, collector, row -> firstRows.put(part, row));
-    if (parts.size() == 1) {
-      readAction.accept(parts.getFirst());
-    } else {
-      StorageEnvironment.SYSTEM.forEachInParallel(parts, MAX_OPEN_PARTS, readAction);
-    }
+    BlockWorkers.processEach(parts, MAX_OPEN_PARTS, part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
     for (Input input : inputs) {
       FirstRow.checkHeaders(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());

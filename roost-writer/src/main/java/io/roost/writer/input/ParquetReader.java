@@ -1,5 +1,11 @@
 package io.roost.writer.input;
 
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.RowGroupPredicate;
+import io.roost.storage.StorageEnvironment;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
@@ -30,17 +36,28 @@ final class ParquetReader {
   /** A strong reference keeps the level, which hides Hardwood's INFO lines. */
   private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
 
+  /** By default Hardwood reads, and reads ahead, whole column chunks of up to 128 MiB. */
+  private static final int READ_LENGTH = 2 << 20;
+
   static {
+    for (String property : List.of("sequentialChunkSize", "maxCoalescedBytes")) {
+      System.getProperties().putIfAbsent("hardwood.internal." + property, Integer.toString(READ_LENGTH));
+    }
     HARDWOOD_LOGGER.setLevel(Level.WARNING);
   }
 
+  /** The row groups whose midpoints are in a byte range. */
+  private record Slice(long startOffset, long endOffset, long firstRowNumber) {}
+
   private final String name;
+  private final long firstRowNumber;
   private final ColumnReader batches;
   private final ParquetIdColumn idColumn;
   private long rowCount;
   private boolean isAtEnd;
 
-  private ParquetReader(String name, ColumnReader batches, ParquetIdColumn idColumn) {
+  private ParquetReader(String name, ColumnReader batches, ParquetIdColumn idColumn, long firstRowNumber) {
+    this.firstRowNumber = firstRowNumber;
     this.name = name;
     this.batches = batches;
     this.idColumn = idColumn;
@@ -67,25 +84,55 @@ final class ParquetReader {
   static void readFile(
       String name, SeekablePart part, @Nullable String column, IdCollector collector)
       throws IOException {
-    try (HardwoodContext context =
-            HardwoodContext.create(
-                Math.clamp(part.getLength() >> 22, 1, BlockWorkers.THREAD_COUNT));
-        ParquetFileReader file = ParquetFileReader.open(new PartFile(name, part), context)) {
+    var input = new PartFile(name, part);
+    int threadCount = Math.clamp(part.getLength() / READ_LENGTH, 1, BlockWorkers.THREAD_COUNT);
+    try (HardwoodContext context = HardwoodContext.create(threadCount);
+        ParquetFileReader file = ParquetFileReader.open(input, context)) {
       ParquetIdColumn idColumn = selectColumn(name, file.getFileSchema().getColumns(), column);
       FileMetaData metadata = file.getFileMetaData();
-      // The decoder holds column chunks and their decoded pages.
+      // The decoders hold column chunks and their decoded pages.
       collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
-      int batchSize = Math.clamp(metadata.numRows(), 1, IdSetBuilder.BATCH_SIZE);
-      try (ColumnReader batches =
-          file.buildColumnReader(idColumn.getIndex()).batchSize(batchSize).build()) {
-        var reader = new ParquetReader(name, batches, idColumn);
-        BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
-        if (reader.rowCount != metadata.numRows()) {
-          throw new IOException(
-              "the column has %d values, but the footer gives %d rows"
-                  .formatted(reader.rowCount, metadata.numRows()));
-        }
+      var totalRowCount = new AtomicLong();
+      List<Slice> slices = splitRowGroups(metadata);
+      BlockWorkers.processEach(slices, slices.size(),
+          slice -> totalRowCount.addAndGet(readSlice(input, context, slice, idColumn, collector)));
+      if (totalRowCount.get() != metadata.numRows()) {
+        throw new IOException("the column has %d values, but the footer gives %d rows".formatted(totalRowCount.get(), metadata.numRows()));
       }
+    }
+  }
+
+  /** Covers the file with a few slices, because one decoder assembles its batches on one thread. */
+  private static List<Slice> splitRowGroups(FileMetaData metadata) {
+    long minRowCount = Math.max(IdSetBuilder.BATCH_SIZE, Math.ceilDiv(metadata.numRows(), IdCollector.MAX_DECODER_COUNT));
+    List<Slice> slices = new ArrayList<>();
+    var last = new Slice(0, Long.MAX_VALUE, 1);
+    long rowNumber = 1;
+    for (RowGroup group : metadata.rowGroups()) {
+      long offset = group.columns().getFirst().chunkStartOffset();
+      if (rowNumber - last.firstRowNumber() >= minRowCount && offset > last.startOffset()) {
+        slices.add(new Slice(last.startOffset(), offset, last.firstRowNumber()));
+        last = new Slice(offset, Long.MAX_VALUE, rowNumber);
+      }
+      rowNumber += group.numRows();
+    }
+    slices.add(last);
+    return slices;
+  }
+
+  private static long readSlice(PartFile input, HardwoodContext context, Slice slice, ParquetIdColumn idColumn, IdCollector collector) {
+    collector.decoderPermits.acquireUninterruptibly();
+    try (ParquetFileReader file = ParquetFileReader.open(input, context)) {
+      int batchSize = Math.clamp(file.getFileMetaData().numRows(), 1, IdSetBuilder.BATCH_SIZE);
+      try (ColumnReader batches = file.buildColumnReader(idColumn.getIndex()).filter(RowGroupPredicate.byteRange(slice.startOffset(), slice.endOffset())).batchSize(batchSize).build()) {
+        var reader = new ParquetReader(input.name(), batches, idColumn, slice.firstRowNumber());
+        BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
+        return reader.rowCount;
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      collector.decoderPermits.release();
     }
   }
 
@@ -118,7 +165,7 @@ final class ParquetReader {
     if (!batches.nextBatch()) {
       return -1;
     }
-    int count = idColumn.convertBatch(batches, ids, name, rowCount + 1);
+    int count = idColumn.convertBatch(batches, ids, name, firstRowNumber + rowCount);
     rowCount += count;
     isAtEnd = false;
     return count;
