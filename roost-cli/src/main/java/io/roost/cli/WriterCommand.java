@@ -1,6 +1,5 @@
 package io.roost.cli;
 
-import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
 import io.roost.storage.store.StoreLocation;
@@ -32,8 +31,7 @@ final class WriterCommand implements Callable<Integer> {
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      description =
-          "The publishing token. Default: ROOST_PUBLISH_TOKEN, or else ROOST_TOKEN.")
+      description = "The publishing token. Default: ROOST_PUBLISH_TOKEN, or else ROOST_TOKEN.")
   private String token = System.getenv().getOrDefault("ROOST_PUBLISH_TOKEN", "");
 
   @Option(
@@ -67,7 +65,8 @@ final class WriterCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     if (token.isEmpty() && !System.getenv().getOrDefault("ROOST_TOKEN", "").isEmpty()) {
       token = System.getenv("ROOST_TOKEN");
-      LOGGER.warn("Using ROOST_TOKEN as the publishing token. If readers have the same value, every client can publish; set ROOST_PUBLISH_TOKEN.");
+      LOGGER.warn(
+          "Using ROOST_TOKEN as the publishing token. If readers have the same value, every client can publish; set ROOST_PUBLISH_TOKEN.");
     }
     var settings =
         new WriterSettings(

@@ -1,5 +1,6 @@
 package io.roost.storage;
 
+import java.lang.foreign.Arena;
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
@@ -11,10 +12,13 @@ import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.LongStream;
 
-/** Downloads whole versions onto the heap, for diffs, rollbacks and verification. Thread-safe. */
+/** Downloads whole versions into memory, for diffs, rollbacks and verification. Thread-safe. */
 public final class ObjectLoader {
   private static final int RANGE_LENGTH = 8 << 20;
   private static final int PARALLELISM = 16;
+
+  /** Keeps a large base version out of the heap, which is sized for the new version alone. */
+  private static final int MIN_OFF_HEAP_LENGTH = 32 << 20;
 
   private final ObjectStore store;
   private final StorageEnvironment environment;
@@ -39,7 +43,7 @@ public final class ObjectLoader {
   private SegmentObject downloadObject(SegmentVersion version) {
     String key = version.getObjectKey();
     int length = version.object().length();
-    MemorySegment bytes = MemorySegment.ofArray(new byte[length]);
+    MemorySegment bytes = length < MIN_OFF_HEAP_LENGTH ? MemorySegment.ofArray(new byte[length]) : Arena.ofAuto().allocate(length, Long.BYTES);
     StoreRetrier retrier = environment.createRetrier();
     try {
       environment.forEachInParallel(

@@ -48,7 +48,7 @@ public final class Load {
 
   /**
    * Returns the base version's ids, which are empty for a new or deleted segment. The first call
-   * downloads the whole object onto the heap.
+   * downloads the whole object into memory.
    */
   public SegmentObject readBase() {
     if (base == null) {

@@ -1,14 +1,14 @@
 package io.roost.writer.input;
 
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import io.roost.storage.StorageEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Processes the blocks of one part on the calling thread and on the process's idle cores. */
@@ -18,7 +18,8 @@ final class BlockWorkers {
   private static final Semaphore THREAD_PERMITS = new Semaphore(THREAD_COUNT - 1);
 
   /** Platform threads, since virtual ones that never block would starve the store's requests. */
-  private static final Executor EXECUTOR = task -> Thread.ofPlatform().daemon().name("roost-input").start(task);
+  private static final Executor EXECUTOR =
+      task -> Thread.ofPlatform().daemon().name("roost-input").start(task);
 
   /** The state of one thread. */
   interface Worker {
@@ -51,7 +52,8 @@ final class BlockWorkers {
   static <T> void processEach(List<T> items, int parallelism, Consumer<T> action) {
     StorageEnvironment system = StorageEnvironment.SYSTEM;
     Executor executor = items.size() == 1 ? Runnable::run : EXECUTOR;
-    new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout()).forEachInParallel(items, parallelism, action);
+    new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout())
+        .forEachInParallel(items, parallelism, action);
   }
 
   private void runWorker(Runnable afterBlock) {
@@ -72,9 +74,7 @@ final class BlockWorkers {
   private void startThread() {
     if (!isFinished && THREAD_PERMITS.tryAcquire()) {
       threads.add(
-          CompletableFuture.runAsync(
-                  () -> runWorker(() -> {}),
-                  EXECUTOR)
+          CompletableFuture.runAsync(() -> runWorker(() -> {}), EXECUTOR)
               .whenComplete((_, _) -> THREAD_PERMITS.release()));
     }
   }

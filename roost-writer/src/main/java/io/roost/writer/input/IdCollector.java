@@ -1,18 +1,18 @@
 package io.roost.writer.input;
 
-import java.util.concurrent.Semaphore;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSetBuilder;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Receives the ids of all parts of one read. Thread-safe. */
 final class IdCollector implements ChunkSink {
-  static final int MAX_DECODER_COUNT = 4;
+  static final int MAX_DECODER_BYTES = 192 << 20;
 
-  /** Limits the Parquet decoders of all parts together, each of which holds several pages. */
-  final Semaphore decoderPermits = new Semaphore(MAX_DECODER_COUNT);
+  /** The memory left for the Parquet decoders of all parts. */
+  final Semaphore decoderBytes = new Semaphore(MAX_DECODER_BYTES, true);
 
   private final IdSetBuilder builder = new IdSetBuilder();
   private final AtomicLong rowCount = new AtomicLong();

@@ -26,6 +26,10 @@ final class InputErrors {
     if (root instanceof RoostException error) {
       return error;
     }
+    if (root instanceof OutOfMemoryError) {
+      return new RoostException(
+          ErrorCode.INTERNAL, name + ": " + root + "; raise -Xmx in ROOST_JAVA_OPTS", failure);
+    }
     String problem =
         switch (root) {
           case NoSuchFileException _ -> "no such file or directory";

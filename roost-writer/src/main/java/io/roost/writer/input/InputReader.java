@@ -5,7 +5,6 @@ import io.roost.bitmap.IdSet;
 import io.roost.bitmap.IdSetBuilder;
 import io.roost.bitmap.RoaringDecoder;
 import io.roost.protocol.Ids;
-import io.roost.storage.StorageEnvironment;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +49,10 @@ public final class InputReader {
     }
     var collector = new IdCollector(listener);
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
-    BlockWorkers.processEach(parts, MAX_OPEN_PARTS, part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
+    BlockWorkers.processEach(
+        parts,
+        MAX_OPEN_PARTS,
+        part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
     for (Input input : inputs) {
       FirstRow.checkHeaders(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());

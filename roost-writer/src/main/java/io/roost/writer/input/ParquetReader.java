@@ -1,16 +1,12 @@
 package io.roost.writer.input;
 
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.RowGroupPredicate;
-import io.roost.storage.StorageEnvironment;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.bitmap.IdSetBuilder;
 import io.roost.protocol.Arguments;
@@ -19,10 +15,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.commons.io.IOUtils;
@@ -39,9 +38,12 @@ final class ParquetReader {
   /** By default Hardwood reads, and reads ahead, whole column chunks of up to 128 MiB. */
   private static final int READ_LENGTH = 2 << 20;
 
+  private static final int MAX_DECODER_COUNT = 4;
+
   static {
     for (String property : List.of("sequentialChunkSize", "maxCoalescedBytes")) {
-      System.getProperties().putIfAbsent("hardwood.internal." + property, Integer.toString(READ_LENGTH));
+      System.getProperties()
+          .putIfAbsent("hardwood.internal." + property, Integer.toString(READ_LENGTH));
     }
     HARDWOOD_LOGGER.setLevel(Level.WARNING);
   }
@@ -56,7 +58,8 @@ final class ParquetReader {
   private long rowCount;
   private boolean isAtEnd;
 
-  private ParquetReader(String name, ColumnReader batches, ParquetIdColumn idColumn, long firstRowNumber) {
+  private ParquetReader(
+      String name, ColumnReader batches, ParquetIdColumn idColumn, long firstRowNumber) {
     this.firstRowNumber = firstRowNumber;
     this.name = name;
     this.batches = batches;
@@ -92,19 +95,45 @@ final class ParquetReader {
       FileMetaData metadata = file.getFileMetaData();
       // The decoders hold column chunks and their decoded pages.
       collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
+      int decoderBytes = estimateDecoderBytes(metadata, idColumn.getIndex());
       var totalRowCount = new AtomicLong();
       List<Slice> slices = splitRowGroups(metadata);
-      BlockWorkers.processEach(slices, slices.size(),
-          slice -> totalRowCount.addAndGet(readSlice(input, context, slice, idColumn, collector)));
+      BlockWorkers.processEach(
+          slices,
+          slices.size(),
+          slice -> {
+            collector.decoderBytes.acquireUninterruptibly(decoderBytes);
+            try {
+              totalRowCount.addAndGet(readSlice(input, context, slice, idColumn, collector));
+            } finally {
+              collector.decoderBytes.release(decoderBytes);
+            }
+          });
       if (totalRowCount.get() != metadata.numRows()) {
-        throw new IOException("the column has %d values, but the footer gives %d rows".formatted(totalRowCount.get(), metadata.numRows()));
+        throw new IOException(
+            "the column has %d values, but the footer gives %d rows"
+                .formatted(totalRowCount.get(), metadata.numRows()));
       }
     }
   }
 
+  /** If the file has a page index, a decoder retains a row group's whole column chunk. */
+  private static int estimateDecoderBytes(FileMetaData metadata, int columnIndex) {
+    long chunkLength =
+        metadata.rowGroups().stream()
+            .mapToLong(group -> group.columns().get(columnIndex).metaData().totalCompressedSize())
+            .max()
+            .orElse(0);
+    return Math.clamp(
+        2 * chunkLength,
+        IdCollector.MAX_DECODER_BYTES / MAX_DECODER_COUNT,
+        IdCollector.MAX_DECODER_BYTES);
+  }
+
   /** Covers the file with a few slices, because one decoder assembles its batches on one thread. */
   private static List<Slice> splitRowGroups(FileMetaData metadata) {
-    long minRowCount = Math.max(IdSetBuilder.BATCH_SIZE, Math.ceilDiv(metadata.numRows(), IdCollector.MAX_DECODER_COUNT));
+    long minRowCount =
+        Math.max(IdSetBuilder.BATCH_SIZE, Math.ceilDiv(metadata.numRows(), MAX_DECODER_COUNT));
     List<Slice> slices = new ArrayList<>();
     var last = new Slice(0, Long.MAX_VALUE, 1);
     long rowNumber = 1;
@@ -120,19 +149,25 @@ final class ParquetReader {
     return slices;
   }
 
-  private static long readSlice(PartFile input, HardwoodContext context, Slice slice, ParquetIdColumn idColumn, IdCollector collector) {
-    collector.decoderPermits.acquireUninterruptibly();
+  private static long readSlice(
+      PartFile input,
+      HardwoodContext context,
+      Slice slice,
+      ParquetIdColumn idColumn,
+      IdCollector collector) {
     try (ParquetFileReader file = ParquetFileReader.open(input, context)) {
       int batchSize = Math.clamp(file.getFileMetaData().numRows(), 1, IdSetBuilder.BATCH_SIZE);
-      try (ColumnReader batches = file.buildColumnReader(idColumn.getIndex()).filter(RowGroupPredicate.byteRange(slice.startOffset(), slice.endOffset())).batchSize(batchSize).build()) {
+      try (ColumnReader batches =
+          file.buildColumnReader(idColumn.getIndex())
+              .filter(RowGroupPredicate.byteRange(slice.startOffset(), slice.endOffset()))
+              .batchSize(batchSize)
+              .build()) {
         var reader = new ParquetReader(input.name(), batches, idColumn, slice.firstRowNumber());
         BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
         return reader.rowCount;
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    } finally {
-      collector.decoderPermits.release();
     }
   }
 

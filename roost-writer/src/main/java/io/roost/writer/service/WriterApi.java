@@ -1,7 +1,7 @@
 package io.roost.writer.service;
 
 import static java.util.Objects.requireNonNull;
-import java.util.regex.Pattern;
+
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +52,22 @@ final class WriterApi {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
   private static final String SEGMENT_PATH_PREFIX = "/v1/segments/";
-  private static final Map<String, String> PARAMETERS_BY_OPTION = Map.of("--allow-empty", "allow_empty=true", "--override-policy", "override_policy=true", "--expect-rows", "expect_rows", "--column", "column=NAME", "--base 0", "base=0", "--format csv", "format=csv");
-  private static final Pattern OPTION = Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
+  private static final Map<String, String> PARAMETERS_BY_OPTION =
+      Map.of(
+          "--allow-empty",
+          "allow_empty=true",
+          "--override-policy",
+          "override_policy=true",
+          "--expect-rows",
+          "expect_rows",
+          "--column",
+          "column=NAME",
+          "--base 0",
+          "base=0",
+          "--format csv",
+          "format=csv");
+  private static final Pattern OPTION =
+      Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
   private final AccessToken token;
   private final SegmentLoader loader;
@@ -163,7 +178,8 @@ final class WriterApi {
     if (error.getCode().getHttpStatus() == HttpResponseStatus.INTERNAL_SERVER_ERROR.code()) {
       LOGGER.error("A request failed", error);
     }
-    return HttpResponses.createError(renameOptions(error),
+    return HttpResponses.createError(
+        renameOptions(error),
         json -> {
           if (error instanceof OutcomeUnknownException unknown) {
             json.writeNumberProperty("base", unknown.getBaseVersion());
@@ -174,8 +190,12 @@ final class WriterApi {
 
   /** The loader's messages name command-line options. */
   private static RoostException renameOptions(RoostException error) {
-    String message = OPTION.matcher(error.getMessage()).replaceAll(match -> requireNonNull(PARAMETERS_BY_OPTION.get(match.group())));
-    return new RoostException(error.getCode(), message, error.getRetryAfterMillis(), error.getVersions(), error);
+    String message =
+        OPTION
+            .matcher(error.getMessage())
+            .replaceAll(match -> requireNonNull(PARAMETERS_BY_OPTION.get(match.group())));
+    return new RoostException(
+        error.getCode(), message, error.getRetryAfterMillis(), error.getVersions(), error);
   }
 
   /** Refuses a request whose body would be read as less than the client meant to send. */
