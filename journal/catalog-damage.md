@@ -20,7 +20,8 @@ Reading the guard only when the head changes is not enough. The recreated head c
 the write of its guard, and a reader that accepted it then would see "unchanged" forever. So every poll reads the guard
 first.
 
-A third of the simulation's seeds now run on a store with MinIO's behaviour.
+A third of the simulation's seeds now run on a store with MinIO's behaviour. With the guard disabled, seed 1253 loses
+an acknowledged version from the catalog. With it, seeds 0 to 9,999 pass.
 
 ## A corrupt pointer during a rebuild
 
@@ -28,6 +29,10 @@ One corrupt pointer used to fail the rebuild, which left every reader with about
 segment would answer `segment_not_found`, or let a running reader serve an old version. A marker that any announcement
 replaces is wrong too, since a stalled announcer may bring an old version. So the marker has the highest version, and
 only another rebuild removes it.
+
+Seed 2747 corrupts four reads of one pointer in transit, which produces a marker. The simulation's checker took that
+for an uncommitted version. It now allows a marker only for a pointer with at least four corrupted reads, and still
+checks every resolution of that segment.
 
 ## Who rebuilds
 

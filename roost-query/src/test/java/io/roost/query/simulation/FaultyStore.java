@@ -2,7 +2,6 @@ package io.roost.query.simulation;
 
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.InterceptingObjectStore;
-import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.StoredObject;
@@ -21,6 +20,7 @@ final class FaultyStore extends InterceptingObjectStore {
     }
   }
 
+  private final PromiseChecker checker;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final double faultProbability;
@@ -28,12 +28,13 @@ final class FaultyStore extends InterceptingObjectStore {
   private boolean hasCrashed;
 
   FaultyStore(
-      ObjectStore store,
+      PromiseChecker checker,
       Scheduler scheduler,
       RandomGenerator random,
       double faultProbability,
       boolean mayCrash) {
-    super(store);
+    super(checker);
+    this.checker = checker;
     this.scheduler = scheduler;
     this.random = random;
     this.faultProbability = faultProbability;
@@ -69,6 +70,7 @@ final class FaultyStore extends InterceptingObjectStore {
         && body.orElse(null) instanceof StoredObject object
         && drawFault(1)) {
       object.content()[random.nextInt(object.content().length)] ^= 1;
+      checker.recordCorruptRead(key);
     }
     return response;
   }

@@ -5,6 +5,7 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
@@ -46,6 +47,7 @@ final class PromiseChecker extends InterceptingObjectStore {
   private final Set<String> failedLoads = new HashSet<>();
   private final Set<String> committedLoads = new HashSet<>();
   private final Map<String, Long> lastResolvedAt = new HashMap<>();
+  private final Map<String, Integer> corruptReadCounts = new HashMap<>();
 
   PromiseChecker(ObjectStore store, Scheduler scheduler) {
     super(store);
@@ -74,6 +76,10 @@ final class PromiseChecker extends InterceptingObjectStore {
   /** Declares a load's content. No ids stands for a tombstone. */
   void registerLoad(String loadId, int[] ids) {
     idsByLoad.put(loadId, ids);
+  }
+
+  void recordCorruptRead(String key) {
+    corruptReadCounts.merge(key, 1, Integer::sum);
   }
 
   List<VersionRecord> getCommits(String segment) {
@@ -183,6 +189,14 @@ final class PromiseChecker extends InterceptingObjectStore {
     }
     timelines.forEach((segment, timeline) -> {
       long version = shown.getOrDefault(segment, 0L);
+      if (version == CatalogEntry.createUnknown(segment).version()) {
+        // Readers then use the pointer, which checkResolution verifies.
+        check(
+            corruptReadCounts.getOrDefault(Pointer.getKey(segment), 0) >= 4,
+            "P1",
+            "the version of " + segment + " is unknown although its pointer was readable");
+        return;
+      }
       timeline.announcedAt.putIfAbsent(version, scheduler.currentTimeMillis());
       check(version <= timeline.commits.size(), "P2", segment + " was announced before its commit");
       check(
