@@ -5,6 +5,7 @@
 query_jars=("$ROOST_LIB_DIRECTORY"/{roost,picocli,netty,slf4j,jspecify,jackson}-*.jar)
 printf -v query_class_path '%s:' "${query_jars[@]}"
 query_class_path=${query_class_path%:}
+# shellcheck disable=SC2034 # Used by bin/roost.
 query_jvm_options=(
   -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-UsePerfData -Xms16m -Xmx256m
   -Dpicocli.disable.closures=true '-Dpicocli.converters.excludes=java.sql.*,java.time.*'

@@ -12,11 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from zipfile import ZipFile
 
-from check_files import send_request
 from pyroaring import BitMap  # type: ignore
 
+from check_files import send_request
+
 SET_COUNT = 200
-SPECIFICATION_IDS = [*range(0, 100_000, 1000), *range(300_000, 600_000, 3), *range(700_000, 800_000)]
+SPECIFICATION_IDS = [
+    *range(0, 100_000, 1000),
+    *range(300_000, 600_000, 3),
+    *range(700_000, 800_000),
+]
 # The sums of the cardinalities, and of AND, OR and EXCLUDING over consecutive sets.
 EXPECTED_SUMS = {
     "census1881": [1_003_861, 23, 2_007_688, 1_003_833],

@@ -80,7 +80,10 @@ def create_valid_files() -> dict[str, tuple[bytes, list[int]]]:
 
     mixed_ids = [*IDS, *range(10**6, 2 * 10**6), *range(3 * 10**6, 4 * 10**6, 3)]
     for optimize in (False, True):
-        files[f"runs-{optimize}.roaring"] = BitMap(mixed_ids, optimize=optimize).serialize(), mixed_ids
+        files[f"runs-{optimize}.roaring"] = (
+            BitMap(mixed_ids, optimize=optimize).serialize(),
+            mixed_ids,
+        )
     table = pa.table({"user_id": IDS})
     files["header.csv"] = encode_csv(table), IDS
     files["quoted.csv"] = encode_csv(table, quoting_style="all_valid"), IDS

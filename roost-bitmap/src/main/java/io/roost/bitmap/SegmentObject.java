@@ -70,6 +70,17 @@ public final class SegmentObject implements IdSet {
     return pageIndex >= 0 && Page.contains(bytes, directory.getOffset(pageIndex), id);
   }
 
+  /** Writes the chunk {@code key} to {@code words}, or returns false if it has no ids. */
+  public boolean decodeChunk(int key, long[] words) {
+    int pageIndex = directory.findPage(key);
+    int chunkIndex =
+        pageIndex < 0 ? -1 : Page.findChunk(bytes, directory.getOffset(pageIndex), key);
+    if (chunkIndex >= 0) {
+      Page.decodeWords(bytes, directory.getOffset(pageIndex), chunkIndex, words);
+    }
+    return chunkIndex >= 0;
+  }
+
   @Override
   public long getCardinality() {
     return descriptor.cardinality();

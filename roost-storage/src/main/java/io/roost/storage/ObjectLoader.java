@@ -1,6 +1,5 @@
 package io.roost.storage;
 
-import java.lang.foreign.Arena;
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
@@ -9,6 +8,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.LongStream;
 
@@ -43,7 +43,10 @@ public final class ObjectLoader {
   private SegmentObject downloadObject(SegmentVersion version) {
     String key = version.getObjectKey();
     int length = version.object().length();
-    MemorySegment bytes = length < MIN_OFF_HEAP_LENGTH ? MemorySegment.ofArray(new byte[length]) : Arena.ofAuto().allocate(length, Long.BYTES);
+    MemorySegment bytes =
+        length < MIN_OFF_HEAP_LENGTH
+            ? MemorySegment.ofArray(new byte[length])
+            : Arena.ofAuto().allocate(length, Long.BYTES);
     StoreRetrier retrier = environment.createRetrier();
     try {
       environment.forEachInParallel(

@@ -3,7 +3,6 @@ package io.roost.writer;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.Page;
 import io.roost.bitmap.SegmentObject;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,24 +52,11 @@ final class DiffSampler implements ChunkSink {
   }
 
   private void compareChunk(int key, long[] words) {
-    long[] previous = decodeBaseChunk(key);
+    long[] previous = base.decodeChunk(key, baseWords) ? baseWords : NO_WORDS;
     if (!Arrays.equals(previous, words)) {
       sampleDifference(key, words, previous, addedIds);
       sampleDifference(key, previous, words, removedIds);
     }
-  }
-
-  private long[] decodeBaseChunk(int key) {
-    int pageIndex = base.getDirectory().findPage(key);
-    if (pageIndex >= 0) {
-      int offset = base.getDirectory().getOffset(pageIndex);
-      int chunkIndex = Page.findChunk(base.getBytes(), offset, key);
-      if (chunkIndex >= 0) {
-        Page.decodeWords(base.getBytes(), offset, chunkIndex, baseWords);
-        return baseWords;
-      }
-    }
-    return NO_WORDS;
   }
 
   private static void sampleDifference(

@@ -3,7 +3,6 @@ package io.roost.storage.publish;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.Page;
 import io.roost.bitmap.SegmentObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +34,7 @@ public record SetDiff(long addedCount, long removedCount) {
     @Override
     public void writeWords(int key, long[] words) {
       totalCount += Chunks.countBits(words);
-      if (decodeBaseChunk(key)) {
+      if (base.decodeChunk(key, baseWords)) {
         for (int index = 0; index < baseWords.length; index++) {
           baseWords[index] &= words[index];
         }
@@ -46,24 +45,11 @@ public record SetDiff(long addedCount, long removedCount) {
     @Override
     public void writeValues(int key, char[] values, int count) {
       totalCount += count;
-      if (decodeBaseChunk(key)) {
+      if (base.decodeChunk(key, baseWords)) {
         for (int index = 0; index < count; index++) {
           sharedCount += (baseWords[values[index] >>> 6] >>> values[index]) & 1;
         }
       }
-    }
-
-    private boolean decodeBaseChunk(int key) {
-      int pageIndex = base.getDirectory().findPage(key);
-      if (pageIndex < 0) {
-        return false;
-      }
-      int pageOffset = base.getDirectory().getOffset(pageIndex);
-      int chunkIndex = Page.findChunk(base.getBytes(), pageOffset, key);
-      if (chunkIndex >= 0) {
-        Page.decodeWords(base.getBytes(), pageOffset, chunkIndex, baseWords);
-      }
-      return chunkIndex >= 0;
     }
   }
 }

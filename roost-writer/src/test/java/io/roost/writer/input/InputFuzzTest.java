@@ -27,8 +27,8 @@ class InputFuzzTest {
       Pattern.compile(String.join(SPACES, "", "(?:(\"?)", "0*([0-9]{1,10})", "\\1", ")?"));
 
   /** Text must agree with a regular expression. The other formats must load or be refused. */
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("listSeeds")
+  @FuzzTest(maxDuration = "1m")
   void readsOrRefuses(byte[] input) throws IOException {
     checkText(ByteBuffer.allocate(input.length + 2).put("0\n".getBytes(UTF_8)).put(input).array());
     for (String column : Arrays.asList(null, "id", "2")) {
