@@ -3,6 +3,7 @@ package io.roost.client;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.wire.ReplyVersions;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -53,6 +54,6 @@ public final class QueryResult<T> {
 
   @Override
   public String toString() {
-    return value + " at " + getVersions();
+    return (value instanceof boolean[] members ? Arrays.toString(members) : value) + " at " + getVersions();
   }
 }

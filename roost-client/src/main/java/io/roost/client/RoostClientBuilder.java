@@ -6,6 +6,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,16 @@ public final class RoostClientBuilder {
     if (addresses.isEmpty()) {
       throw Arguments.createError("addresses must name at least one reader");
     }
-    seedAddresses = addresses.stream().map(HostPort::parse).toList();
+    seedAddresses =
+        addresses.stream()
+            .flatMap(list -> Arrays.stream(list.split(",", -1)))
+            .map(HostPort::parse)
+            .toList();
   }
 
-  /** Sets the readers' token. The default is the empty string, which means none. */
-  public RoostClientBuilder setToken(String token) {
-    this.token = token;
+  /** Sets the readers' token. The default is none, as for null or the empty string. */
+  public RoostClientBuilder setToken(@Nullable String token) {
+    this.token = token == null ? "" : token;
     return this;
   }
 

@@ -33,6 +33,14 @@ class RoostClientTest {
   }
 
   @Test
+  void acceptsAddressListAndTokenAsTheEnvironmentGivesThem() {
+    String address = reader.member.address().toString();
+    try (var other = RoostClient.builder(address + "," + address).setToken(null).connect()) {
+      assertThat(other.containsEach("a", 2, 3)).hasToString("[true, false] at {a=1}");
+    }
+  }
+
+  @Test
   void answersBatchInRequestOrder() {
     QueryResult<boolean[]> result = client.containsEach("b OR a", 4294967295L, 0, 3);
     assertThat(result.getValue()).containsExactly(false, true, false);
