@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that changes the cache's content. Confined to the cache thread. */
 final class CacheController {
@@ -76,10 +78,12 @@ final class CacheController {
   }
 
   CompletableFuture<Boolean> answerMiss(SegmentVersion version, int id) {
-    return openVersion(version, id >>> 16, id >>> 16, cached -> answerMiss(cached, id));
+    return openVersion(version, id >>> 16, id >>> 16, cached -> answerMiss(cached, id, null));
   }
 
-  private CompletableFuture<Boolean> answerMiss(CachedVersion cached, int id) {
+  /** If the answer needs a read, {@code pageVisitor} first receives the verified page's bytes. */
+  CompletableFuture<Boolean> answerMiss(
+      CachedVersion cached, int id, @Nullable ObjLongConsumer<MemorySegment> pageVisitor) {
     PageTable table = cached.table;
     int entry = table.findEntry(id >>> 16);
     if (id >>> 16 < table.getFirstKey(entry)) {
@@ -87,9 +91,7 @@ final class CacheController {
     }
     popularity.observeSlot(cached.getSlot(id >>> 16));
     CachedPage page = table.getOrCreatePage(entry);
-    if (cached.recordHit(page, popularity.tick)) {
-      readAhead(cached, page);
-    }
+    recordHit(cached, page);
     byte answer = store.probe(page, id);
     Fetch fetch = page.fetch;
     boolean needsRead =
@@ -108,10 +110,16 @@ final class CacheController {
       result.complete(answer == SegmentCache.PRESENT);
     } else {
       (needsRead || fetch == null ? prefetcher.fetchMissedPage(cached, entry) : fetch)
-          .addWaiter(id, result);
+          .addWaiter(id, pageVisitor, result);
     }
     prefetcher.startReads();
     return result;
+  }
+
+  void recordHit(CachedVersion cached, CachedPage page) {
+    if (cached.recordHit(page, popularity.tick)) {
+      readAhead(cached, page);
+    }
   }
 
   /** Hints the pages after {@code page} to their owners. */
@@ -227,15 +235,22 @@ final class CacheController {
         });
   }
 
-  /** Caches a verified page if it is owned and needs no eviction. */
+  /**
+   * Caches a verified page if it needs no eviction, and is owned or belongs to a small object,
+   * which scans do not send to its owner.
+   */
   void keepScannedPage(
       SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment bytes) {
     int key = directory.getFirstKey(pageIndex);
     if (queue.getFreeBytes() >= directory.getLength(pageIndex)
         && !index.isAboveBudgetShare(TRIMMED_BUDGET_SHARE)
-        && environment.ownsSlot(
-            Partitioning.getSlot(
-                version.segment(), version.getLayout(), environment.getReaderCount(), key << 16))) {
+        && (DirectoryLoader.isReadWhole(version)
+            || environment.ownsSlot(
+                Partitioning.getSlot(
+                    version.segment(),
+                    version.getLayout(),
+                    environment.getReaderCount(),
+                    key << 16)))) {
       CachedVersion cached = addVersion(version, directory, key, key);
       admitPage(cached, cached.table.getOrCreatePage(cached.table.findEntry(key)), bytes, 0);
     }
@@ -285,7 +300,7 @@ final class CacheController {
   }
 
   /** Runs {@code action} once the version's table covers {@code firstKey..lastKey}. */
-  private <T> CompletableFuture<T> openVersion(
+  <T> CompletableFuture<T> openVersion(
       SegmentVersion version,
       int firstKey,
       int lastKey,

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,10 @@ final class PageLoader {
     void acceptPage(CachedVersion version, CachedPage page, MemorySegment source, long offset);
   }
 
-  private record Waiter(int id, CompletableFuture<Boolean> result) {}
+  private record Waiter(
+      int id,
+      @Nullable ObjLongConsumer<MemorySegment> pageVisitor,
+      CompletableFuture<Boolean> result) {}
 
   /** A page at {@code offset} in a read. */
   private record PagePart(CachedPage page, int offset, int checksum) {}
@@ -56,8 +60,11 @@ final class PageLoader {
       }
     }
 
-    void addWaiter(int id, CompletableFuture<Boolean> result) {
-      waiters.add(new Waiter(id, result));
+    void addWaiter(
+        int id,
+        @Nullable ObjLongConsumer<MemorySegment> pageVisitor,
+        CompletableFuture<Boolean> result) {
+      waiters.add(new Waiter(id, pageVisitor, result));
     }
 
     private PagePart findPart(int id) {
@@ -128,6 +135,9 @@ final class PageLoader {
       }
       for (Waiter waiter : fetch.waiters) {
         long offset = fetch.findPart(waiter.id).offset;
+        if (waiter.pageVisitor != null) {
+          waiter.pageVisitor.accept(bytes, offset);
+        }
         waiter.result.complete(Page.contains(bytes, offset, waiter.id));
       }
     } catch (RuntimeException error) {

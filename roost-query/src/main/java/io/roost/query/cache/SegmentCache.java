@@ -141,6 +141,19 @@ public final class SegmentCache {
     return submit(() -> controller.answerMiss(version, id));
   }
 
+  /**
+   * Answers many probes that missed, with one store read for nearby pages.
+   *
+   * @param sortedIds in unsigned order
+   * @param maxReadCount limits the reads in flight, of which a long one counts as several
+   */
+  public CompletableFuture<boolean[]> loadAll(
+      SegmentVersion version, int[] sortedIds, int maxReadCount) {
+    missCount.add(sortedIds.length);
+    return submit(
+        () -> new BatchLoad(controller, store, version, sortedIds, maxReadCount).startRequests());
+  }
+
   /** Loads the pages of a newly published version whose predecessors were worth caching. */
   public void onNewVersion(SegmentVersion version) {
     if (index.findNewest(version.segment()) != null) {

@@ -40,6 +40,12 @@ final class PendingCheck {
   /** Bounds the id arrays of peer requests: no further segment is routed beyond this. */
   private static final int MAX_ROUTED_ID_COUNT = 32_768;
 
+  /** A local look-up of more rows than this is one batch load, not one load per row. */
+  private static final int MAX_SINGLE_LOAD_COUNT = 16;
+
+  /** A batch load takes one request of the window per this many stored bytes, up to half of it. */
+  private static final int BATCH_BYTES_PER_REQUEST = 32 << 10;
+
   /** The owner and its next choice. After that, this reader loads the data itself. */
   private static final int MAX_PEER_ATTEMPTS = 2;
 
@@ -189,6 +195,27 @@ final class PendingCheck {
         }
       }
     }
+    if (values.length > MAX_ROUTED_ID_COUNT) {
+      routeFirstCells();
+    }
+  }
+
+  /**
+   * Routes one cell of every segment ahead of the rest. A large batch routes few segments at a
+   * time, and would otherwise wait for their directories and small objects in sequence.
+   */
+  private void routeFirstCells() {
+    for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+      for (int row = 0; row < ids.length; row++) {
+        if (relevantCells.get(row * segmentCount + segmentIndex)) {
+          relevantCells.clear(row * segmentCount + segmentIndex);
+          Lookup unrouted = new Lookup(segmentIndex, null, 0);
+          unrouted.addRow(row);
+          routeRows(unrouted);
+          break;
+        }
+      }
+    }
   }
 
   /** Fills the window, then completes the result if nothing more can change it. */
@@ -202,6 +229,8 @@ final class PendingCheck {
         routeSegment(nextSegmentIndex++);
       } else if (lookup.peer != null) {
         askPeer(lookup.peer, lookups.remove());
+      } else if (lookup.rowCount > MAX_SINGLE_LOAD_COUNT) {
+        loadRows(lookups.remove());
       } else if (lookup.nextRowIndex < lookup.rowCount) {
         loadCell(lookup.rows[lookup.nextRowIndex++], lookup.segmentIndex);
       } else {
@@ -265,6 +294,7 @@ final class PendingCheck {
     engine.peerRequestCount.increment();
     engine.hotCopies.recordPeerRequest(versions.getVersion(lookup.segmentIndex));
     awaitReply(
+        1,
         peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
         answers -> {
           routedIdCount -= lookup.rowCount;
@@ -285,33 +315,84 @@ final class PendingCheck {
   }
 
   private void loadCell(int row, int segmentIndex) {
-    if (isDecided[row]) {
-      return;
-    }
-    SegmentVersion version = versions.getVersion(segmentIndex);
-    // An earlier load of this batch may have cached the page.
-    byte value = engine.cache.probe(version, ids[row]);
-    if (value != UNKNOWN) {
-      setCell(row, segmentIndex, value);
-      return;
-    }
-    if (!engine.admitsMiss(reservedBytes)) {
-      failure = engine.createOverloadError();
+    if (!needsLoad(row, segmentIndex) || !admitMiss()) {
       return;
     }
     awaitReply(
-        engine.cache.load(version, ids[row]),
+        1,
+        engine.cache.load(versions.getVersion(segmentIndex), ids[row]),
         isMember -> setCell(row, segmentIndex, toValue(isMember)),
         error -> failure = error);
   }
 
+  private void loadRows(Lookup lookup) {
+    routedIdCount -= lookup.rowCount;
+    SegmentVersion version = versions.getVersion(lookup.segmentIndex);
+    long[] idRowPairs = new long[lookup.rowCount];
+    int missCount = 0;
+    for (int i = 0; i < lookup.rowCount; i++) {
+      int row = lookup.rows[i];
+      if (needsLoad(row, lookup.segmentIndex)) {
+        idRowPairs[missCount++] = Integer.toUnsignedLong(ids[row]) * ids.length + row;
+      }
+    }
+    if (missCount == 0 || !admitMiss()) {
+      return;
+    }
+    Arrays.sort(idRowPairs, 0, missCount);
+    int[] rows = new int[missCount];
+    Arrays.setAll(rows, i -> (int) (idRowPairs[i] % ids.length));
+    int[] sortedIds = new int[missCount];
+    Arrays.setAll(sortedIds, i -> ids[rows[i]]);
+    int requestCount =
+        Math.clamp(
+            version.object().length() / BATCH_BYTES_PER_REQUEST,
+            1,
+            Math.min(missCount, MAX_REQUESTS_IN_FLIGHT / 2));
+    routedIdCount += rows.length;
+    awaitReply(
+        requestCount,
+        engine.cache.loadAll(version, sortedIds, requestCount),
+        answers -> {
+          routedIdCount -= rows.length;
+          for (int i = 0; i < rows.length; i++) {
+            setCell(rows[i], lookup.segmentIndex, toValue(answers[i]));
+          }
+        },
+        error -> failure = error);
+  }
+
+  /** Probes the cell again, because an earlier load may have cached its page. */
+  private boolean needsLoad(int row, int segmentIndex) {
+    if (isDecided[row]) {
+      return false;
+    }
+    byte value = engine.cache.probe(versions.getVersion(segmentIndex), ids[row]);
+    if (value != UNKNOWN) {
+      setCell(row, segmentIndex, value);
+    }
+    return value == UNKNOWN;
+  }
+
+  /** Returns whether a load may start, and otherwise records the refusal. */
+  private boolean admitMiss() {
+    boolean isAdmitted = engine.admitsMiss(reservedBytes);
+    if (!isAdmitted) {
+      failure = engine.createOverloadError();
+    }
+    return isAdmitted;
+  }
+
   private <T> void awaitReply(
-      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RoostException> onFailure) {
-    requestsInFlight++;
+      int requestCount,
+      CompletableFuture<T> reply,
+      Consumer<T> onSuccess,
+      Consumer<RoostException> onFailure) {
+    requestsInFlight += requestCount;
     var _ =
         reply.handle((value, error) -> {
           runSerially(() -> {
-            requestsInFlight--;
+            requestsInFlight -= requestCount;
             if (error == null) {
               onSuccess.accept(value);
             } else {

@@ -149,6 +149,22 @@ class CachePolicyTest {
   }
 
   @Test
+  void scansCacheOnlyTheSmallObjectsOfOtherOwners() {
+    fixture.ownedSlots = _ -> false;
+    SegmentVersion small = addObject("small", 1, 100);
+    SegmentVersion large = addObject("large", 1, 1_000_000);
+    for (SegmentVersion version : List.of(small, large)) {
+      CompletableFuture<PageDirectory> directory = fixture.cache.getDirectory(version);
+      fixture.runTasks();
+      MemorySegment object = MemorySegment.ofArray(fixture.objects.get(version.getObjectKey()));
+      fixture.cache.offerPage(
+          version, directory.join(), 0, object.asSlice(directory.join().getOffset(0)));
+    }
+    assertThat(fixture.cache.hasPage(small, 0)).isTrue();
+    assertThat(fixture.cache.hasPage(large, 0)).isFalse();
+  }
+
+  @Test
   void keepsItsHistoryWhileNoProbesArrive() {
     runTicks(100, addObject("a", 1, 1_000_000));
     List<WarmHint> expected = fixture.cache.exportHints(_ -> true);

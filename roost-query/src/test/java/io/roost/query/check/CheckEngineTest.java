@@ -21,12 +21,15 @@ import io.roost.query.version.ResolverFixture;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -149,6 +152,33 @@ class CheckEngineTest {
         RoaringBitmap.bitmapOf(
             IntStream.range(0, Expression.MAX_OPERANDS).map(i -> 3 * i).toArray());
     assertThat(checkIds(text, ids)).isEqualTo(testIds(expected, ids));
+  }
+
+  @Test
+  void requestsEveryOperandOfALargeBatchBeforeTheFirstReply() {
+    List<String> segments = IntStream.range(0, 20).mapToObj(i -> "s" + i).toList();
+    Set<String> requestedSegments = ConcurrentHashMap.newKeySet();
+    var allRequested = new CompletableFuture<Boolean>();
+    for (String segment : segments) {
+      fixture.publishIds(segment, 1);
+      assignOwner(
+          segment,
+          (version, ids) -> {
+            requestedSegments.add(version.segment());
+            if (requestedSegments.size() == segments.size()) {
+              allRequested.complete(true);
+            }
+            return allRequested.thenApply(_ -> testIds(RoaringBitmap.bitmapOf(1), ids));
+          });
+    }
+    fixture.resolver.pollCatalog();
+    int[] ids = IntStream.range(0, 10_000).toArray();
+    assertThat(
+            engine
+                .check(engine.prepare(String.join(" OR ", segments)), ids)
+                .thenApply(CheckResult::members))
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo(testIds(RoaringBitmap.bitmapOf(1), ids));
   }
 
   @Test
