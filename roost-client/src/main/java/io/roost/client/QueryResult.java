@@ -54,6 +54,8 @@ public final class QueryResult<T> {
 
   @Override
   public String toString() {
-    return (value instanceof boolean[] members ? Arrays.toString(members) : value) + " at " + getVersions();
+    return (value instanceof boolean[] members ? Arrays.toString(members) : value)
+        + " at "
+        + getVersions();
   }
 }
