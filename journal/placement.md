@@ -42,3 +42,26 @@ The expected cost, more GETs for a cold count, is real only if a cold count foll
 and 2,963 GETs measured. A cold count therefore ignores placement and gives each reader one
 contiguous range (864-877 GETs). In exchange it leaves only an eighth of its pages at their owners,
 so a repeated count follows the owners once if the caches have free space.
+
+## Colocation in a large fleet
+
+Colocating everything from 64 MiB was right for 8 readers and wrong for 200. At `full` scale about a
+quarter of the segments are that large. Each reader then owns 1/200 of each, sees one or two of its
+checks in ten minutes, cannot tell a popular one from another, and reads every directory itself.
+
+`roost bench-cache --scale full --cache 3450MiB --warm-up 200 --duration 100`, seed 1, with a lowest
+possible miss ratio of 0.345%:
+
+| Colocated from | Other partitions up to | Misses | At 300 s | GETs per 1,000 checks |
+| --- | --- | ---: | ---: | ---: |
+| 64 MiB | 2 MiB | | 0.97% | 32 (from 300 to 500 s) |
+| 64 MiB | 16 MiB | 0.929% | 0.87% | 32 |
+| 256 MiB | 8 MiB | 0.732% | 0.65% | 22 |
+| 256 MiB | 16 MiB | 0.699% | 0.62% | 21 |
+| Never | 16 MiB | 0.609% | 0.53% | 14 |
+
+So the threshold now grows with the fleet, at 2 MiB a reader from 64 to 256 MiB. It stops at 256 MiB
+because a count of two global segments would otherwise read them from the store every time. Partitions
+are 8 MiB rather than 16 because the 100 MB opt-out list, which a third of all checks probe, would lie
+on only 10 readers. The threshold moves in steps of 16 MiB at 33, 41, ... 121 readers, and the segments
+of one step then change owners without a handover.

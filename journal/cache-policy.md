@@ -1,0 +1,97 @@
+# Cache policy, cached form and prefetch
+
+## Problem
+
+A miss waits 20-80 ms for the store, so p99 is the store's latency once 1% of checks miss. At `local`
+scale the fleet caches 1.6 GiB of 19 GiB. The first cache (commit `b22cd45`) loaded pages on demand
+under Caffeine's W-TinyLFU, in their stored Roaring form.
+
+All figures come from `roost bench-cache`, which replays the benchmark's traffic against the real
+policy code in virtual time. It is deterministic, so each figure is one run. The policy was written
+against seed 1. The tables use `--seed 11 --data-seed 12`, 120 s of warm-up and 180 s measured.
+
+## Policy and cached form
+
+`roost bench-cache --scale local --cache 210MiB --rivals`. The rivals are favoured: their reads take
+no time and their directories are free.
+
+| Checks that miss | `send`, Roaring | `send`, Elias-Fano | `flat`, Roaring | `flat`, Elias-Fano |
+| --- | ---: | ---: | ---: | ---: |
+| LRU per reader | 32.5% | | 51.7% | |
+| Partitioned LRU | 1.65% | 0.92% | 9.91% | 3.96% |
+| Partitioned W-TinyLFU | 1.67% | 1.00% | 7.49% | 3.67% |
+| Hits per byte, with prefetch | 0.79% | **0.32%** | | **2.21%** |
+| Lowest possible | | 0.29% | | 2.14% |
+
+W-TinyLFU was expected to beat LRU on `send` and did not. The likely reasons: a page at the edge of
+the cache gets less than one hit in five minutes, so a per-page frequency carries almost no
+information, and campaigns miss under any policy that loads on demand. Pooling the counts of a
+version's pages gives the estimate that a single page cannot.
+
+Elias-Fano gains more than the factor of two that containers alone suggest, because it is applied to
+a whole page. Most segments have one or two ids in a chunk, where the stored form spends 6 bytes of
+index on 2 bytes of data. It costs a conversion at each load and at each scan of a cached page, so a
+page keeps its stored form unless Elias-Fano saves an eighth. Clustered pages list their non-empty
+chunks, so that the gaps between clusters cost no bits.
+
+## Each part's own gain
+
+`--ablations` removes one part at a time. `full` is `--scale full --cache 3450MiB --warm-up 300`.
+
+| Without | `local` misses | Worst 10 s | `full` misses | Worst 10 s |
+| --- | ---: | ---: | ---: | ---: |
+| Nothing | 0.318% | 0.41% | 0.555% | 0.66% |
+| Read-ahead | 2.929% | 4.05% | 5.215% | 5.76% |
+| Elias-Fano | 0.790% | 0.97% | 0.684% | 0.73% |
+| Filling popular versions | 0.569% | 1.58% | 3.017% | 3.86% |
+| Warming a new version | 0.381% | 1.07% | 0.620% | 1.18% |
+| Restarting history on a stop or surge | 0.341% | 0.47% | 0.556% | 0.66% |
+| Lowest possible | 0.287% | | 0.345% | |
+
+- Read-ahead matters most. Every check that reaches a page during its 50 ms read misses, so one page
+  costs an ordered campaign about a hundred misses. The rivals' instant reads hide this.
+- Warming barely moves the mean, but without it the window of a global publish passes 1%.
+- Change detection was expected to be essential, to free finished campaigns. It gained 7% on this
+  seed, nothing on seed 1 (0.204% without, 0.206% with) and nothing at `full` scale, where the cache
+  is still filling. It stays for the first case, and is the first candidate for removal.
+
+## Failures
+
+- **Hot versions had no background.** A page is rated by its own count if that stands out from the
+  version's background rate. In a global segment every page stood out from an empty background, so a
+  page whose history was wrongly restarted got almost no value and was not warmed at the next
+  publish. Treating the majority as the background took seed 1 at 270 MiB from 0.206% to 0.196%, and
+  misses on global segments from 0.004% to 0.000%.
+- **An owned range of empty keys.** A reader keeps only the directory entries of its own partitions.
+  A partition that lay wholly between two pages had no entry, and its checks failed. The first
+  `full` simulation found this.
+- **The metadata budget was soft.** Reads in flight kept removed tables alive, and trimming waited
+  behind the misses on the cache thread. A cold start at 100,000 checks/s held 57 MB of tables in an
+  80 MB heap and all readers exited. Reads now refer to pages alone, and a full budget admits only
+  the requested entries.
+- **Pages served for a silent owner kept the pooled rate** of their version although no more checks
+  came. Found by reading the code; they now lose their value 10 s after a hit.
+- **Relearning after a crash is slow.** With one of 8 readers killed, misses were 0.74%, 0.39% and
+  0.34% in the next three 10 s windows, against a bound of 0.227% (seed 1, 270 MiB). Hence the standby
+  hints in [membership.md](membership.md).
+- **Simulating 200 readers whole took 18 minutes**, bound by cache misses on 16 GB of page records.
+  Simulating the Zipf checks of 16 readers takes about 3.5 minutes per 300 s. That is still far from
+  the seconds that were the aim; `local` takes under a minute.
+
+## Memory safety
+
+Reference counts would put two atomic writes on each probe, and epochs would let a stalled thread
+block eviction. Neither was built. A probe instead reads optimistically and then confirms that the
+page's location, which includes a generation, is unchanged. The same check makes compaction safe, so
+the arena bump-allocates variable-size pages and cannot fragment. It reserves about 2% of the bytes
+for that. `PageArenaTest` races probes against eviction and compaction.
+
+## Left open
+
+- Warming a 328 MB version holds two copies for 2-6 s and evicts that much of the tail, which shows
+  as a 10 s window at 0.41% instead of 0.31%.
+- At `full` scale the miss ratio is 1.6 times the bound after 5-8 minutes and still falling. A reader
+  sees only 1/200 of a colocated segment's checks. Sharing counts between readers should close
+  the gap; it was not built. See [placement.md](placement.md).
+- With drifting popularity, misses are 1.5 times the bound, also over 15 minutes (0.400% against
+  0.262%). The bound pays nothing to learn or load a new favourite.
