@@ -338,7 +338,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     if (fetch.attempts.getFirst().getElapsedNanos(now) > timeoutNanos) {
       fetch.attempts.getFirst().thread.interrupt();
     }
+    // A scan's slow body usually means a busy CPU or link, which a duplicate would make worse.
+    boolean isReceivingScan =
+        queue.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
     if (fetch.attempts.getLast().getElapsedNanos(now) > delayNanos
+        && !isReceivingScan
         && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
         && hedgePolicy.hasBudget()
         && !queue.waiting.contains(fetch)) {

@@ -32,6 +32,9 @@ final class CountPartitioner {
   private static final int MAX_CONTIGUOUS_PARTS = 32;
   private static final int MAX_OWNER_PARTS = 256;
 
+  /** About this many owned partitions of an operand are looked up in the cache. */
+  private static final int SAMPLE_SIZE = 24;
+
   private final PageCache cache;
   private final Cache<SegmentVersion, Boolean> recentOperands =
       Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
@@ -144,11 +147,13 @@ final class CountPartitioner {
   /** Returns the share of this reader's partitions of {@code version} that start in the cache. */
   private double sampleCachedShare(SegmentVersion version, Readers readers) {
     int keyCount = readers.getPartitionKeyCount(version);
+    int partitionCount = (version.object().lastKey() - version.object().firstKey()) / keyCount;
+    int stride = 1 + partitionCount / (SAMPLE_SIZE * readers.available().cardinality());
     int ownedCount = 0;
     int cachedCount = 0;
     for (int key = version.object().firstKey();
         key <= version.object().lastKey();
-        key = (key / keyCount + 1) * keyCount) {
+        key = (key / keyCount + stride) * keyCount) {
       if (readers.findOwner(version, key) == readers.selfIndex()) {
         ownedCount++;
         cachedCount += cache.hasPage(version, key) ? 1 : 0;
