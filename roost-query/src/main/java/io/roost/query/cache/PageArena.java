@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap page storage of a fixed size, read without locks or atomic writes.
@@ -48,6 +49,8 @@ final class PageArena implements PageStore {
   }
 
   private static final ThreadLocal<EliasFano> DECODERS = ThreadLocal.withInitial(EliasFano::new);
+  private static final ThreadLocal<long[]> PROBE_BUFFERS =
+      ThreadLocal.withInitial(() -> new long[0]);
 
   private final EliasFano encoder = new EliasFano();
   private final MemorySegment memory;
@@ -124,6 +127,44 @@ final class PageArena implements PageStore {
     return NOT_CACHED;
   }
 
+  /**
+   * Reads the bitmap pages in a loop of their own. It is short enough for the CPU to have dozens of
+   * DRAM reads in flight, which a loop over {@link #probe} is not.
+   */
+  @Override
+  public void probeAll(@Nullable CachedPage[] pages, int[] ids, int count, byte[] results) {
+    long[] scratch = PROBE_BUFFERS.get();
+    if (scratch.length < 2 * count) {
+      scratch = new long[2 * ids.length];
+      PROBE_BUFFERS.set(scratch);
+    }
+    // The first count elements are byte addresses, and the next count the locations they came from.
+    for (int i = 0; i < count; i++) {
+      CachedPage page = pages[i];
+      long location = page == null ? NO_LOCATION : page.location;
+      if (page == null || location == NO_LOCATION || page.bitmapOffset == 0) {
+        scratch[i] = 0;
+        scratch[count + i] = NO_LOCATION;
+      } else {
+        scratch[i] = getBitmapByteAddress(page, location & ADDRESS_MASK, ids[i]);
+        scratch[count + i] = location;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = memory.get(JAVA_BYTE, scratch[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      CachedPage page = pages[i];
+      if (page != null) {
+        long location = scratch[count + i];
+        results[i] =
+            location != NO_LOCATION && isStillAt(page, location)
+                ? selectBit((byte) scratch[i], ids[i])
+                : probe(page, ids[i]);
+      }
+    }
+  }
+
   @Override
   public boolean copyPage(CachedPage page, MemorySegment destination) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
@@ -139,12 +180,17 @@ final class PageArena implements PageStore {
     return false;
   }
 
+  private static long getBitmapByteAddress(CachedPage page, long address, int id) {
+    return address + page.bitmapOffset + ((id - (page.firstKey << 16)) >>> 3);
+  }
+
+  private static byte selectBit(byte bits, int id) {
+    return (byte) ((bits >> (id & 7)) & 1);
+  }
+
   private byte probeAt(CachedPage page, long address, int id) {
     if (page.bitmapOffset != 0) {
-      // No branch depends on the loaded byte, so the DRAM misses of consecutive probes overlap.
-      int bitIndex = id - (page.firstKey << 16);
-      return (byte)
-          ((memory.get(JAVA_BYTE, address + page.bitmapOffset + (bitIndex >>> 3)) >> (id & 7)) & 1);
+      return selectBit(memory.get(JAVA_BYTE, getBitmapByteAddress(page, address, id)), id);
     }
     boolean isMember =
         page.isEliasFano()
