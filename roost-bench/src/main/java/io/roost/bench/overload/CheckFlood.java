@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends {@link RequestBlocks} over many native connections and verifies every reply. */
 final class CheckFlood implements AutoCloseable {
-  private static final int THREAD_COUNT = 4;
+  private static final int THREAD_COUNT = 8;
+  private static final int MAX_BLOCKS_PER_TICK = 512;
   private static final int SEND_BUFFER_BYTES = 32 << 10;
   private static final int CLOSED_LOOP_BLOCK_COUNT = 8;
 
@@ -75,8 +76,13 @@ final class CheckFlood implements AutoCloseable {
           var blockCount = new AtomicLong();
           Runnable offerDueBlocks =
               () -> {
-                long elapsedNanos = Math.min(System.nanoTime() - startNanos, duration.toNanos());
-                while (blockCount.get() < elapsedNanos * blocksPerNano) {
+                long elapsedNanos = System.nanoTime() - startNanos;
+                // A thread that has fallen behind must still read replies, and stop on time.
+                double dueCount =
+                    Math.min(
+                        elapsedNanos * blocksPerNano,
+                        blockCount.doubleValue() + MAX_BLOCKS_PER_TICK);
+                while (elapsedNanos < duration.toNanos() && blockCount.get() < dueCount) {
                   ownConnections
                       .get((int) (blockCount.getAndIncrement() % ownConnections.size()))
                       .offerBlock();

@@ -175,6 +175,9 @@ public final class OverloadBenchmark {
                   excluded -> repeatIntersection(excluded, endNanos)));
       flood.startOpenLoop(OVERLOAD_FACTOR * peakRate, settings.duration());
       double goodput = measureGoodput(flood);
+      output.accept(
+          "Offered: %.1f times the peak"
+              .formatted(flood.offeredCount.sum() / peakRate / settings.duration().toSeconds()));
       double recoverySeconds = (waitForRecovery() - endNanos) / 1e9;
       intersections.join();
       output.accept(
