@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BacklogShedder {
   private static final int DEEP_BACKLOG_BYTES = 8 << 10;
-  private static final long MAX_ROUND_MILLIS = 200;
+  private static final long MAX_ROUND_MILLIS = 100;
 
   /** A round with fewer deep backlogs is slow because the process was paused, not overloaded. */
-  private static final int MIN_DEEP_BACKLOG_COUNT = 256;
+  private static final int MIN_DEEP_BACKLOG_COUNT = 128;
 
   /** Long and spread out, so that accepting the refused connections again takes little CPU. */
   private static final int MIN_RETRY_AFTER_MILLIS = 2000;

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -30,6 +31,9 @@ public final class Listener implements AutoCloseable {
 
   private static final int REFUSED_CONNECTION_MILLIS = 1000;
   private static final int MAX_READ_BYTES = 32 << 10;
+
+  /** Connections in the accept queue hold requests that {@link BacklogShedder} cannot see. */
+  private static final int MAX_ACCEPTS_PER_ROUND = 1024;
 
   /** Autotuning would let each connection queue up to 32 MiB of requests in the kernel. */
   private static final int SOCKET_RECEIVE_BUFFER_BYTES = 96 << 10;
@@ -60,6 +64,9 @@ public final class Listener implements AutoCloseable {
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ROUND))
             .option(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BUFFER_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
