@@ -1,5 +1,8 @@
 package io.roost.reader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
 import io.roost.protocol.wire.Frames;
 import io.roost.query.check.Checker;
 import io.roost.reader.http.HttpApi;
@@ -10,7 +13,7 @@ import io.roost.reader.resp.RespFrontEnd;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.wire.NativeFrontEnd;
 
-/** Chooses a connection's protocol from its first byte. One event loop owns an instance. */
+/** Chooses a connection's protocol from its first bytes. One event loop owns an instance. */
 final class ProtocolSelector implements Session.Factory {
   private final NativeFrontEnd nativeFrontEnd;
   private final RespFrontEnd respFrontEnd;
@@ -24,8 +27,10 @@ final class ProtocolSelector implements Session.Factory {
   }
 
   @Override
-  public Session createSession(Connection connection, byte firstByte) {
-    return switch (firstByte) {
+  public Session createSession(Connection connection, ByteBuf input) {
+    int start = input.readerIndex();
+    boolean isInlinePing = input.isReadable(2) && input.toString(start, 2, UTF_8).equals("PI");
+    return switch (isInlinePing ? '*' : (int) input.getByte(start)) {
       case Frames.MAGIC -> nativeFrontEnd.createSession(connection);
       case '*' -> respFrontEnd.createSession(connection);
       default -> httpFrontEnd.createSession(connection);

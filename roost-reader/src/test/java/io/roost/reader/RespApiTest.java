@@ -42,6 +42,7 @@ class RespApiTest {
         "SCARD|even, :1500000",
         "BITCOUNT|opted-out|0|-1, :3",
         "BITCOUNT|even|1|2, :8",
+        "BITCOUNT|opted-out|0|99999999999, :3",
         "BITCOUNT|even|1|2|bit, :1",
         "SINTERCARD|2|even OR opted-out|triple, :500000",
         "SINTERCARD|2|even|triple|LIMIT|7, :7",
@@ -102,6 +103,14 @@ class RespApiTest {
             .as("id %d", id)
             .startsWith(id % 97 == 0 ? "-ERR" : id % 6 == 0 ? ":1" : ":0");
       }
+    }
+  }
+
+  @Test
+  void answersInlinePing() throws IOException {
+    try (var socket = new TextSocket(address)) {
+      socket.sendText("PING\r\n");
+      assertThat(socket.readLine()).isEqualTo("+PONG");
     }
   }
 

@@ -263,7 +263,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void decode(ByteBuf bytes) {
     if (session == null) {
-      session = sessionFactory.createSession(this, bytes.getByte(bytes.readerIndex()));
+      session = sessionFactory.createSession(this, bytes);
     }
     if (refusal != null) {
       failSession(refusal);

@@ -7,7 +7,8 @@ import io.roost.protocol.RoostException;
 public interface Session {
   /** Chooses the protocol of a new connection. */
   interface Factory {
-    Session createSession(Connection connection, byte firstByte);
+    /** Returns a session without consuming {@code input}, which has at least one byte. */
+    Session createSession(Connection connection, ByteBuf input);
   }
 
   /**

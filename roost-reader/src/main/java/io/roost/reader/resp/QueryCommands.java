@@ -114,7 +114,9 @@ final class QueryCommands {
     long start = Arguments.parseDecimal("start", command.getString(2), 0, maxIndex);
     String endText = command.getString(3);
     long end =
-        endText.equals("-1") ? maxIndex : Arguments.parseDecimal("end", endText, start, maxIndex);
+        endText.equals("-1")
+            ? maxIndex
+            : Math.min(maxIndex, Arguments.parseDecimal("end", endText, start, Long.MAX_VALUE));
     return new IdRange(start * idsPerUnit, (end + 1) * idsPerUnit - 1);
   }
 

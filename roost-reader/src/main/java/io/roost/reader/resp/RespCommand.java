@@ -15,6 +15,7 @@ final class RespCommand {
 
   private static final int INCOMPLETE = -1;
   private static final int MAX_LENGTH_DIGITS = 9;
+  private static final byte[] INLINE_PING = "PING\r\n".getBytes(UTF_8);
 
   private byte[] bytes = new byte[0];
   private int[] offsets = new int[8];
@@ -33,6 +34,9 @@ final class RespCommand {
     // `redis-cli --pipe` sends an empty line before its last command.
     if (position < limit && source[position] == '\r') {
       position += 2;
+    }
+    if (position < limit && source[position] == INLINE_PING[0]) {
+      return parseInlinePing(limit);
     }
     int count = parseLength('*', limit);
     if (count == INCOMPLETE) {
@@ -65,6 +69,22 @@ final class RespCommand {
       position = end + 2;
     }
     argumentCount = count;
+    return true;
+  }
+
+  /** Parses the one inline command that is supported, because health checks send it. */
+  private boolean parseInlinePing(int limit) {
+    int end = position + INLINE_PING.length;
+    if (end > limit) {
+      return false;
+    }
+    if (!Arrays.equals(bytes, position, end, INLINE_PING, 0, INLINE_PING.length)) {
+      throw createError("the only inline command is PING");
+    }
+    offsets[0] = position;
+    lengths[0] = INLINE_PING.length - 2;
+    argumentCount = 1;
+    position = end;
     return true;
   }
 

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ContainsBodyFuzzTest {
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("listSeeds")
+  @FuzzTest(maxDuration = "1m")
   void parsesOrRefuses(byte[] input) {
     try {
       assertThat(ContainsBody.parse(input).ids()).hasSizeLessThanOrEqualTo(Ids.MAX_BATCH_SIZE);

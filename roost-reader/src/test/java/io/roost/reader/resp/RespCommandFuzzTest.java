@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RespCommandFuzzTest {
   /** Input is refused, incomplete, or a command whose every proper prefix is incomplete. */
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("listSeeds")
+  @FuzzTest(maxDuration = "1m")
   void parsesOrRefuses(byte[] input) {
     var command = new RespCommand();
     try {
