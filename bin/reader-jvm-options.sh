@@ -20,7 +20,7 @@ get_memory_limit_mib() {
 }
 
 memory_limit_mib=$(get_memory_limit_mib "$@")
-heap_mib=$(((84 + memory_limit_mib / 18) / 2 * 2))
+heap_mib=$(((92 + memory_limit_mib / 24) / 2 * 2))
 network_mib=$((8 + memory_limit_mib / 128))
 
 # shellcheck disable=SC2034

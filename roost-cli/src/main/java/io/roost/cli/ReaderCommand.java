@@ -27,7 +27,7 @@ final class ReaderCommand implements Callable<Integer> {
   /** Must accept only what {@code bin/reader-jvm-options.sh} does. */
   private static final Pattern SIZE = Pattern.compile("(?i)([0-9]{1,7})([MG])(?:iB)?");
 
-  private static final long MIN_MEMORY_LIMIT_BYTES = 256 << 20;
+  private static final long MIN_MEMORY_LIMIT_BYTES = 320 << 20;
   private static final long DEFAULT_NETWORK_BYTES = 16 << 20;
 
   @Mixin private final StoreOptions store = new StoreOptions();

@@ -37,7 +37,7 @@ public record MemoryPlan(
           "--cache-limit must be at least %d MiB, but is %d bytes"
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
-    long runtimeBytes = 132 * MIB + limitBytes / 64;
+    long runtimeBytes = 148 * MIB + limitBytes / 128;
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
     long overheadBytes = heapBytes + runtimeBytes + networkBytes + fetchBytes;
     if (limitBytes - overheadBytes < MIN_CACHE_BYTES) {
