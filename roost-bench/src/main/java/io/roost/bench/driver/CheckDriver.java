@@ -30,6 +30,7 @@ final class CheckDriver {
 
   /** Returns when every check that is scheduled inside the run has been recorded. */
   void sendChecks(CheckStream checks) {
+    RunClock.reduceTimerSlack();
     for (checks.advance(); checks.getTimeNanos() < run.endNanos; checks.advance()) {
       sendCheck(checks.getKind(), checks.getQuery(), checks.getId(), checks.getTimeNanos());
     }
