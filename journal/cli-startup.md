@@ -30,3 +30,9 @@ Through `bin/roost` against real readers, five runs each at load 83:
 | `export vip` | 0.38-0.45 |
 
 `export` took 0.64-1.08 s (load 51) before it used these options and joined the training run.
+
+## Administration commands
+
+`list`, `history` and the other store commands now start from the publish cache, which covers the AWS SDK.
+Alternating runs of `roost list` at a load average near 80 on 32 cores took 1.76, 1.60 and 1.98 s with
+`-XX:AOTMode=off`, and 1.08, 1.01 and 1.10 s with the cache.
