@@ -92,6 +92,7 @@ public final class Main {
     return commandLine
         .registerConverter(HostPort.class, Main::parseAddress)
         .setExpandAtFiles(false)
+        .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
