@@ -17,6 +17,8 @@ public final class Chunks {
   public static final int BITMAP_LENGTH = WORD_COUNT * Long.BYTES;
   public static final int MAX_ARRAY_CARDINALITY = BITMAP_LENGTH / Character.BYTES;
 
+  private static final int VALUES_PER_STEP = 6;
+
   private Chunks() {}
 
   /** Returns the number of set bits. */
@@ -28,10 +30,26 @@ public final class Chunks {
     return (int) bitCount;
   }
 
-  /** Writes the set bits to {@code values} in ascending order and returns their number. */
+  /**
+   * Writes the set bits to {@code values} in ascending order and returns their number. Later
+   * elements of {@code values} may be overwritten.
+   */
   public static int extractValues(long[] words, char[] values) {
     int count = 0;
-    for (int i = 0; i < WORD_COUNT; i++) {
+    int i = 0;
+    // A loop that ends at a word's last bit mispredicts a branch for almost every word. So while
+    // capacity remains, extract a fixed number per step and let the next word overwrite the surplus.
+    for (; i < WORD_COUNT && count + Long.SIZE + VALUES_PER_STEP <= values.length; i++) {
+      long word = words[i];
+      for (int next = count; word != 0; next += VALUES_PER_STEP) {
+        for (int j = 0; j < VALUES_PER_STEP; j++) {
+          values[next + j] = (char) (i * Long.SIZE + Long.numberOfTrailingZeros(word));
+          word &= word - 1;
+        }
+      }
+      count += Long.bitCount(words[i]);
+    }
+    for (; i < WORD_COUNT; i++) {
       for (long word = words[i]; word != 0; word &= word - 1) {
         values[count++] = (char) (i * Long.SIZE + Long.numberOfTrailingZeros(word));
       }

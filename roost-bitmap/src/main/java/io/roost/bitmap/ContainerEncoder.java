@@ -19,12 +19,10 @@ final class ContainerEncoder implements ChunkSink {
   /** Below this many values, a loop is cheaper than setting up a bulk copy. */
   private static final int MIN_BULK_COPY_COUNT = 16;
 
-  private static final int VALUES_PER_STEP = 6;
-
   private final Output output;
   private final boolean runsAllowed;
   private final long[] scratchWords = new long[Chunks.WORD_COUNT];
-  private final char[] scratchValues = new char[Chunks.MAX_ARRAY_CARDINALITY + VALUES_PER_STEP];
+  private final char[] scratchValues = new char[Chunks.MAX_ARRAY_CARDINALITY];
   private int previousKey = -1;
 
   ContainerEncoder(Output output) {
@@ -61,7 +59,7 @@ final class ContainerEncoder implements ChunkSink {
     ByteBuffer buffer =
         output.reserveContainer(key, type, cardinality, type.getLength(cardinality, runCount));
     switch (type) {
-      case ARRAY -> putArray(buffer, words);
+      case ARRAY -> putArray(buffer, scratchValues, Chunks.extractValues(words, scratchValues));
       case BITMAP -> putBitmap(buffer, words);
       case RUN -> putRuns(buffer.putChar((char) runCount), words);
     }
@@ -101,26 +99,6 @@ final class ContainerEncoder implements ChunkSink {
   private static void putBitmap(ByteBuffer buffer, long[] words) {
     buffer.asLongBuffer().put(words);
     buffer.position(buffer.position() + Chunks.BITMAP_LENGTH);
-  }
-
-  /**
-   * Extracts a fixed number of values per step, and lets the next word overwrite the surplus. A
-   * loop that ends at a word's last bit would mispredict a branch for almost every word.
-   */
-  private void putArray(ByteBuffer buffer, long[] words) {
-    char[] values = scratchValues;
-    int count = 0;
-    for (int i = 0; i < Chunks.WORD_COUNT; i++) {
-      long word = words[i];
-      for (int next = count; word != 0; next += VALUES_PER_STEP) {
-        for (int j = 0; j < VALUES_PER_STEP; j++) {
-          values[next + j] = (char) (i * Long.SIZE + Long.numberOfTrailingZeros(word));
-          word &= word - 1;
-        }
-      }
-      count += Long.bitCount(words[i]);
-    }
-    putArray(buffer, values, count);
   }
 
   private static void putArray(ByteBuffer buffer, char[] values, int count) {

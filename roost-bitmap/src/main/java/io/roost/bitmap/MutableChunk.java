@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One chunk of an {@link IdSetBuilder}: an unsorted list that grows into a bitmap. */
 final class MutableChunk {
-  /** A longer list would save memory only briefly, and leave twice as much garbage behind. */
-  private static final int MAX_LIST_LENGTH = Chunks.MAX_ARRAY_CARDINALITY / 4;
+  /** Appending 128 values touches 4 cache lines. Setting their bits would touch about 80. */
+  private static final int MAX_LIST_LENGTH = Chunks.MAX_ARRAY_CARDINALITY;
 
   /** Longer lists are sorted through a bitmap. */
   private static final int MAX_COMPARISON_SORT_LENGTH = 64;
@@ -29,7 +29,7 @@ final class MutableChunk {
       return;
     }
     if (newCount > values.length) {
-      values = Arrays.copyOf(values, Math.clamp(2L * values.length, newCount, MAX_LIST_LENGTH));
+      values = Arrays.copyOf(values, computeCapacity(newCount));
     }
     System.arraycopy(addedValues, start, values, valueCount, end - start);
     valueCount = newCount;
@@ -81,6 +81,12 @@ final class MutableChunk {
     } else {
       sink.writeWords(key, words);
     }
+  }
+
+  /** Rounds up to a power of 4. Doubling would leave three times as much garbage. */
+  private static int computeCapacity(int count) {
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(count - 1);
+    return 1 << (bitCount + bitCount % 2);
   }
 
   private long[] convertToWords() {
