@@ -152,7 +152,8 @@ public final class UploadStream extends OutputStream {
     int partNumber = ++partCount;
     bufferedLength = 0;
     partPermits.acquireUninterruptibly();
-    Thread.startVirtualThread(() -> {
+    // Socket I/O on a virtual thread starts the JDK's pollers, which delay the exit by 300 ms.
+    Thread.ofPlatform().daemon().name("roost-upload").start(() -> {
       try {
         partEtags.put(
             partNumber, retrier.call(() -> store.uploadPart(key, id, partNumber, content, length)));
