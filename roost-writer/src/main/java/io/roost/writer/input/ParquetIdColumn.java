@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.Validity;
+import dev.hardwood.internal.reader.Page;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
@@ -56,84 +55,76 @@ final class ParquetIdColumn {
     encoding = selected;
   }
 
-  int getIndex() {
-    return schema.columnIndex();
+  ColumnSchema getSchema() {
+    return schema;
   }
 
-  /** Converts the current batch, which starts at {@code firstRowNumber}, and returns its size. */
-  int convertBatch(ColumnReader batch, int[] ids, String partName, long firstRowNumber) {
-    int count = batch.getValueCount();
-    Validity validity = batch.getLeafValidity();
-    int index = 0;
-    try {
-      // The decoder returns 0 for a null.
-      index = validity.hasNulls() ? 0 : copyValidIntegers(batch, ids, count);
-      for (; index < count; index++) {
-        if (validity.isNull(index)) {
-          throw Arguments.createError("the id is null");
-        }
-        ids[index] = convertValue(batch, index);
-      }
-    } catch (RoostException error) {
-      throw Arguments.createError(
-          "%s, row %d: %s".formatted(partName, firstRowNumber + index, error.getMessage()));
-    }
-    return count;
-  }
-
-  /** Returns {@code count} if the whole batch was converted, and 0 otherwise. */
-  private int copyValidIntegers(ColumnReader batch, int[] ids, int count) {
+  /**
+   * Converts {@code count} values with vectorizable loops. If it returns false, they need {@link
+   * #convertValue}.
+   */
+  boolean copyValidIntegers(Page page, int start, int[] ids, int offset, int count) {
     long combinedBits = 0;
-    switch (encoding) {
-      case INT32, UINT32 -> {
-        System.arraycopy(batch.getInts(), 0, ids, 0, count);
+    switch (page) {
+      case Page.IntPage integers -> {
+        System.arraycopy(integers.values(), start, ids, offset, count);
         for (int index = 0; encoding == Encoding.INT32 && index < count; index++) {
-          combinedBits |= ids[index];
+          combinedBits |= ids[offset + index];
         }
       }
-      case INT64, UINT64 -> {
-        long[] values = batch.getLongs();
+      case Page.LongPage longs -> {
+        long[] values = longs.values();
         for (int index = 0; index < count; index++) {
-          combinedBits |= values[index];
-          ids[index] = (int) values[index];
+          combinedBits |= values[start + index];
+          ids[offset + index] = (int) values[start + index];
         }
       }
-      case BIG_ENDIAN, STRING -> {
-        return 0;
+      default -> {
+        return false;
       }
     }
-    return combinedBits >>> Integer.SIZE == 0 ? count : 0;
+    return combinedBits >>> Integer.SIZE == 0 && !hasNulls(page, start, start + count);
   }
 
-  private int convertValue(ColumnReader batch, int index) {
+  /** The decoder returns 0 for a null, so only its definition level reveals it. */
+  private static boolean hasNulls(Page page, int start, int end) {
+    int[] levels = page.definitionLevels();
+    int maxLevel = page.maxDefinitionLevel();
+    int differingBits = 0;
+    for (int index = start; levels != null && index < end; index++) {
+      differingBits |= levels[index] ^ maxLevel;
+    }
+    return differingBits != 0;
+  }
+
+  /** Throws {@code invalid_argument} unless the value at {@code index} is an id. */
+  int convertValue(Page page, int index) {
+    if (page.isNull(index)) {
+      throw Arguments.createError("the id is null");
+    }
     return switch (encoding) {
-      case INT32 -> Ids.checkId("the id", batch.getInts()[index]);
-      case UINT32 -> batch.getInts()[index];
-      case INT64 -> Ids.checkId("the id", batch.getLongs()[index]);
-      case UINT64 -> Fields.parseId(Long.toUnsignedString(batch.getLongs()[index]));
-      case BIG_ENDIAN, STRING -> {
-        int[] offsets = batch.getBinaryOffsets();
-        int length = offsets[index + 1] - offsets[index];
-        yield encoding == Encoding.STRING
-            ? Fields.parseId(
-                Fields.trimSpaces(
-                    new String(batch.getBinaryValues(), offsets[index], length, UTF_8)))
-            : convertDecimal(batch.getBinaryValues(), offsets[index], length);
-      }
+      case INT32 -> Ids.checkId("the id", ((Page.IntPage) page).get(index));
+      case UINT32 -> ((Page.IntPage) page).get(index);
+      case INT64 -> Ids.checkId("the id", ((Page.LongPage) page).get(index));
+      case UINT64 -> Fields.parseId(Long.toUnsignedString(((Page.LongPage) page).get(index)));
+      case BIG_ENDIAN -> convertDecimal(((Page.ByteArrayPage) page).get(index));
+      case STRING ->
+          Fields.parseId(
+              Fields.trimSpaces(new String(((Page.ByteArrayPage) page).get(index), UTF_8)));
     };
   }
 
   /** Converts a big-endian two's complement integer. */
-  private static int convertDecimal(byte[] bytes, int offset, int length) {
-    if (length == 0) {
+  private static int convertDecimal(byte[] bytes) {
+    if (bytes.length == 0) {
       throw Arguments.createError("the decimal id has no bytes");
     }
     long value = 0;
-    for (int index = 0; index < length && value <= Ids.MAX_ID; index++) {
-      value = (value << Byte.SIZE) | Byte.toUnsignedInt(bytes[offset + index]);
+    for (int index = 0; index < bytes.length && value <= Ids.MAX_ID; index++) {
+      value = (value << Byte.SIZE) | Byte.toUnsignedInt(bytes[index]);
     }
-    return bytes[offset] >= 0 && value <= Ids.MAX_ID
+    return bytes[0] >= 0 && value <= Ids.MAX_ID
         ? (int) value
-        : Fields.parseId(new BigInteger(bytes, offset, length).toString());
+        : Fields.parseId(new BigInteger(bytes).toString());
   }
 }

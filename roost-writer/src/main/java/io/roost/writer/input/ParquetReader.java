@@ -1,12 +1,21 @@
 package io.roost.writer.input;
 
-import dev.hardwood.HardwoodContext;
+import dev.hardwood.internal.reader.HardwoodContextImpl;
+import dev.hardwood.internal.reader.Page;
+import dev.hardwood.internal.reader.PageDecoder;
+import dev.hardwood.internal.reader.PageInfo;
+import dev.hardwood.internal.reader.SequentialFetchPlan;
+import dev.hardwood.metadata.ColumnChunk;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Collections;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.bitmap.IdSetBuilder;
 import io.roost.protocol.Arguments;
@@ -15,19 +24,22 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the id column of one Parquet part. */
+/**
+ * Reads the id column of one Parquet part. One thread decompresses, decodes and collects a page.
+ * That needs Hardwood's internal page API: see journal/load-throughput.md.
+ *
+ * <p>Invariant: row groups and their pages are taken in file order, and every page that was taken
+ * is decoded. So the smallest row with an error is the part's first invalid row.
+ */
 final class ParquetReader {
   /** Parquet's metadata is at its end, so a stream is first copied to a temporary file. */
   private static final long MAX_STREAM_LENGTH = 8L << 30;
@@ -38,32 +50,25 @@ final class ParquetReader {
   /** By default Hardwood reads, and reads ahead, whole column chunks of up to 128 MiB. */
   private static final int READ_LENGTH = 2 << 20;
 
+  /** The row groups of one load that are read at a time. */
   private static final int MAX_DECODER_COUNT = 4;
 
   static {
-    for (String property : List.of("sequentialChunkSize", "maxCoalescedBytes")) {
-      System.getProperties()
-          .putIfAbsent("hardwood.internal." + property, Integer.toString(READ_LENGTH));
-    }
+    System.getProperties()
+        .putIfAbsent("hardwood.internal.sequentialChunkSize", Integer.toString(READ_LENGTH));
     HARDWOOD_LOGGER.setLevel(Level.WARNING);
   }
 
-  /** The row groups whose midpoints are in a byte range. */
-  private record Slice(long startOffset, long endOffset, long firstRowNumber) {}
-
-  private final String name;
-  private final long firstRowNumber;
-  private final ColumnReader batches;
+  private final HardwoodContextImpl context;
   private final ParquetIdColumn idColumn;
-  private long rowCount;
-  private boolean isAtEnd;
+  private final IdCollector collector;
+  private final NavigableMap<Long, RoostException> errorsByRow = new ConcurrentSkipListMap<>();
 
   private ParquetReader(
-      String name, ColumnReader batches, ParquetIdColumn idColumn, long firstRowNumber) {
-    this.firstRowNumber = firstRowNumber;
-    this.name = name;
-    this.batches = batches;
+      HardwoodContextImpl context, ParquetIdColumn idColumn, IdCollector collector) {
+    this.context = context;
     this.idColumn = idColumn;
+    this.collector = collector;
   }
 
   static void readStream(
@@ -88,36 +93,65 @@ final class ParquetReader {
       String name, SeekablePart part, @Nullable String column, IdCollector collector)
       throws IOException {
     var input = new PartFile(name, part);
-    int threadCount = Math.clamp(part.getLength() / READ_LENGTH, 1, BlockWorkers.THREAD_COUNT);
-    try (HardwoodContext context = HardwoodContext.create(threadCount);
+    try (var context = HardwoodContextImpl.create(1);
         ParquetFileReader file = ParquetFileReader.open(input, context)) {
       ParquetIdColumn idColumn = selectColumn(name, file.getFileSchema().getColumns(), column);
       FileMetaData metadata = file.getFileMetaData();
       // The decoders hold column chunks and their decoded pages.
       collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
-      int decoderBytes = estimateDecoderBytes(metadata, idColumn.getIndex());
-      var totalRowCount = new AtomicLong();
-      List<Slice> slices = splitRowGroups(metadata);
-      BlockWorkers.processEach(
-          slices,
-          slices.size(),
-          slice -> {
-            collector.decoderBytes.acquireUninterruptibly(decoderBytes);
-            try {
-              totalRowCount.addAndGet(readSlice(input, context, slice, idColumn, collector));
-            } finally {
-              collector.decoderBytes.release(decoderBytes);
-            }
-          });
-      if (totalRowCount.get() != metadata.numRows()) {
-        throw new IOException(
-            "the column has %d values, but the footer gives %d rows"
-                .formatted(totalRowCount.get(), metadata.numRows()));
-      }
+      new ParquetReader(context, idColumn, collector).readRowGroups(input, metadata);
     }
   }
 
-  /** If the file has a page index, a decoder retains a row group's whole column chunk. */
+  private void readRowGroups(PartFile input, FileMetaData metadata) throws IOException {
+    Queue<ParquetPages.Chunk> chunks = listChunks(input, metadata);
+    int decoderBytes = estimateDecoderBytes(metadata, idColumn.getSchema().columnIndex());
+    BlockWorkers.processEach(
+        Collections.nCopies(Math.min(chunks.size(), MAX_DECODER_COUNT), chunks),
+        MAX_DECODER_COUNT,
+        queue -> {
+          collector.decoderBytes.acquireUninterruptibly(decoderBytes);
+          try {
+            var pages = new ParquetPages(queue);
+            BlockWorkers.processAll(() -> new PageWorker(pages));
+          } finally {
+            queue.clear(); // Stops the other decoders after a failure.
+            collector.decoderBytes.release(decoderBytes);
+          }
+        });
+    Map.Entry<Long, RoostException> error = errorsByRow.firstEntry();
+    if (error != null) {
+      throw Arguments.createError(
+          "%s, row %d: %s".formatted(input.name(), error.getKey(), error.getValue().getMessage()));
+    }
+  }
+
+  private Queue<ParquetPages.Chunk> listChunks(PartFile input, FileMetaData metadata)
+      throws IOException {
+    Queue<ParquetPages.Chunk> chunks = new ConcurrentLinkedQueue<>();
+    ColumnSchema schema = idColumn.getSchema();
+    long rowCount = 0;
+    for (RowGroup group : metadata.rowGroups()) {
+      ColumnChunk chunk = group.columns().get(schema.columnIndex());
+      if (group.numRows() != 0 || chunk.metaData().numValues() != 0) {
+        // The zeros are a row group index for log messages, and no limit on rows.
+        chunks.add(
+            new ParquetPages.Chunk(
+                rowCount + 1,
+                group.numRows(),
+                () -> SequentialFetchPlan.build(input, schema, chunk, context, 0, input.name(), 0)));
+      }
+      rowCount += group.numRows();
+    }
+    if (rowCount != metadata.numRows()) {
+      throw new IOException(
+          "the row groups have %d rows, but the footer gives %d"
+              .formatted(rowCount, metadata.numRows()));
+    }
+    return chunks;
+  }
+
+  /** Some writers put a row group's whole column chunk in one page. */
   private static int estimateDecoderBytes(FileMetaData metadata, int columnIndex) {
     long chunkLength =
         metadata.rowGroups().stream()
@@ -130,47 +164,6 @@ final class ParquetReader {
         IdCollector.MAX_DECODER_BYTES);
   }
 
-  /** Covers the file with a few slices, because one decoder assembles its batches on one thread. */
-  private static List<Slice> splitRowGroups(FileMetaData metadata) {
-    long minRowCount =
-        Math.max(IdSetBuilder.BATCH_SIZE, Math.ceilDiv(metadata.numRows(), MAX_DECODER_COUNT));
-    List<Slice> slices = new ArrayList<>();
-    var last = new Slice(0, Long.MAX_VALUE, 1);
-    long rowNumber = 1;
-    for (RowGroup group : metadata.rowGroups()) {
-      long offset = group.columns().getFirst().chunkStartOffset();
-      if (rowNumber - last.firstRowNumber() >= minRowCount && offset > last.startOffset()) {
-        slices.add(new Slice(last.startOffset(), offset, last.firstRowNumber()));
-        last = new Slice(offset, Long.MAX_VALUE, rowNumber);
-      }
-      rowNumber += group.numRows();
-    }
-    slices.add(last);
-    return slices;
-  }
-
-  private static long readSlice(
-      PartFile input,
-      HardwoodContext context,
-      Slice slice,
-      ParquetIdColumn idColumn,
-      IdCollector collector) {
-    try (ParquetFileReader file = ParquetFileReader.open(input, context)) {
-      int batchSize = Math.clamp(file.getFileMetaData().numRows(), 1, IdSetBuilder.BATCH_SIZE);
-      try (ColumnReader batches =
-          file.buildColumnReader(idColumn.getIndex())
-              .filter(RowGroupPredicate.byteRange(slice.startOffset(), slice.endOffset()))
-              .batchSize(batchSize)
-              .build()) {
-        var reader = new ParquetReader(input.name(), batches, idColumn, slice.firstRowNumber());
-        BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
-        return reader.rowCount;
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
   private static ParquetIdColumn selectColumn(
       String name, List<ColumnSchema> columns, @Nullable String column) {
     try {
@@ -181,29 +174,74 @@ final class ParquetReader {
     }
   }
 
-  private BlockWorkers.Worker createWorker(int[] ids, IdCollector collector) {
-    return () -> {
-      int count = readBatch(ids);
-      if (count > 0) {
-        collector.addIds(ids, count);
-      }
-      return count >= 0;
-    };
-  }
+  private final class PageWorker implements BlockWorkers.Worker {
+    private final ParquetPages pages;
+    private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
+    private int idCount;
+    private ByteBuffer directBuffer = ByteBuffer.allocate(0);
 
-  /** Returns the number of ids, or -1 at the end. The next batch may reuse the decoder's arrays. */
-  private synchronized int readBatch(int[] ids) {
-    if (isAtEnd) {
-      return -1;
+    PageWorker(ParquetPages pages) {
+      this.pages = pages;
     }
-    isAtEnd = true; // Remains set after a failure, so that only the first invalid row is reported.
-    if (!batches.nextBatch()) {
-      return -1;
+
+    /** Combines small pages, since each batch takes all of the builder's locks. */
+    @Override
+    public boolean processBlock() throws IOException {
+      boolean hasNext = true;
+      for (long rowCount = 0; hasNext && rowCount < ids.length * 3 / 4; ) {
+        ParquetPages.EncodedPage encoded = pages.readPage();
+        if (encoded == null) {
+          hasNext = false;
+        } else {
+          Page page = decodePage(encoded.info());
+          hasNext = collectIds(page, encoded.firstRowNumber());
+          rowCount += page.size();
+        }
+      }
+      flushIds();
+      return hasNext;
     }
-    int count = idColumn.convertBatch(batches, ids, name, firstRowNumber + rowCount);
-    rowCount += count;
-    isAtEnd = false;
-    return count;
+
+    private Page decodePage(PageInfo info) throws IOException {
+      ByteBuffer bytes = info.pageData();
+      if (bytes.remaining() <= READ_LENGTH) {
+        // Hardwood would allocate native memory for each page that is on the heap.
+        if (directBuffer.capacity() < bytes.remaining()) {
+          directBuffer = ByteBuffer.allocateDirect(Math.min(2 * bytes.remaining(), READ_LENGTH));
+        }
+        bytes = directBuffer.clear().put(bytes).flip().slice();
+      }
+      return new PageDecoder(info.columnMetaData(), info.columnSchema(), context.decompressorFactory())
+          .decodePage(bytes, info.dictionary());
+    }
+
+    /** Returns false after it has recorded an invalid row. */
+    private boolean collectIds(Page page, long firstRowNumber) {
+      for (int start = 0; start < page.size(); ) {
+        int count = Math.min(page.size() - start, ids.length - idCount);
+        if (!idColumn.copyValidIntegers(page, start, ids, idCount, count)) {
+          for (int index = 0; index < count; index++) {
+            try {
+              ids[idCount + index] = idColumn.convertValue(page, start + index);
+            } catch (RoostException error) {
+              errorsByRow.put(firstRowNumber + start + index, error);
+              return false;
+            }
+          }
+        }
+        start += count;
+        idCount += count;
+        if (idCount == ids.length) {
+          flushIds();
+        }
+      }
+      return true;
+    }
+
+    private void flushIds() {
+      collector.addIds(ids, idCount);
+      idCount = 0;
+    }
   }
 
   /** Reads onto the heap, since the pages of a memory-mapped file count as resident memory. */
