@@ -104,10 +104,10 @@ public final class IdSetBuilder {
     if (batchedIdCount.sum() >= MIN_PARALLEL_ID_COUNT) {
       return new BuiltSet(
           chunks,
-          indexes.parallel().mapToLong(i -> normalizeStripe(i, new long[Chunks.WORD_COUNT])).sum());
+          indexes.parallel().mapToLong(i -> normalizeStripe(i, new MutableChunk.Scratch())).sum());
     }
-    long[] scratchWords = new long[Chunks.WORD_COUNT];
-    return new BuiltSet(chunks, indexes.mapToLong(i -> normalizeStripe(i, scratchWords)).sum());
+    var scratch = new MutableChunk.Scratch();
+    return new BuiltSet(chunks, indexes.mapToLong(i -> normalizeStripe(i, scratch)).sum());
   }
 
   private void addBatch(int[] ids, int start, int end, int[] groupedIds) {
@@ -140,9 +140,9 @@ public final class IdSetBuilder {
     }
   }
 
-  private long normalizeStripe(int stripe, long[] scratchWords) {
+  private long normalizeStripe(int stripe, MutableChunk.Scratch scratch) {
     synchronized (stripes[stripe]) {
-      return stripes[stripe].normalizeChunks(scratchWords);
+      return stripes[stripe].normalizeChunks(scratch);
     }
   }
 
@@ -172,10 +172,11 @@ public final class IdSetBuilder {
 
     @Override
     public void writeTo(ChunkSink sink) throws IOException {
+      var scratch = new MutableChunk.Scratch();
       for (int key = 0; key < Chunks.KEY_COUNT; key++) {
         MutableChunk chunk = chunks[key];
         if (chunk != null) {
-          chunk.writeTo(key, sink);
+          chunk.writeTo(key, sink, scratch);
         }
       }
     }
