@@ -61,14 +61,14 @@ final class BuilderStripe {
   }
 
   /** Applies the pending ids, releases their buffer and returns the stripe's cardinality. */
-  long normalizeChunks(MutableChunk.Scratch scratch) {
+  long normalizeChunks(long[] scratchWords) {
     flushIds();
     pendingIds = NO_IDS;
     long cardinality = 0;
     for (int key = stripeIndex; key < Chunks.KEY_COUNT; key += STRIPE_COUNT) {
       MutableChunk chunk = chunks[key];
       if (chunk != null) {
-        cardinality += chunk.normalizeValues(scratch);
+        cardinality += chunk.normalizeValues(scratchWords);
       }
     }
     return cardinality;

@@ -104,10 +104,10 @@ public final class IdSetBuilder {
     if (batchedIdCount.sum() >= MIN_PARALLEL_ID_COUNT) {
       return new BuiltSet(
           chunks,
-          indexes.parallel().mapToLong(i -> normalizeStripe(i, new MutableChunk.Scratch())).sum());
+          indexes.parallel().mapToLong(i -> normalizeStripe(i, new long[Chunks.WORD_COUNT])).sum());
     }
-    var scratch = new MutableChunk.Scratch();
-    return new BuiltSet(chunks, indexes.mapToLong(i -> normalizeStripe(i, scratch)).sum());
+    long[] scratchWords = new long[Chunks.WORD_COUNT];
+    return new BuiltSet(chunks, indexes.mapToLong(i -> normalizeStripe(i, scratchWords)).sum());
   }
 
   private void addBatch(int[] ids, int start, int end, int[] groupedIds) {
@@ -140,9 +140,9 @@ public final class IdSetBuilder {
     }
   }
 
-  private long normalizeStripe(int stripe, MutableChunk.Scratch scratch) {
+  private long normalizeStripe(int stripe, long[] scratchWords) {
     synchronized (stripes[stripe]) {
-      return stripes[stripe].normalizeChunks(scratch);
+      return stripes[stripe].normalizeChunks(scratchWords);
     }
   }
 
@@ -172,11 +172,10 @@ public final class IdSetBuilder {
 
     @Override
     public void writeTo(ChunkSink sink) throws IOException {
-      var scratch = new MutableChunk.Scratch();
       for (int key = 0; key < Chunks.KEY_COUNT; key++) {
         MutableChunk chunk = chunks[key];
         if (chunk != null) {
-          chunk.writeTo(key, sink, scratch);
+          chunk.writeTo(key, sink);
         }
       }
     }
