@@ -5,8 +5,8 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,13 @@ CORE_COUNT = 8
 # After a build, `roost dev` creates the start-up cache in the background.
 AOT_TRAINING_SECONDS = 15
 BATCH_SIZE = 1 << 20
-DEFAULT_SIZES = {"roaring": 2 * 10**9, "text": 2 * 10**8, "parquet": 2 * 10**8, "segments": 40_000}
+DEFAULT_SIZES = {
+    "roaring": 2 * 10**9,
+    "text": 2 * 10**8,
+    "csv": 5 * 10**7,
+    "parquet": 2 * 10**8,
+    "segments": 40_000,
+}
 
 
 def generate_shuffled_ids(start: int, end: int) -> Any:
@@ -32,9 +38,26 @@ def generate_shuffled_ids(start: int, end: int) -> Any:
     return (ids ^ (ids >> 16)).astype(np.int64)
 
 
-def generate_tables(id_count: int) -> Iterator[Any]:
-    for start in range(0, id_count, BATCH_SIZE):
-        yield pa.table({"id": generate_shuffled_ids(start, min(start + BATCH_SIZE, id_count))})
+def generate_table(scenario: str, start: int, end: int) -> Any:
+    ids = generate_shuffled_ids(start, end)
+    if scenario != "csv":
+        return pa.table({"id": ids})
+    cities = pa.array(["Berlin", "Lyon", "Portland, OR"]).take(ids % 3)
+    return pa.table({"city": cities, "id": ids, "score": ids % 1000})
+
+
+def write_part(scenario: str, path: Path, start: int, end: int, codec: str | None) -> None:
+    """Writes the rows start..end-1 as text, CSV or Parquet."""
+    schema = generate_table(scenario, 0, 1).schema
+    text_options = pa.csv.WriteOptions(include_header=scenario == "csv", batch_size=BATCH_SIZE)
+    with (
+        pa.output_stream(str(path), compression=codec) as output,
+        pq.ParquetWriter(output, schema)
+        if scenario == "parquet"
+        else pa.csv.CSVWriter(output, schema, write_options=text_options) as writer,
+    ):
+        for index in range(start, end, BATCH_SIZE):
+            writer.write_table(generate_table(scenario, index, min(index + BATCH_SIZE, end)))
 
 
 def write_roaring(path: Path, id_count: int, seed: int = SEED) -> BitMap:
@@ -50,27 +73,28 @@ def write_roaring(path: Path, id_count: int, seed: int = SEED) -> BitMap:
     return bitmap
 
 
-def write_input(scenario: str, path: Path, size: int) -> dict[str, int]:
+def write_input(options: argparse.Namespace, path: Path, size: int) -> dict[str, int]:
     """Writes the scenario's input and returns the expected cardinality by segment."""
-    if scenario == "segments":
-        path.mkdir()
+    path.mkdir()
+    if options.scenario == "segments":
         counts = {f"s{index}": 100 + index % 1900 for index in range(size)}
         for index, (segment, count) in enumerate(counts.items()):
             ids = generate_shuffled_ids(index * 2000, index * 2000 + count)
             (path / f"{segment}.txt").write_text("\n".join(map(str, ids.tolist())))
         return counts
-    if scenario == "roaring":
-        write_roaring(path, size)
+    if options.scenario == "roaring":
+        write_roaring(path / "part-0", size)
         return {"large": size}
-    schema = pa.schema({"id": pa.int64()})
-    text_options = pa.csv.WriteOptions(include_header=False, batch_size=BATCH_SIZE)
-    with (
-        pq.ParquetWriter(path, schema)
-        if scenario == "parquet"
-        else pa.csv.CSVWriter(str(path), schema, write_options=text_options)
-    ) as writer:
-        for table in generate_tables(size):
-            writer.write_table(table)
+    bounds = [size * index // options.parts for index in range(options.parts + 1)]
+    with ProcessPoolExecutor(CORE_COUNT) as executor:
+        futures = [
+            executor.submit(
+                write_part, options.scenario, path / f"part-{start}", start, end, options.codec
+            )
+            for start, end in pairwise(bounds)
+        ]
+        for future in futures:
+            future.result()
     return {"large": size}
 
 
@@ -101,11 +125,15 @@ def main() -> None:
     parser.add_argument("--size", type=int, help="the number of ids, or of segments")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--copies", type=int, default=1, help="how often to pass the input file")
+    parser.add_argument("--parts", type=int, default=1, help="the number of input files")
+    parser.add_argument("--codec", choices=["gzip", "zstd"], help="compresses each input file")
     options = parser.parse_args()
+    if options.scenario in ("roaring", "segments") and (options.parts != 1 or options.codec):
+        parser.error(f"--parts and --codec do not apply to {options.scenario}")
     size = options.size or DEFAULT_SIZES[options.scenario]
     # A child process inherits its parent's peak RSS, so the input is generated in another process.
     with ProcessPoolExecutor(1) as executor:
-        expected = executor.submit(write_input, options.scenario, Path("input"), size).result()
+        expected = executor.submit(write_input, options, Path("input"), size).result()
     time.sleep(AOT_TRAINING_SECONDS)
     print(f"{options.scenario}: size {size}, seed {SEED}")
     for _ in range(options.runs):
@@ -113,6 +141,7 @@ def main() -> None:
             time_command(["publish-all", "input"], expected, sum(expected.values()))
         else:
             arguments = ["publish", "large", "--format", options.scenario]
+            arguments += ["--column", "id"] if options.scenario == "csv" else []
             time_command(arguments + ["input"] * options.copies, expected, size * options.copies)
 
 

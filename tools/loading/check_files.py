@@ -76,6 +76,7 @@ def create_valid_files() -> dict[str, tuple[bytes, list[int]]]:
         delta = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
         files[f"{name}-delta.parquet"] = encode_parquet(ids, value_type, **delta), ids
     files["string.parquet"] = encode_parquet([str(value) for value in IDS]), IDS
+    files["small-pages.parquet"] = encode_parquet(IDS, data_page_size=64, write_batch_size=50), IDS
     files["struct.parquet"] = encode_parquet([{"user": value} for value in IDS]), IDS
 
     mixed_ids = [*IDS, *range(10**6, 2 * 10**6), *range(3 * 10**6, 4 * 10**6, 3)]
@@ -165,6 +166,14 @@ class InputFilesTest(unittest.TestCase):
             self.assert_refused("parquet", encode_parquet(values, value_type), message)
         grouped = encode_parquet([*IDS, -1], row_group_size=7001)
         self.assert_refused("parquet", grouped, f"row {len(IDS) + 1}: .* got -1")
+        for version in ("1.0", "2.0"):
+            paged = encode_parquet(
+                [*range(999_000), *[-1] * 1_000_000],
+                row_group_size=500_000,
+                data_page_size=4096,
+                data_page_version=version,
+            )
+            self.assert_refused("parquet", paged, "row 999001: .* got -1")
 
     def test_damaged_and_unsupported_files_are_refused(self) -> None:
         content = encode_parquet(IDS, compression="none", write_page_checksum=True)

@@ -38,7 +38,8 @@ public final class Chunks {
     int count = 0;
     int i = 0;
     // A loop that ends at a word's last bit mispredicts a branch for almost every word. So while
-    // capacity remains, extract a fixed number per step and let the next word overwrite the surplus.
+    // capacity remains, extract a fixed number per step and let the next word overwrite the
+    // surplus.
     for (; i < WORD_COUNT && count + Long.SIZE + VALUES_PER_STEP <= values.length; i++) {
       long word = words[i];
       for (int next = count; word != 0; next += VALUES_PER_STEP) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -19,7 +20,7 @@ class IdSetBuilderTest {
   private final IdSetBuilder builder = new IdSetBuilder();
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 64, 65, 2048, 2049, 65536, 200_000})
+  @ValueSource(ints = {0, 1, 64, 65, 1024, 1025, 4096, 4097, 65536, 200_000})
   void collectsUnsortedRepeatedIds(int count) throws IOException {
     int[] ids = random.ints(count + 2, -count - 1, 0).toArray();
     builder.addAll(ids, 1, count);
@@ -27,6 +28,18 @@ class IdSetBuilderTest {
     RoaringBitmap expected = RoaringBitmap.bitmapOf(Integer.MIN_VALUE);
     expected.addN(ids, 1, count);
     TestSets.assertSameIds(builder.build(), expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {65, 256, 1024, 4095, 4096, 4097})
+  void sortsDistinctIdsThatFillTheirList(int count) throws IOException {
+    for (int stride : new int[] {1, 15}) {
+      int[] ids = new int[count];
+      Arrays.setAll(ids, index -> (count - index) * stride);
+      var listBuilder = new IdSetBuilder();
+      listBuilder.addAll(ids, 0, count);
+      TestSets.assertSameIds(listBuilder.build(), RoaringBitmap.bitmapOf(ids));
+    }
   }
 
   @Test

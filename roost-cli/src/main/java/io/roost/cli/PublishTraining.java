@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -29,12 +30,16 @@ final class PublishTraining {
       try (var writer = new PrintWriter(Files.newBufferedWriter(file))) {
         new SplittableRandom(1).longs(ID_COUNT, 0, Ids.MAX_ID).forEach(writer::println);
       }
+      // Written by pyarrow: the ids 0..199 in two row groups, with dictionary and plain pages.
+      Path parquetFile = directory.resolve("ids.parquet");
+      Files.write(parquetFile, IOUtils.resourceToByteArray("/io/roost/cli/training.parquet"));
       String[] arguments = {
         "publish",
         "--store=s3://training",
         "--endpoint=" + store.getEndpoint(),
         "a",
-        file.toString()
+        file.toString(),
+        parquetFile.toString()
       };
       Main.createCommandLine(arguments).execute(arguments);
       Main.createCommandLine(arguments)

@@ -153,17 +153,21 @@ public final class UploadStream extends OutputStream {
     bufferedLength = 0;
     partPermits.acquireUninterruptibly();
     // Socket I/O on a virtual thread starts the JDK's pollers, which delay the exit by 300 ms.
-    Thread.ofPlatform().daemon().name("roost-upload").start(() -> {
-      try {
-        partEtags.put(
-            partNumber, retrier.call(() -> store.uploadPart(key, id, partNumber, content, length)));
-        freeBuffers.add(content);
-      } catch (RuntimeException failure) {
-        partFailure.compareAndSet(null, failure);
-      } finally {
-        partPermits.release();
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .name("roost-upload")
+        .start(() -> {
+          try {
+            partEtags.put(
+                partNumber,
+                retrier.call(() -> store.uploadPart(key, id, partNumber, content, length)));
+            freeBuffers.add(content);
+          } catch (RuntimeException failure) {
+            partFailure.compareAndSet(null, failure);
+          } finally {
+            partPermits.release();
+          }
+        });
   }
 
   private void awaitParts() {

@@ -2,13 +2,12 @@ package io.roost.writer.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
-import io.roost.protocol.RoostException;
 import java.math.BigInteger;
 import java.util.Objects;
 

@@ -1,18 +1,12 @@
 package io.roost.writer.input;
 
+import dev.hardwood.InputFile;
 import dev.hardwood.internal.reader.HardwoodContextImpl;
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.reader.PageInfo;
 import dev.hardwood.internal.reader.SequentialFetchPlan;
 import dev.hardwood.metadata.ColumnChunk;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.Collections;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -27,7 +21,13 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.commons.io.IOUtils;
@@ -139,7 +139,8 @@ final class ParquetReader {
             new ParquetPages.Chunk(
                 rowCount + 1,
                 group.numRows(),
-                () -> SequentialFetchPlan.build(input, schema, chunk, context, 0, input.name(), 0)));
+                () ->
+                    SequentialFetchPlan.build(input, schema, chunk, context, 0, input.name(), 0)));
       }
       rowCount += group.numRows();
     }
@@ -211,7 +212,8 @@ final class ParquetReader {
         }
         bytes = directBuffer.clear().put(bytes).flip().slice();
       }
-      return new PageDecoder(info.columnMetaData(), info.columnSchema(), context.decompressorFactory())
+      return new PageDecoder(
+              info.columnMetaData(), info.columnSchema(), context.decompressorFactory())
           .decodePage(bytes, info.dictionary());
     }
 
