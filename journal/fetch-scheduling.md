@@ -42,7 +42,21 @@ Eight attempts, load average 94-135. The first row followed a warm-up of only ab
 | 5% throttled | 0 | 54 ms | 148 ms | 326 ms | 1.054 |
 | Limit of 2,000 GET/s, 200 scan threads | 0 | 54 ms | 144 ms | 288 ms | 1.045 |
 
-## Remaining cost
+## Buffers
 
-The AWS SDK takes 237-301 µs of CPU and 62 kB of heap per 32 KiB GET once compiled, and 1-2 ms during the first
-seconds. Sending ranged GETs through the SDK's signer alone should cut both. It has not been tried.
+At first every attempt allocated a buffer before it sent its GET and released it on failure. That had two faults.
+
+- The wait for the first byte, 80% of a read's time, occupied memory. A count may now send 64 GETs beyond its window.
+  Such a response gives up its concurrency permit while it waits. Otherwise a limit lowered by throttling could be
+  filled by responses that wait for an earlier read's retry. [Scan execution](scan-execution.md) has the gain.
+- Later reads could take a failed read's memory during its backoff. The buffer now stays with the fetch.
+
+A first-fit pool can still deadlock: the small buffers of a scan of many operands can leave no gap for another
+scan's long read, which then blocks the queue. Long and short reads now allocate from opposite ends. A read that
+blocks the queue for 1 s is refused, and its scan releases all its buffers and plans again. Fixed-size blocks with
+scatter reads would rule fragmentation out, but every consumer expects contiguous bytes, so that was not built.
+
+An unread response occupies kernel memory, so these connections have a fixed 256 KiB receive buffer. I suspected it
+of the 200-350 ms of CPU that a reader's virtual threads spend per cold count. Wrong: 353, 240, 264 ms with the limit
+and 388, 222, 193 ms without, at load 125-130. The limit does cap a connection to a distant store at about 128 KiB
+per round trip.

@@ -13,10 +13,10 @@ before and after figures are single runs, not alternated.
 - **Cached.** Each reader copies and evaluates 123 MB. Two passes at 18 GB/s a core take 14 ms.
 - **Cold, with unlimited buffers.** The slowest directory read (80 ms), then the slowest data read
   (80 ms, plus 13 ms for 1.1 MiB at 90 MB/s): 0.17 s.
-- **Cold, with 24 MiB.** A read holds its buffer while it waits for its first byte, and buffers are
+- **Cold, with 24 MiB.** At first a read held its buffer while it waited for its first byte. Buffers are
   released in key order. 123 MB is five windows of about 90 ms each, after the directories: 0.53 s.
 
-## Results
+## First results
 
 `bin/roost bench-scan`, seeds 1 and 2:
 
@@ -29,14 +29,43 @@ before and after figures are single runs, not alternated.
 | Roaring export of 1.5 billion ids | 6.1, 4.5 s | 2,082, 1,906 | 1.1-1.2 GB |
 | Text export of the same | 26.5, 25.1 s | 627, 616 | 0.6 GB |
 
-The cold target is missed. With `--cache-limit 8MiB`, so that repeated counts stay 95% cold while the
+The cold target was missed. With `--cache-limit 8MiB`, so that repeated counts stay 95% cold while the
 JIT warms up, counts 7 to 14 took 0.70-0.85 s with the 24 MiB window and 0.52-0.64 s with the window
 of a 4 GiB reader. Per count, one reader spent 382 ms of CPU on virtual threads (the S3 client and
 checksums), 175 ms compiling and 22 ms on scan threads; the test store spent 708 ms. Evaluation is
 not the limit.
 
-Not tried: sending a GET before its buffer is reserved, so that the wait for the first byte costs no
-memory. That removes the 0.53 s bound without taking memory from the cache.
+## Closing the cold gap
+
+The first three cold counts of fresh JVMs, in ms, with the load average after each run. The versions
+alternated. The last column's seeds 2 and 3 also include other changes, among them the collector.
+
+| Seed | SDK GETs | [Direct GETs](ranged-reads.md), d7d6261 | GETs sent before their buffers, b3f7f84 |
+| --- | --- | --- | --- |
+| 1 | 2,314, 1,808, 1,497 (50) | 1,594, 904, 697 (44) | 1,011, 501, 458 (31) |
+| 2 | 1,893, 1,366, 1,302 (83) | 1,357, 1,195, 1,121 (63) | 4,248, 1,813, 1,809 (130) |
+| 3 | 3,571, 2,935, 2,051 (113) | 1,410, 1,069, 904 (87) | 739, 579, 513 (76) |
+
+What remains is CPU, which is why the load matters so much. At load 116 a reader's third count took
+210 ms in the compilers, 202 ms on virtual threads and 78 ms on scan threads; its first took 618, 328
+and 221 ms. In a profile, only the socket reads (60 ms) stood out. A start-up warm-up was not built:
+it would cost every start and could not warm the socket path.
+
+Two smaller changes have no clear gain of their own. Sampling 24 partitions instead of all left the
+choice of readers at 2-58 ms, against 29-53 ms. After a scan's slow body ceased to be hedged, a first
+count at load 130 still took 1,086 GETs.
+
+## 256 large operands
+
+Their directories are 41 MB, and scans have 8 MB of heap, so more than 37 were refused. A scan now
+keeps the directory slices for as many keys as fit, and reads the directories again for the next pass.
+Directories with separately verified blocks would avoid the repeated reads, but need a new format.
+
+A scratch run published one 2-billion-id object under 256 names. On one 512 MiB reader, at load
+100-130, the union's first 10 ids took 2.9 s. Its count over 2,101 chunks was correct and took 85 s,
+135,658 GETs and 4.5 GB, with a peak resident size of 261 MiB. Every read is one page, because all
+operands share the window. Folding operands into an accumulator in groups would allow long reads; it
+is not built.
 
 ## Changes and their own gains
 
@@ -44,6 +73,7 @@ memory. That removes the 0.53 s bound without taking memory from the cache.
 | --- | --- | --- |
 | Fail a count over after 800 ms of silence instead of a check's 50 ms, and share identical parts (one commit) | Cold counts read 1.7-4.3 GB; repeated ones up to 7.9 GB and were never served from the cache alone | 0.99 GB; 0 from the third count |
 | Include stored page cardinalities when estimating what a small operand's exact keys save | `large EXCLUDING small` read all 16.8 MB of the test's object | Under 1% |
+| Read a members page in one pass if the operands total at most 1 MiB | One round trip per eightfold growth of the range | One GET per operand |
 | Size the Java iterator's ranges for 512 KiB pages, with 24 in flight | 42 million ids/s | 219-343 million ids/s |
 
 ## Wrong guesses
