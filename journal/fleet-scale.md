@@ -1,0 +1,69 @@
+# From 8 readers to 200
+
+The development machine was overloaded (load average 50-175), so every step ran on lent VMs: AMD EPYC, 4 GiB of memory
+a core, 24 GiB of free disk. Each figure is from one run unless it says otherwise.
+
+## The machines
+
+| Property | Measured | Consequence |
+| --- | --- | --- |
+| TCP round trip between idle machines, 32 bytes | p50 2.5, p90 3.6, p99 6.5 ms | One hop alone misses a p99 of 5 ms |
+| Throughput of the user-space tunnels | 59 MiB/s to one peer; 732 MiB/s to eight, for 1.6 cores | A hot object must be striped over store shards |
+| Tunnel CPU of a driver at 24,000 checks/s | 1.6 cores, beside 1.2 for the driver | Many small drivers |
+| First touch of memory | 3.3-4.3 s per GiB, and again 6 s after it is freed | Slow cold starts |
+| Disk | 254 MB/s synced writes | |
+
+Two runs were lost to the first-touch cost: drivers with a pre-touched heap of 4 GiB missed their start time.
+
+## Step 1: many readers on one machine of 8 cores and 32 GiB
+
+`roost bench-catalog` with 1 million segments: a 4 GiB reader is ready 5.3 s after launch with 278 MiB resident, and a
+1 GiB reader after 6.7 s with 201 MiB. Idle, it sends 2.9 store requests/s.
+
+| Attempt | Result |
+| --- | --- |
+| 64 readers at once, 40,000 segments | Ready after 104 s; member lists agree 0.7 s later. 2.6 requests/s each, 0.04 of them for membership. |
+| 128 at once | Not ready after 3 minutes. With 1/16 of a core, a cold JVM's catalog polls exceed their 1.9 s timeout. |
+| 128, one every 0.8 s, C1 only | All 21 sampled readers listed 128 members 2.5 minutes after the last start. Each had 128 inbound connections, answered 75 probes/s and used 5.7% of a core. |
+| 200, the same way | The processors were saturated at about 110 members. |
+
+Thread CPU times showed two costs of a join that grow with the fleet on every reader:
+
+1. **Ownership.** Each change of the member list recomputed all 65,536 owners on the cache thread, which also serves
+   misses. `Placement.isOwner` stops at the first higher score. In three alternating runs the scan fell from 22-23 ms to
+   2.1-2.5 ms with 200 members, and from 121 ms to 2.0 ms with 1,000. The guess that this alone would let 200 readers
+   join was wrong: the cache threads fell from 0.9-1.6 cores to 0.2-0.4, but joins still stalled near 120 members.
+2. **Listings.** Every reader verified a newcomer by listing and parsing all registrations. It now reads the one
+   registration, and lists only when more than 10 newcomers arrive in a second.
+
+## Step 2: faults on 29 machines
+
+16 readers (2 cores, 300 MiB of cache), 8 store shards, 2 writers, 2 check drivers and one machine for publishes, counts
+and `bin/check-durability.py`. `local` data, `send` at 24,000 checks/s, which is the 1,500 per reader of `full`.
+
+The first run, at `b4b003d`, failed 188,000 checks in the first 40 s of its cold start, with both cores of each reader
+saturated. A reader also took five full collections of 144-170 ms in 80 s, all with the cause `CodeCache GC Threshold`,
+and each longer than the 50 ms after which peers reroute. The second run, at `86a6676` with `-XX:SweeperThreshold=90
+-XX:+AlwaysPreTouch`, had none with that cause in the two logs inspected, and no failed check in its cold start. That
+commit also has a larger heap and load shedding, so the gains are not separated.
+
+| Fault in the second run | Failed checks | p99, ms | Slowest, ms |
+| --- | ---: | ---: | ---: |
+| None, just before the first fault | 0 | 27 | 232 |
+| One reader paused for 12 s | 0 | 25 | 590 |
+| Two readers isolated for 12 s | 0 | 37 | 885 |
+| One reader cannot send | 0 | 27 | 1,319 |
+| One reader cannot receive | 0 | 30 | 578 |
+| One reader cut off from the store only | 0 | 36 | 3,162 |
+| Readers split 8 and 8; clients reach all | 0 | 508 | 2,163 |
+| One reader's machine destroyed | 0 | 23 | 328 |
+| Clocks: two readers and both writers by ±1 h, a shard by 10 min | 0 | 19 | 243 |
+| Both writers lose power | 0 | 14 | 168 |
+| All store machines lose power and restart 2 s later, twice | 15,039 and 14,377 | failed | failed |
+
+Of 10.0 million answers none was wrong or stale. Checks fail by design when the store has been silent for 2 s. All 5,200
+versions that the writers acknowledged were intact afterwards, and `roost verify` found no error in 22.2 GB.
+
+Two weaknesses remain. A miss that is in flight when its reader loses the store waits for the 3 s fetch timeout before
+it fails over. And when the readers split into equal halves, each half drops the other from its member list, so clients
+that reach both presumably alternate between two placements: misses rose to 7%.
