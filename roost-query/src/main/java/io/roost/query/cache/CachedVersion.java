@@ -34,6 +34,7 @@ final class CachedVersion extends HitHistory {
 
   boolean isRemoved;
   boolean isQueuedForPrefetch;
+  PrefetchBackoff backoff = PrefetchBackoff.NONE;
 
   /** Whether a newer version exists, and the tick from which only pinned queries use this one. */
   boolean isReplaced;

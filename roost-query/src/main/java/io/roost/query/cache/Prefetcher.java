@@ -1,5 +1,7 @@
 package io.roost.query.cache;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.query.cache.CacheSettings.Feature;
 import io.roost.query.cache.PageLoader.Fetch;
 import io.roost.query.fetch.RangeFetcher;
@@ -91,7 +93,7 @@ final class Prefetcher {
   /** Reads a missed page, together with the adjacent pages that are worth loading anyway. */
   Fetch fetchMissedPage(CachedVersion version, int entry) {
     int minRank = getMinRank(2 * MAX_MISS_EXTENSION_BYTES);
-    return loader.fetchPages(
+    return fetchPages(
         version,
         findRunEnd(version, entry, -1, MAX_MISS_EXTENSION_BYTES, minRank, false),
         findRunEnd(version, entry, 1, MAX_MISS_EXTENSION_BYTES, minRank, false),
@@ -125,8 +127,7 @@ final class Prefetcher {
         pendingBytes += length;
         pendingReadCount++;
         job.reads.add(
-            loader
-                .fetchPages(version, entry, lastEntry, Priority.PREFETCH)
+            fetchPages(version, entry, lastEntry, Priority.PREFETCH)
                 .completion
                 .whenComplete((_, _) -> {
                   pendingBytes -= length;
@@ -137,6 +138,22 @@ final class Prefetcher {
       }
     }
     return false;
+  }
+
+  /** Starts a read. If the store fails it, its keys are excluded from prefetch for a while. */
+  private Fetch fetchPages(
+      CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
+    int firstKey = version.table.getFirstKey(firstEntry);
+    int lastKey = version.table.getLastKey(lastEntry);
+    Fetch fetch = loader.fetchPages(version, firstEntry, lastEntry, priority);
+    var _ =
+        fetch.completion.whenComplete((_, failure) -> {
+          if (failure != null
+              && RoostException.from(failure).getCode() == ErrorCode.STORE_UNAVAILABLE) {
+            version.backoff = version.backoff.addFailure(firstKey, lastKey, popularity.tick);
+          }
+        });
+    return fetch;
   }
 
   private static void finishJob(Job job) {
@@ -172,7 +189,9 @@ final class Prefetcher {
   /** Returns the page's rank, or -1 if it needs no read or its popularity is unproven. */
   private int getPrefetchRank(CachedVersion version, PageTable table, int entry, boolean isHinted) {
     CachedPage page = table.getPage(entry);
-    if (!table.isPage(entry) || (page != null && (page.isCached || page.fetch != null))) {
+    if (!table.isPage(entry)
+        || version.backoff.excludesKey(table.getFirstKey(entry), popularity.tick)
+        || (page != null && (page.isCached || page.fetch != null))) {
       return -1;
     }
     boolean isReserved = page != null && page.reservedUntilTick > popularity.tick;

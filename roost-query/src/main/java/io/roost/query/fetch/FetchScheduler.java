@@ -329,6 +329,10 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       }
       return;
     }
+    // A slow body means a busy link. Repeating prefetches then keeps it congested.
+    if (queue.priority == Priority.PREFETCH && fetch.attempts.getFirst().buffer != null) {
+      return;
+    }
     long delayNanos = hedgePolicy.getDelayNanos(fetch.length);
     // The timeout grows with each failure, so that a store slower than it can still be read.
     long timeoutNanos =
@@ -343,6 +347,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         queue.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
     if (fetch.attempts.getLast().getElapsedNanos(now) > delayNanos
         && !isReceivingScan
+        && queue.priority != Priority.PREFETCH
         && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
         && hedgePolicy.hasBudget()
         && !queue.waiting.contains(fetch)) {

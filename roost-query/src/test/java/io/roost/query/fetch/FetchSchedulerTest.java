@@ -119,6 +119,19 @@ class FetchSchedulerTest {
   }
 
   @Test
+  void doesNotRepeatAPrefetchWithASlowBody() throws InterruptedException {
+    Semaphore body = new Semaphore(0);
+    requestHook = number -> body.acquireUninterruptibly(number == 1 ? 1 : 0);
+    CompletableFuture<FetchedRange> prefetch = fetch(0, 100, PREFETCH);
+    waitUntil(body::hasQueuedThreads);
+    Thread.sleep(400);
+    body.release();
+
+    assertFetched(prefetch, 0, 100);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
   void silentStoreTimesOutWithinTheHedgeBudget() {
     requestHook = _ -> blockUntilInterrupted();
 
