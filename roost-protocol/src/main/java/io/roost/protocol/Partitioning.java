@@ -26,7 +26,7 @@ public final class Partitioning {
   private static final long MIN_COLOCATED_BYTES_PER_READER = 2L << 20;
 
   /** An object of this size spans at least 256 colocated partitions, enough for an even load. */
-  private static final long MIN_COLOCATED_BYTES = 64L << 20;
+  public static final long MIN_COLOCATED_BYTES = 64L << 20;
 
   /** Size class 1 starts at {@link #MIN_COLOCATED_BYTES}. The last class is always colocated. */
   private static final long SIZE_CLASS_BYTES = 16L << 20;
@@ -58,6 +58,11 @@ public final class Partitioning {
         || (sizeClass > 0
             && MIN_COLOCATED_BYTES + (sizeClass - 1) * SIZE_CLASS_BYTES
                 >= readerCount * MIN_COLOCATED_BYTES_PER_READER);
+  }
+
+  /** Returns the slot that holds {@code id} in every colocated segment. */
+  public static int getColocatedSlot(int id) {
+    return id >>> COLOCATED_SHIFT;
   }
 
   /** Returns the base-2 logarithm of the partition width in ids, at most 32. */

@@ -115,7 +115,7 @@ public final class CheckEngine {
   byte probeLocally(PeerRouter router, ResolvedVersions versions, int segmentIndex, int id) {
     return router.findPeer(versions.getSlot(segmentIndex, router.getReaderCount(), id)) == null
         ? cache.probe(versions.getVersion(segmentIndex), id)
-        : hotCopies.probeCopy(versions.getVersion(segmentIndex), id);
+        : hotCopies.probeCopy(router, versions.getVersion(segmentIndex), id);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.roost.query.check;
 
+import io.roost.protocol.Partitioning;
 import io.roost.query.cache.SegmentCache;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
@@ -10,6 +11,9 @@ import java.util.concurrent.Semaphore;
 /**
  * Caches small segments that this reader probes very often but does not own. Otherwise a segment
  * that appears in every expression would send the whole fleet's checks to one owner.
+ *
+ * <p>Of a segment that only a smaller fleet would colocate, a reader copies just its own colocated
+ * id ranges. Those are the ids that reach it in expressions with a colocated operand.
  *
  * <p>A copy fills in the background while the owner keeps answering, so no check waits for it.
  * Counters race and names may collide, which affects only what is copied.
@@ -35,26 +39,27 @@ final class HotCopies {
 
   private final SegmentCache cache;
   private final TimeSource time;
-  private final double maxObjectBytes;
+  private final double maxCopyBytes;
   private final Counter[] counters = new Counter[1 << INDEX_BITS];
   private final Semaphore loadPermits = new Semaphore(MAX_LOADS_IN_FLIGHT);
 
   HotCopies(SegmentCache cache, TimeSource time) {
     this.cache = cache;
     this.time = time;
-    this.maxObjectBytes = MAX_CACHE_SHARE * cache.getStatistics().capacityBytes();
+    this.maxCopyBytes = MAX_CACHE_SHARE * cache.getStatistics().capacityBytes();
     Arrays.setAll(counters, _ -> new Counter());
   }
 
   /** Counts a request to the segment's owner. */
-  void recordPeerRequest(SegmentVersion version) {
-    if (version.object().length() > maxObjectBytes) {
+  void recordPeerRequest(PeerRouter router, SegmentVersion version, int id) {
+    int copyBytes = getCopyBytes(router, version, id);
+    if (copyBytes > maxCopyBytes) {
       return;
     }
     int nameHash = version.segment().hashCode();
     Counter counter = getCounter(nameHash);
     if (counter.nameHash == nameHash) {
-      recordProbe(counter, version);
+      recordProbe(counter, copyBytes);
     } else if (--counter.voteCount < 0) {
       counter.isCopied = false;
       counter.nameHash = nameHash;
@@ -67,13 +72,17 @@ final class HotCopies {
   /**
    * Probes this reader's copy. Returns {@link SegmentCache#NOT_CACHED} if the owner must answer.
    */
-  byte probeCopy(SegmentVersion version, int id) {
+  byte probeCopy(PeerRouter router, SegmentVersion version, int id) {
     int nameHash = version.segment().hashCode();
     Counter counter = getCounter(nameHash);
     if (!counter.isCopied || counter.nameHash != nameHash) {
       return SegmentCache.NOT_CACHED;
     }
-    recordProbe(counter, version);
+    int copyBytes = getCopyBytes(router, version, id);
+    if (copyBytes > maxCopyBytes) {
+      return SegmentCache.NOT_CACHED;
+    }
+    recordProbe(counter, copyBytes);
     byte value = cache.probe(version, id);
     if (value == SegmentCache.NOT_CACHED && loadPermits.tryAcquire()) {
       var _ = cache.load(version, id).whenComplete((_, _) -> loadPermits.release());
@@ -81,7 +90,16 @@ final class HotCopies {
     return value;
   }
 
-  private void recordProbe(Counter counter, SegmentVersion version) {
+  /** Estimates the size of the copy that would hold {@code id}. */
+  private static int getCopyBytes(PeerRouter router, SegmentVersion version, int id) {
+    int length = version.object().length();
+    return length >= Partitioning.MIN_COLOCATED_BYTES
+            && router.findPeer(Partitioning.getColocatedSlot(id)) == null
+        ? length / router.getReaderCount()
+        : length;
+  }
+
+  private void recordProbe(Counter counter, int copyBytes) {
     counter.voteCount = Math.min(counter.voteCount + 1, MAX_VOTE_COUNT);
     if (++counter.probeCount % PROBES_PER_CLOCK_READ != 0) {
       return;
@@ -89,11 +107,10 @@ final class HotCopies {
     long nowNanos = time.nanoTime();
     long elapsedNanos = nowNanos - counter.windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      int objectBytes = version.object().length();
       double requiredRate =
-          (BASE_PROBE_RATE + PROBE_RATE_PER_BYTE * objectBytes) / (counter.isCopied ? 2 : 1);
+          (BASE_PROBE_RATE + PROBE_RATE_PER_BYTE * copyBytes) / (counter.isCopied ? 2 : 1);
       counter.isCopied =
-          objectBytes <= maxObjectBytes && counter.probeCount * 1e9 / elapsedNanos >= requiredRate;
+          copyBytes <= maxCopyBytes && counter.probeCount * 1e9 / elapsedNanos >= requiredRate;
       counter.probeCount = 0;
       counter.windowStartNanos = nowNanos;
     }

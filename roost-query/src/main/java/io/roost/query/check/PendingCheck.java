@@ -292,7 +292,8 @@ final class PendingCheck {
     int[] peerIds = new int[lookup.rowCount];
     Arrays.setAll(peerIds, i -> ids[lookup.rows[i]]);
     engine.peerRequestCount.increment();
-    engine.hotCopies.recordPeerRequest(versions.getVersion(lookup.segmentIndex));
+    engine.hotCopies.recordPeerRequest(
+        router, versions.getVersion(lookup.segmentIndex), peerIds[0]);
     awaitReply(
         1,
         peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
