@@ -52,6 +52,7 @@ final class CacheController {
   final PageLoader pageLoader;
   final DirectoryLoader directoryLoader;
   private final Prefetcher prefetcher;
+  private final ReservationBudget reservations;
   private final CacheSettings settings;
   private final CacheEnvironment environment;
   private final PageStore store;
@@ -72,6 +73,7 @@ final class CacheController {
     index = new VersionIndex(environment, settings.metadataBytes() - directoryBytes);
     popularity = new Popularity(settings, environment);
     queue = new EvictionQueue(store);
+    reservations = new ReservationBudget(store.getCapacityBytes());
     pageLoader = new PageLoader(fetcher, cacheThread, () -> popularity.tick, this::admitPage);
     directoryLoader = new DirectoryLoader(fetcher, cacheThread, directoryBytes);
     prefetcher = new Prefetcher(settings, popularity, queue, pageLoader);
@@ -157,8 +159,8 @@ final class CacheController {
           if (hint.hitRate() == Hints.READ_AHEAD_RATE) {
             popularity.observeSlot(hint.slot());
             for (int entry = firstEntry; entry <= lastEntry; entry++) {
-              table.getOrCreatePage(entry).reservedUntilTick =
-                  popularity.tick + Hints.RESERVATION_TICKS;
+              reservations.reservePage(
+                  table.getOrCreatePage(entry), table.getLength(entry), popularity.tick);
             }
           } else {
             popularity.importHistory(cached, firstEntry, lastEntry, hint);
