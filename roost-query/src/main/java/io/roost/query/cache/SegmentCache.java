@@ -108,17 +108,20 @@ public final class SegmentCache {
       pages = new CachedPage[ids.length];
       PAGE_BUFFERS.set(pages);
     }
-    CachedVersion cached = null;
-    for (int i = 0; i < count; i++) {
-      if (i == 0 || versions[i] != versions[i - 1]) {
-        cached = index.findVersion(versions[i]);
+    for (int start = 0, end; start < count; start = end) {
+      CachedVersion cached = index.findVersion(versions[start]);
+      // Page records miss the CPU's caches too, so they are found in a short loop of their own.
+      for (end = start; end < count && versions[end] == versions[start]; end++) {
+        pages[end] = cached == null ? null : cached.table.findPage(ids[end] >>> 16);
       }
-      CachedPage page = cached == null ? null : cached.table.findPage(ids[i] >>> 16);
-      results[i] = page != null && page.cardinality == 0 ? ABSENT : NOT_CACHED;
-      pages[i] = null;
-      if (cached != null && page != null && page.isCached) {
-        pages[i] = page;
-        recordHit(cached, page);
+      for (int i = start; i < end; i++) {
+        CachedPage page = pages[i];
+        results[i] = page != null && page.cardinality == 0 ? ABSENT : NOT_CACHED;
+        if (cached != null && page != null && page.isCached) {
+          recordHit(cached, page);
+        } else {
+          pages[i] = null;
+        }
       }
     }
     store.probeAll(pages, ids, count, results);
