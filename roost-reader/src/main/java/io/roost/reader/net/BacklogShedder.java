@@ -25,7 +25,7 @@ final class BacklogShedder {
   private static final int MIN_DEEP_BACKLOG_COUNT = 128;
 
   /** Long and spread out, so that accepting the refused connections again takes little CPU. */
-  private static final int MIN_RETRY_AFTER_MILLIS = 2000;
+  private static final int MIN_RETRY_AFTER_MILLIS = 1000;
 
   private final Executor eventLoop;
   private final LongSupplier nanoClock;
@@ -53,7 +53,7 @@ final class BacklogShedder {
       return null;
     }
     int retryAfterMillis =
-        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, 2 * MIN_RETRY_AFTER_MILLIS);
+        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, 4 * MIN_RETRY_AFTER_MILLIS);
     return new RoostException(
         ErrorCode.OVERLOADED,
         "Requests have waited over " + MAX_ROUND_MILLIS + " ms for a saturated reader",

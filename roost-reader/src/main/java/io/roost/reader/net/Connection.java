@@ -33,13 +33,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final int MIN_OUTPUT_CAPACITY = 64;
-  private static final int LINGER_MILLIS = 500;
+  private static final int LINGER_MILLIS = 2000;
 
   private final SocketChannel channel;
   private final BufferBudget budget;
   private final BacklogShedder shedder;
   private final Session.Factory sessionFactory;
-  private final @Nullable RoostException refusal;
+
+  private @Nullable RoostException refusal;
 
   private @Nullable Session session;
   private @Nullable ByteBuf input;
@@ -173,7 +174,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf received = (ByteBuf) message;
-    RoostException overload = isClosing ? null : shedder.checkRead(received.readableBytes());
+    if (refusal == null && !isClosing) {
+      refusal = shedder.checkRead(received.readableBytes());
+    }
     if (input == null) {
       input = received;
     } else {
@@ -183,9 +186,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         received.release();
       }
     }
-    if (overload != null) {
-      abort(overload);
-    }
+
     processInput();
   }
 

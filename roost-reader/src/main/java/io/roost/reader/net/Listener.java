@@ -9,6 +9,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
@@ -66,12 +68,15 @@ public final class Listener implements AutoCloseable {
             .option(ChannelOption.AUTO_READ, false)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ROUND))
+                // By default the epoll transport accepts only one connection per round.
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_ROUND))
             .option(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BUFFER_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES).maxMessagesPerRead(1))
+                createReadAllocator(settings).maxMessagesPerRead(1))
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(
@@ -119,6 +124,16 @@ public final class Listener implements AutoCloseable {
   @Override
   public void close() {
     serverChannel.close().awaitUninterruptibly();
+  }
+
+  /**
+   * A fixed size reveals a backlog at the first read, and {@link Connection} releases the buffer at
+   * once. The TLS handler keeps the buffer of a partial record, so there it starts small.
+   */
+  private static MaxMessagesRecvByteBufAllocator createReadAllocator(Settings settings) {
+    return settings.tlsContext() == null
+        ? new FixedRecvByteBufAllocator(MAX_READ_BYTES)
+        : new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES);
   }
 
   private void initializeConnection(SocketChannel channel) {
