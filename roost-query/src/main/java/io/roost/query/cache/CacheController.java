@@ -159,8 +159,7 @@ final class CacheController {
           if (hint.hitRate() == Hints.READ_AHEAD_RATE) {
             popularity.observeSlot(hint.slot());
             for (int entry = firstEntry; entry <= lastEntry; entry++) {
-              reservations.reservePage(
-                  table.getOrCreatePage(entry), table.getLength(entry), popularity.tick);
+              reservations.reservePage(table.getOrCreatePage(entry), popularity.tick);
             }
           } else {
             popularity.importHistory(cached, firstEntry, lastEntry, hint);

@@ -1,34 +1,39 @@
 package io.roost.query.cache;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /**
- * Limits the pages that read-ahead reserves. A reserved page outranks every other, and dense random
- * traffic can look like many campaigns, so unlimited reservations would evict the hottest pages.
- *
- * <p>This is a token bucket of byte-ticks. Reservations cover at most a quarter of the cache in the
- * long run, and three quarters in a burst.
+ * Limits read-ahead reservations to half of the cache. A reserved page outranks every other, and
+ * dense random traffic can look like many campaigns, so without a limit they evict the hottest
+ * pages.
  */
 final class ReservationBudget {
-  private final long byteTicksPerTick;
-  private final long maxByteTicks;
-  private long availableByteTicks;
-  private int lastTick;
+  private final long maxReservedBytes;
+  private final Set<CachedPage> reservedPages = new HashSet<>();
+  private long reservedBytes;
+  private int releaseTick;
 
   ReservationBudget(long capacityBytes) {
-    byteTicksPerTick = capacityBytes / 4;
-    maxByteTicks = capacityBytes / 2 * Hints.RESERVATION_TICKS;
-    availableByteTicks = maxByteTicks;
+    maxReservedBytes = capacityBytes / 2;
   }
 
-  /** Starts or extends the reservation of a page of {@code length} bytes, if the budget allows. */
-  void reservePage(CachedPage page, int length, int tick) {
-    availableByteTicks =
-        Math.min(maxByteTicks, availableByteTicks + (tick - lastTick) * byteTicksPerTick);
-    lastTick = tick;
-    int endTick = tick + Hints.RESERVATION_TICKS;
-    long byteTicks = (long) length * (endTick - Math.max(tick, page.reservedUntilTick));
-    if (byteTicks <= availableByteTicks) {
-      availableByteTicks -= byteTicks;
-      page.reservedUntilTick = endTick;
+  /** Starts or extends the page's reservation, if the budget allows. */
+  void reservePage(CachedPage page, int tick) {
+    if (!hasRoomFor(page) && releaseTick != tick) {
+      releaseTick = tick;
+      reservedPages.removeIf(reserved -> reserved.reservedUntilTick <= tick);
+      reservedBytes = reservedPages.stream().mapToLong(reserved -> reserved.storedLength).sum();
     }
+    if (hasRoomFor(page) && reservedPages.add(page)) {
+      reservedBytes += page.storedLength;
+    }
+    if (reservedPages.contains(page)) {
+      page.reservedUntilTick = tick + Hints.RESERVATION_TICKS;
+    }
+  }
+
+  private boolean hasRoomFor(CachedPage page) {
+    return reservedBytes + page.storedLength <= maxReservedBytes;
   }
 }

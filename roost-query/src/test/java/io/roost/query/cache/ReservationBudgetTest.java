@@ -11,7 +11,7 @@ class ReservationBudgetTest {
   private static final int CAPACITY_PAGE_COUNT = 400;
 
   @Test
-  void leavesQuarterOfCacheUnreservedUnderContinuousHints() {
+  void reservesHalfOfCacheUnderContinuousHints() {
     var budget = new ReservationBudget((long) CAPACITY_PAGE_COUNT * PAGE_BYTES);
     List<CachedPage> pages =
         IntStream.range(0, 2 * CAPACITY_PAGE_COUNT)
@@ -20,12 +20,10 @@ class ReservationBudgetTest {
     for (int tick = 0; tick < 4 * Hints.RESERVATION_TICKS; tick++) {
       int reservedCount = 0;
       for (CachedPage page : pages) {
-        budget.reservePage(page, PAGE_BYTES, tick);
+        budget.reservePage(page, tick);
         reservedCount += page.reservedUntilTick > tick ? 1 : 0;
       }
-      assertThat(reservedCount)
-          .as("tick %d", tick)
-          .isBetween(CAPACITY_PAGE_COUNT / 4, CAPACITY_PAGE_COUNT * 3 / 4);
+      assertThat(reservedCount).as("tick %d", tick).isEqualTo(CAPACITY_PAGE_COUNT / 2);
     }
   }
 }
