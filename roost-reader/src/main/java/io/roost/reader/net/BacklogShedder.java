@@ -25,7 +25,9 @@ final class BacklogShedder {
   private static final int MIN_DEEP_BACKLOG_COUNT = 128;
 
   /** Long and spread out, so that accepting the refused connections again takes little CPU. */
-  private static final int MIN_RETRY_AFTER_MILLIS = 1000;
+  private static final int MIN_RETRY_AFTER_MILLIS = 2500;
+
+  private static final int MAX_RETRY_AFTER_MILLIS = 5000;
 
   private final Executor eventLoop;
   private final LongSupplier nanoClock;
@@ -53,7 +55,7 @@ final class BacklogShedder {
       return null;
     }
     int retryAfterMillis =
-        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, 4 * MIN_RETRY_AFTER_MILLIS);
+        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS);
     return new RoostException(
         ErrorCode.OVERLOADED,
         "Requests have waited over " + MAX_ROUND_MILLIS + " ms for a saturated reader",
