@@ -29,7 +29,7 @@ stream. It reached 31% of the roofline and only matched RoaringBitmap. Reading t
 loop gained 1.9x by itself on dense data. It does not touch the sparse mix, so 80 against 124 there
 shows the noise.
 
-Three alternating runs of the final code, at load 117-220:
+Three alternating runs of commit d93aeba, at load 117-220:
 
 | Densities | RoaringBitmap | Roost | Ratio | Roofline |
 | --- | --- | --- | --- | --- |
@@ -37,8 +37,8 @@ Three alternating runs of the final code, at load 117-220:
 | 47/10/1 | 275, 279, 268 | 171, 140, 142 | 1.6, 2.0, 1.9 | |
 | 1/1/0.1 | 610, 1,386, 576 | 517, 153, 97 | 1.2, 9.1, 5.9 | |
 
-The sparse mix meets the goal. The other two have not reliably shown 2x, and the dense one reaches
-47-74% of the roofline in JMH. The final code has not been measured on an idle machine.
+The sparse mix met the goal. The other two did not reliably show 2x, and the dense one reached
+47-74% of the roofline in JMH.
 
 ## What did not close the dense gap
 
@@ -65,6 +65,34 @@ incubator module, which prints a warning in every process. The plain loop stays.
 For 47/10/1, clearing C's bits in four interleaved quarters (208, 164, 122), from a heap copy (190,
 143, 118), or only probing them (167, 125, 102) did not clearly beat the simple loop (172, 134, 107).
 
+## Fewer instructions per cache line
+
+A scratch harness alternated all variants in one process and took the median of 13, at load 80-145.
+The kernels ran alone, on precomputed offsets. Each figure is one process.
+
+| Dense kernel | From DRAM | From L1 |
+| --- | --- | --- |
+| Three XOR masks | 115, 98, 105 | 11-14 |
+| No masks: one loop per combination of complements (chosen) | 99, 90, 101 | 9-10 |
+| Vector API, no masks | 97, 85, 90 | 11-12 |
+| Roofline | 82, 72, 75 | |
+
+Copying to heap arrays first took 209. The Vector API's 2-11% again did not seem worth an incubator
+module; in a fourth process it tied at 88.
+
+| 47/10/1: count of A AND B, minus the values of C in both | From DRAM | From L1 |
+| --- | --- | --- |
+| Store A AND B, then probe it | 135, 104, 121 | 41-44 |
+| The same, touching the next chunk during the probes | 138, 135, 119 | 55-58 |
+| Probe A and B first, then count from L1 | 128, 106, 124 | 70-72 |
+| The same on 8 KiB slices, which need no bounds checks (chosen) | 107, 95, 112 | 42-46 |
+
+Ascending probes walk both bitmaps, so their instructions overlap the cache misses. For the whole
+evaluator, the ratio to RoaringBitmap in the same process rose from 1.9-2.0 to 2.2-2.3 on the dense mix,
+and from 1.6-1.7 to 1.8-2.3 on 47/10/1. One process with a reader's JVM options, at load 145, gave 1.8
+for both. Huge pages brought no gain that showed above the noise. The JMH results are in
+[docs/benchmarks.md](../docs/benchmarks.md#set-algebra).
+
 ## Real sets
 
 `bin/jmh RealDataBenchmark`, commit 9677089, load about 6. Each archive has 200 sets.
@@ -75,6 +103,16 @@ For 47/10/1, clearing C's bits in four interleaved quarters (208, 164, 122), fro
 | OR of 199 adjacent pairs | 0.015 | 0.391 | 0.187 | 0.512 |
 | OR of all | 1.18 | 1.31 | 0.287 | 0.432 |
 
-Roost loses on these small sets. The benchmark's driver visits every key of either operand, which a
-planner would skip, and runs are expanded to words, where RoaringBitmap merges run lists. A pair still
-takes under 4 microseconds, so kernels for each pair of container types were not written.
+Roost lost because it expanded runs and arrays to words. A chunk with two operands now counts only
+their intersection, by merging runs or seeing that their bounds are disjoint, and derives the other
+operators from the stored cardinalities.
+
+| Roost's time over RoaringBitmap's | Before | After |
+| --- | ---: | ---: |
+| census1881, AND | 12 | 12 |
+| census1881, OR | 26 | 6.4 |
+| wikileaks-noquotes, AND | 3.9 | 1.4 |
+| wikileaks-noquotes, OR | 2.7 | 0.9 |
+
+The census AND did not gain. The driver binds and plans every key of either operand, as a scan does,
+where RoaringBitmap only merges two key lists. Skipping keys in the driver would speed up no query.
