@@ -118,6 +118,19 @@ public final class QueryLoad {
     }
   }
 
+  /** Starts batches on the segments that do not fit in the cache, so that readers fetch pages. */
+  public void startColdBatches(TaskGroup tasks) {
+    for (int index = 0; index < readers.size(); index++) {
+      startClient(
+          tasks,
+          createRespTarget(index),
+          List.of(Query.Kind.BATCH),
+          new QueryGenerator.Mix(1, 0),
+          40,
+          16);
+    }
+  }
+
   /** Reads every id of every segment. Each must end in an answer or a definite error. */
   public void readAllSegments() throws InterruptedException {
     for (Segment segment : Segment.ALL) {

@@ -68,7 +68,7 @@ public final class FaultRun {
     queries =
         new QueryLoad(
             testbed.readers, testbed.trace, publishes.getPublishedVersions(), random.nextLong());
-    storeFaults = new StoreFaults(testbed, random.split());
+    storeFaults = new StoreFaults(testbed, queries, random.split());
   }
 
   /** Leaves the trace and the services' logs in the trace's directory, and deletes the bucket. */

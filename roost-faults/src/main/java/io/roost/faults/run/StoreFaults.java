@@ -3,6 +3,9 @@ package io.roost.faults.run;
 import io.roost.devstore.Fault;
 import io.roost.devstore.FaultRule;
 import io.roost.devstore.StoreSettings;
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.load.QueryLoad;
+import io.roost.faults.load.TaskGroup;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
@@ -21,8 +24,9 @@ import java.util.SplittableRandom;
 /**
  * Faults of the store. One runs at a time, since a restart or a second rule would end an outage.
  */
-record StoreFaults(Testbed testbed, SplittableRandom random) {
+record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) {
   private static final int DAMAGED_BYTE_INTERVAL = 4096;
+  private static final int DAMAGED_RUN_LENGTH = 256;
 
   List<FaultAction> listFaults() {
     List<FaultAction> faults = new ArrayList<>();
@@ -40,6 +44,9 @@ record StoreFaults(Testbed testbed, SplittableRandom random) {
               duration));
     }
     faults.add(duration -> pauseStore("store-pause", duration));
+    faults.add(duration -> failPublishStep("uploads", Fault.OUTAGE, "data/", duration));
+    faults.add(duration -> failPublishStep("swaps", Fault.LATE_APPLY, "pointers/", duration));
+    faults.add(duration -> failPublishStep("announcements", Fault.OUTAGE, "catalog/", duration));
     faults.add(this::killStore);
     faults.add(this::damageObject);
     faults.add(testbed.nameFault("store-rate-and-bandwidth-limit", this::limitStore));
@@ -60,6 +67,22 @@ record StoreFaults(Testbed testbed, SplittableRandom random) {
             .withDelayMillis(random.nextInt(200, 4000));
     Event.Effect effect = fault == Fault.CORRUPT_BODY ? Event.Effect.CORRUPTION : Event.Effect.NONE;
     applyRule("some-requests-" + formatName(fault), effect, rule, duration);
+  }
+
+  /** Fails one step of every publish through a writer while the other steps keep working. */
+  private void failPublishStep(String step, Fault fault, String keyPrefix, Duration duration) {
+    try (var rules = new TaskGroup()) {
+      for (ManagedProcess writer : testbed.writers) {
+        String name = writer.getName() + "-" + step + "-" + formatName(fault);
+        FaultRule rule =
+            FaultRule.of(fault, 1).withClient(writer.getName()).withKeyPrefix(keyPrefix);
+        rules.startTask(
+            name,
+            () ->
+                applyRule(
+                    name, Event.Effect.NONE, rule, duration.plus(FaultAction.FRESHNESS_LIMIT)));
+      }
+    }
   }
 
   void applyRule(String name, Event.Effect effect, FaultRule rule, Duration duration)
@@ -117,7 +140,9 @@ record StoreFaults(Testbed testbed, SplittableRandom random) {
     testbed.storeControl.setSettings(StoreSettings.DEFAULT);
   }
 
-  /** Flips bits in the newest object of a segment that readers keep fetching, then restores it. */
+  /**
+   * Inverts bytes of the newest object of a segment that readers keep fetching, then restores it.
+   */
   private void damageObject(Duration duration) throws IOException, InterruptedException {
     String name = Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.HUGE_INDEX)).name();
     String key =
@@ -132,7 +157,10 @@ record StoreFaults(Testbed testbed, SplittableRandom random) {
     }
     byte[] damaged = original.get().content().clone();
     for (int offset = 0; offset < damaged.length * 0.9; offset += DAMAGED_BYTE_INTERVAL) {
-      damaged[offset + random.nextInt(DAMAGED_BYTE_INTERVAL)] ^= (byte) (1 << random.nextInt(8));
+      int start = offset + random.nextInt(DAMAGED_BYTE_INTERVAL - DAMAGED_RUN_LENGTH);
+      for (int index = start; index < start + DAMAGED_RUN_LENGTH; index++) {
+        damaged[index] ^= (byte) 0xFF;
+      }
     }
     testbed.recordFault(
         "stored-object-corrupt",
@@ -140,7 +168,10 @@ record StoreFaults(Testbed testbed, SplittableRandom random) {
         Trace.ANY_READER,
         () -> {
           testbed.bucket.put(key, damaged, WriteCondition.NONE);
-          Thread.sleep(duration.plusSeconds(1));
+          try (var batches = new TaskGroup()) {
+            queries.startColdBatches(batches);
+            Thread.sleep(duration.plusSeconds(1));
+          }
           testbed.bucket.put(key, original.get().content(), WriteCondition.NONE);
         });
   }
