@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -33,17 +34,17 @@ final class AvailabilityChecker {
     }
   }
 
-  private final Map<String, Long> missCountByOutage = new HashMap<>();
+  private final Map<String, Event.CacheChange> cacheChangeByOutage = new HashMap<>();
   private final Set<Integer> readerIndexes = new HashSet<>();
   private final List<Tally> outages = new ArrayList<>();
   private final List<Tally> degradations = new ArrayList<>();
 
   AvailabilityChecker(Trace trace) throws IOException {
     trace
-        .readEvents(Event.CacheMisses.class)
-        .forEach(misses -> missCountByOutage.put(misses.outageName(), misses.missCount()));
+        .readEvents(Event.CacheChange.class)
+        .forEach(change -> cacheChangeByOutage.put(change.outageName(), change));
     for (Event.Injection injection : trace.readEvents(Event.Injection.class)) {
-      if (missCountByOutage.containsKey(injection.name())) {
+      if (cacheChangeByOutage.containsKey(injection.name())) {
         outages.add(new Tally(injection));
       } else if (injection.effect() == Event.Effect.DEGRADATION) {
         degradations.add(new Tally(injection));
@@ -80,18 +81,23 @@ final class AvailabilityChecker {
                   index -> tally.recoveryMicrosByReader.getOrDefault(index, SegmentHistory.NEVER))
               .max()
               .orElse(SegmentHistory.NEVER);
-      long missCount = missCountByOutage.getOrDefault(tally.injection.name(), 0L);
+      Event.CacheChange cache =
+          Objects.requireNonNull(cacheChangeByOutage.get(tally.injection.name()));
       report.addMeasurement(
           tally.injection.name(),
-          "last answer received after %d ms, every reader answered %d ms after the end, %d cache misses"
-              .formatted(tally.lastAnswerMicros / 1000, recoveryMicros / 1000, missCount));
+          "last answer received after %d ms, every reader answered %d ms after the end, %d cached bytes lost, %d misses"
+              .formatted(
+                  tally.lastAnswerMicros / 1000,
+                  recoveryMicros / 1000,
+                  cache.lostBytes(),
+                  cache.missCount()));
       if (recoveryMicros > QueryChecker.FRESHNESS_MICROS) {
         report.addViolation(
             Promise.AVAILABILITY, "reads resumed over 2 s after an outage", tally.injection);
       }
-      if (missCount > 0) {
+      if (cache.lostBytes() > 0) {
         report.addViolation(
-            Promise.AVAILABILITY, "warm caches missed after an outage", tally.injection);
+            Promise.AVAILABILITY, "a cache lost data in an outage", tally.injection);
       }
     }
     for (Tally tally : degradations) {

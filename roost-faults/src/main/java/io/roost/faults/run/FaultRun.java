@@ -182,15 +182,17 @@ public final class FaultRun {
                   index + 1,
                   kinds.get(index % kinds.size()),
                   duration.plus(FaultAction.FRESHNESS_LIMIT).toMillis());
-      long initialMissCount = observer.countCacheMisses();
-      switch (index % kinds.size()) {
-        case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);
-        case 1 -> storeFaults.cutStore(name, Fault.LOST_REQUEST, Trace.ANY_READER, duration);
-        default -> storeFaults.pauseStore(name, duration);
-      }
-      Thread.sleep(5000);
-      testbed.trace.writeEvent(
-          new Event.CacheMisses(name, observer.countCacheMisses() - initialMissCount));
+      int kindIndex = index % kinds.size();
+      observer.recordCacheChange(
+          name,
+          () -> {
+            switch (kindIndex) {
+              case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);
+              case 1 -> storeFaults.cutStore(name, Fault.LOST_REQUEST, Trace.ANY_READER, duration);
+              default -> storeFaults.pauseStore(name, duration);
+            }
+            Thread.sleep(5000);
+          });
     }
   }
 

@@ -11,6 +11,7 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.ObjectSummary;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,15 +21,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Records what clients cannot see: pointers, stored histories, memory and crashes. */
 final class Observer {
   private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
-  private static final Pattern CACHE_MISSES =
-      Pattern.compile("^roost_cache_misses_total (\\S+)", Pattern.MULTILINE);
+  private static final String CACHED_BYTES = "roost_cache_used_bytes";
+  private static final String CACHE_MISSES = "roost_cache_misses_total";
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
 
   private final Testbed testbed;
@@ -100,19 +103,42 @@ final class Observer {
     }
   }
 
-  /** Returns the sum of the readers' cache miss counters. */
-  long countCacheMisses() throws IOException, InterruptedException {
-    long missCount = 0;
-    for (ManagedProcess reader : testbed.readers) {
-      byte[] page = HttpCalls.sendRequest("GET", reader.getUri().resolve("/metrics")).body();
-      Matcher misses = CACHE_MISSES.matcher(new String(page, StandardCharsets.UTF_8));
-      if (!misses.find()) {
-        throw new IOException(
-            "The metrics of " + reader.getName() + " do not match " + CACHE_MISSES);
-      }
-      missCount += (long) Double.parseDouble(misses.group(1));
+  /** Samples the readers' caches while {@code outageAndRecovery} runs. */
+  void recordCacheChange(String outageName, TaskGroup.Task outageAndRecovery)
+      throws IOException, InterruptedException {
+    long initialMissCount = LongStream.of(readMetric(CACHE_MISSES)).sum();
+    long[] initialBytes = readMetric(CACHED_BYTES);
+    var lostBytes = new AtomicLong();
+    try (var sampling = new TaskGroup()) {
+      sampling.startLoop(
+          "cache-observer",
+          Duration.ofMillis(50),
+          () -> {
+            long[] cachedBytes = readMetric(CACHED_BYTES);
+            for (int index = 0; index < cachedBytes.length; index++) {
+              lostBytes.accumulateAndGet(initialBytes[index] - cachedBytes[index], Math::max);
+            }
+          });
+      outageAndRecovery.run();
     }
-    return missCount;
+    long missCount = LongStream.of(readMetric(CACHE_MISSES)).sum() - initialMissCount;
+    testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
+  }
+
+  /** Returns the value of the metric {@code name} at each reader. */
+  private long[] readMetric(String name) throws IOException, InterruptedException {
+    long[] values = new long[testbed.readers.size()];
+    for (int index = 0; index < values.length; index++) {
+      URI uri = testbed.readers.get(index).getUri().resolve("/metrics");
+      String sample =
+          new String(HttpCalls.sendRequest("GET", uri).body(), StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> line.startsWith(name + " "))
+              .findFirst()
+              .orElseThrow(() -> new IOException(uri + " has no metric " + name));
+      values[index] = (long) Double.parseDouble(sample.substring(name.length()));
+    }
+    return values;
   }
 
   /** Records every segment's stored history, and memory errors in the services' logs. */

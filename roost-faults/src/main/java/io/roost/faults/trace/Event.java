@@ -72,6 +72,12 @@ public sealed interface Event {
   /** A service that exited by itself, ran out of memory or did not recover. */
   record Crash(String process, long timeMicros, String reason) implements Event {}
 
-  /** The fleet's cache misses from before an outage until after the recovery. */
-  record CacheMisses(String outageName, long missCount) implements Event {}
+  /**
+   * The caches from before an outage until after the recovery.
+   *
+   * @param lostBytes the most by which any reader's cached bytes fell below their initial value
+   * @param missCount includes misses on other readers' partitions: readers refuse and resume at
+   *     different instants, and checks fail over in between
+   */
+  record CacheChange(String outageName, long lostBytes, long missCount) implements Event {}
 }

@@ -115,9 +115,9 @@ class TraceCheckerTest {
 
   @ParameterizedTest
   @CsvSource({"31900, 0,", "32001, 0, AVAILABILITY", "31900, 1, AVAILABILITY"})
-  void checksRecovery(long firstAnswerMillis, long missCount, Promise expected) throws IOException {
+  void checksRecovery(long firstAnswerMillis, long lostBytes, Promise expected) throws IOException {
     writeFault(Event.Effect.OUTAGE, Trace.ANY_READER);
-    writer.writeEvent(new Event.CacheMisses("fault", missCount));
+    writer.writeEvent(new Event.CacheChange("fault", lostBytes, 0));
     writeAnswer(firstAnswerMillis, createQuery(Operand.Constraint.NONE, 0), 2, 2);
     assertViolation(expected);
   }
