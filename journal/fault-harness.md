@@ -1,0 +1,89 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulation (storage-simulation.md) has no sockets, caches, peers or memory. The promises also had to be checked on
+real processes, by code written apart from the product, on a 32-core machine with a load average of 40-140.
+
+## Design
+
+- **Record first, check afterwards.** A version can be served before anyone knows which load won it. The checker takes
+  the winners from the final history and compares them with what publishers were told. A query takes 36 bytes.
+- **Contents are functions of a seed.** The oracle computes any 64 ids in constant time, so it stores no sets. Versions
+  differ in about half of their ids; the benchmark's versions differ in too few to expose a mixed read.
+- **No tolerances.** Each timing rule uses the end of the request's interval under which a violation is certain.
+- **Most clients pass no last-seen version**, and the one that does runs half of the time. Otherwise it would force
+  every reader to switch and hide a stale one.
+- **Short runs speed up the store's clock** 20 times through libfaketime. The store's own clock setting resets when it
+  is killed.
+
+## The 30-minute run
+
+`bin/roost fault-test --duration 30m --rate 45000 --seed 1`, on the commit that added the harness (before its rebase to
+0697e39). It had neither the object listings nor the stronger faults described below.
+
+| Figure | Value |
+| --- | ---: |
+| Checked queries | 72,807,447 |
+| Answers compared with the oracle | 69,788,186 |
+| Acknowledged publishes | 3,749 |
+| Base versions with racing loads | 1,707 |
+| Injections of each of the 40 faults | 12-35 |
+| Largest delay from acknowledgement to visibility | 1,854 ms |
+| Latest start of an answered query in an outage | 1,863 ms |
+| Shortest time from replacement to `version_expired` | 612 s |
+| Longest answered query | 778 s |
+| Peak resident memory, of 512 MiB | 506 MiB |
+| Refusals without a hint, of 1,547,889 | 0 |
+
+**The run ended as FAILED, with one finding.** A paused writer drained and exited when it was resumed, 99 s in. Its log
+shows the shutdown hook, and the trace has no drain at that time, so the signal came from outside the harness. The
+machine was shared, and the sender is unknown. No response violated a promise. The run was not repeated.
+
+The memory margin is thin: the reader with a full cache came within 6 MiB of its limit.
+
+## Planted bugs
+
+Each was switched on alone in a scratch copy and run with `--duration 45s --rate 3000`, as CI does. The count is that of
+the named promise's rules; several bugs broke other promises too. The simulation has 14 more.
+
+| Promise | Bug | Violations |
+| --- | --- | ---: |
+| P1 | Acknowledge a pointer write that failed with anything but 412 | 12 |
+| P2 | Swap the pointer while the upload is still in flight | **0**, then 551 |
+| P3 | Write the pointer without a condition | 56 |
+| P4 | Ask peers for a minimum version instead of an exact one | 82 |
+| P5 | Skip the checksum of pages loaded for checks | **1**, then 18 |
+| P6 | Delay a version switch by 2.3 s instead of 1.7 s | 152 |
+| P7 | Ignore `@>=N` while a switch is delayed | 388 |
+| P8 | Reuse a cached resolution for 2.6 s after the last poll | 1,541 |
+| P9 | Omit `Retry-After` on 429 | 107 |
+| P9 | Leak an off-heap copy of every fetch | 633 |
+| P9 | Give the cache the 140 MiB reserved for the JVM (on together with the missing header) | **0** |
+| P10 | Run retention from the object's age | 46 |
+
+The P2 bug escaped at first: faults that hit all keys alike seldom delay only the upload. The harness now fails one step
+of every publish at a time. The P5 bug nearly escaped, because one flipped bit in 4 KiB rarely changes a checked id.
+Stored damage now covers 256 bytes in each 4 KiB, under extra cold batches.
+
+The oversized cache still escapes the short run, which never fills a cache. It was not tried in a 30-minute run.
+
+## Outages
+
+`bin/roost fault-test --scenario outage --duration 2m`: nine outages of 3.6-16 s. No query sent later than 1,837 ms into
+one was answered. Every reader answered again within 238 ms of the end, and no cache lost a byte.
+
+Some answers are *received* later, up to 7.8 s into an outage. In the first run all 48 of them were RESP replies to
+commands sent before the limit. RESP replies in order, and the delays of about 3 or 6 s fit a wait behind a failing miss.
+
+**The first rule for warm caches was wrong.** It demanded zero misses, and failed in all nine outages with 2-1,000.
+Sampling the metrics four times a second showed that no reader's cached bytes ever fell. Misses came at the start and
+end of an outage, and the caches grew from 9.4 to 16 MiB in all. Readers refuse and resume at different instants, and in
+between checks fail over to readers that never held the data. The rule now demands that no reader's cached bytes fall,
+sampled every 50 ms, and still reports the misses. The burst is real, though: in a large fleet, the first readers to
+recover will fetch their peers' data from a store that has just come back.
+
+## Lost and throttled responses
+
+`bin/roost fault-test --scenario lossy --duration 2m`, with 5% cold checks and 575 publishes: 0 of 657,181 checks
+failed with 5% of responses lost, and 0 of 664,058 with 5% throttled. The Java client retries; HTTP and RESP do not.
