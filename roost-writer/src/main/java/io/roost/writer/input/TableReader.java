@@ -29,10 +29,13 @@ final class TableReader {
   private static final String SENTINEL = UUID.randomUUID().toString();
 
   private final String name;
-  private final long firstLineNumber;
   private final @Nullable String column;
   private final IdCollector collector;
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
+
+  /** The line at which the general parser starts. */
+  private long firstLineNumber;
+
   private int idCount;
   private int columnIndex;
   private int columnCount;
@@ -47,6 +50,28 @@ final class TableReader {
   }
 
   Optional<FirstRow> readRows(InputStream input, char delimiter) throws IOException {
+    var scanner = new PlainRowScanner(input, delimiter);
+    if (column != null) {
+      scanPlainRows(scanner, delimiter);
+    }
+    parseRows(scanner.getRemainingInput(), delimiter);
+    return Optional.ofNullable(firstRow);
+  }
+
+  private void scanPlainRows(PlainRowScanner scanner, char delimiter) throws IOException {
+    InputStream row = scanner.readRow();
+    if (row == null) {
+      return;
+    }
+    parseRows(row, delimiter);
+    firstLineNumber++;
+    for (int count = ids.length; count == ids.length; firstLineNumber += count) {
+      count = scanner.readIds(ids, columnIndex, columnCount);
+      collector.addIds(ids, count);
+    }
+  }
+
+  private void parseRows(InputStream input, char delimiter) throws IOException {
     var terminated =
         new SequenceInputStream(
             input, new ByteArrayInputStream(("\n" + SENTINEL + "\n").getBytes(UTF_8)));
@@ -87,7 +112,7 @@ final class TableReader {
           name, lineNumber, "a quote in or after this row is never closed");
     }
     collector.addIds(ids, idCount);
-    return Optional.ofNullable(firstRow);
+    idCount = 0;
   }
 
   private void readRow(List<String> fields) {
