@@ -18,6 +18,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,8 +107,9 @@ final class ParquetReader {
   private void readRowGroups(PartFile input, FileMetaData metadata) throws IOException {
     Queue<ParquetPages.Chunk> chunks = listChunks(input, metadata);
     int decoderBytes = estimateDecoderBytes(metadata, idColumn.getSchema().columnIndex());
+    // Even one row group gets a new thread: Hardwood keeps page-sized buffers until a thread ends.
     BlockWorkers.processEach(
-        Collections.nCopies(Math.min(chunks.size(), MAX_DECODER_COUNT), chunks),
+        Collections.nCopies(MAX_DECODER_COUNT, chunks),
         MAX_DECODER_COUNT,
         queue -> {
           collector.decoderBytes.acquireUninterruptibly(decoderBytes);
@@ -179,7 +181,6 @@ final class ParquetReader {
     private final ParquetPages pages;
     private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
     private int idCount;
-    private ByteBuffer directBuffer = ByteBuffer.allocate(0);
 
     PageWorker(ParquetPages pages) {
       this.pages = pages;
@@ -204,17 +205,14 @@ final class ParquetReader {
     }
 
     private Page decodePage(PageInfo info) throws IOException {
-      ByteBuffer bytes = info.pageData();
-      if (bytes.remaining() <= READ_LENGTH) {
-        // Hardwood would allocate native memory for each page that is on the heap.
-        if (directBuffer.capacity() < bytes.remaining()) {
-          directBuffer = ByteBuffer.allocateDirect(Math.min(2 * bytes.remaining(), READ_LENGTH));
-        }
-        bytes = directBuffer.clear().put(bytes).flip().slice();
+      var decoder =
+          new PageDecoder(
+              info.columnMetaData(), info.columnSchema(), context.decompressorFactory());
+      // Hardwood would copy a heap page to native memory that only a garbage collection frees.
+      try (Arena arena = Arena.ofConfined()) {
+        ByteBuffer bytes = arena.allocate(info.pageData().remaining()).asByteBuffer();
+        return decoder.decodePage(bytes.put(info.pageData()).flip(), info.dictionary());
       }
-      return new PageDecoder(
-              info.columnMetaData(), info.columnSchema(), context.decompressorFactory())
-          .decodePage(bytes, info.dictionary());
     }
 
     /** Returns false after it has recorded an invalid row. */
