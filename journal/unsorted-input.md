@@ -25,3 +25,19 @@ Two explanations for its speed were wrong:
 The narrow range ran nearly three times as fast on the same locks, which left cache and TLB misses
 over 512 MiB. The buffers cost 32 MiB and make each visit to a chunk apply about 128 ids. The wide
 case still completes with `-Xmx600m`.
+
+## Lists or bitmaps
+
+200 million shuffled ids give about 3,050 per chunk. With bitmaps from 1,024 ids on, setting bits took
+2.1 CPU seconds, and the encoder then extracted them again on one thread. Whole text loads, three
+alternating runs per pair:
+
+| Design | Load average | Seconds | User seconds | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| Lists that double up to 1,024 ids | 73-81 | 6.04, 5.61, 5.93 | 15.1-15.7 | 1,163-1,181 |
+| Lists that quadruple up to 4,096 ids (commit a87ddf6, chosen) | 74-88 | 5.10, 4.75, 4.35 | 11.7-12.4 | 1,094-1,100 |
+| The same | 54-69 | 3.11, 2.62, 2.84 | 5.4-6.1 | 1,221-1,246 |
+| Lists in blocks of 512 ids (commit 82def55) | 54-67 | 3.04, 2.63, 2.65 | 6.0-6.8 | 979-994 |
+
+Blocks were expected to win by leaving less garbage and so causing fewer page faults. They saved about
+0.7 s of system time, cost as much user time, and made Parquet slower (3.10-3.60 s against 3.03-3.12 s).
