@@ -102,8 +102,10 @@ final class PublishChecker {
       case INTERNAL, MALFORMED, UNAUTHENTICATED, GUARD_REFUSED ->
           report.addViolation(Promise.ERROR_CODES, "unexpected publish error", attempt);
       case INVALID_ARGUMENT, SEGMENT_NOT_FOUND, VERSION_NOT_FOUND, VERSION_EXPIRED -> {
-        // A delete or rollback may name a tombstone or a collected version.
-        if (load.kind() == Event.LoadKind.REPLACE) {
+        // The base, or the version to copy, may be a tombstone or have been collected.
+        boolean isInvalid = attempt.response().outcome() == Outcome.INVALID_ARGUMENT;
+        if (load.kind() == Event.LoadKind.REPLACE
+            || (isInvalid && load.kind() != Event.LoadKind.ROLLBACK)) {
           report.addViolation(Promise.ERROR_CODES, "valid load was rejected", attempt);
         }
       }

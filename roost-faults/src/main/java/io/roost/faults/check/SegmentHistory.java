@@ -26,6 +26,12 @@ final class SegmentHistory {
     Content content =
         switch (load.kind()) {
           case REPLACE -> new Content(load.findSegment(), load.argument());
+          case ADD, REMOVE ->
+              new Content(
+                  load.findSegment(),
+                  load.argument(),
+                  getContent(load.baseVersion()),
+                  load.kind() == Event.LoadKind.REMOVE);
           case ROLLBACK -> getContent(load.argument());
           case DELETE -> null;
         };

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -60,6 +61,15 @@ record HttpTransport(List<URI> readers, int readerIndex, Duration maxPagePause, 
           createResponse(query, versions, digestValues(0, List.of(body.required("member"))));
       case BATCH -> createResponse(query, versions, digestValues(0, body.required("members")));
       case COUNT -> createResponse(query, versions, body.required("count").longValue());
+      case EXPLAIN -> {
+        List<JsonNode> flags = new ArrayList<>(List.of(body.required("member")));
+        query
+            .operands()
+            .forEach(
+                operand -> flags.add(body.required("operands").required(operand.segment().name())));
+        yield createResponse(query, versions, digestValues(0, flags));
+      }
+      case SPLIT -> createResponse(query, versions, sumParts(query, body.required("parts")));
       default -> readRemainingPages(query, body);
     };
   }
@@ -75,6 +85,8 @@ record HttpTransport(List<URI> readers, int readerIndex, Duration maxPagePause, 
               readers.get(readerIndex).resolve("/v1/contains"),
               JsonMapper.shared()
                   .writeValueAsBytes(Map.of("q", query.formatExpression(), "ids", query.getIds())));
+      case EXPLAIN -> sendGet(readerIndex, "explain", query, "id=" + query.from());
+      case SPLIT -> sendGet(readerIndex, "split", query, range + "&parts=" + query.idCount());
       case COUNT -> sendGet(readerIndex, "count", query, range);
       case PAGES, SLOW_PAGES ->
           sendGet(readerIndex, "members", query, range + "&limit=" + query.idCount());
@@ -134,6 +146,20 @@ record HttpTransport(List<URI> readers, int readerIndex, Duration maxPagePause, 
 
   private static String encodeParameter(String value) {
     return URLEncoder.encode(value, StandardCharsets.UTF_8);
+  }
+
+  private static long sumParts(Query query, JsonNode parts) {
+    long nextId = query.from();
+    long totalCount = 0;
+    for (JsonNode part : parts) {
+      if (part.required("from").longValue() < nextId
+          || part.required("to").longValue() > query.to()) {
+        throw new IllegalArgumentException("Parts overlap or leave the range: " + parts);
+      }
+      nextId = part.required("to").longValue() + 1;
+      totalCount += part.required("count").longValue();
+    }
+    return totalCount;
   }
 
   private static LongStream decodeExport(Query query, byte[] body) {

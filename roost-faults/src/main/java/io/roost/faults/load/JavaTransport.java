@@ -32,6 +32,8 @@ record JavaTransport(RoostClient client) implements Transport {
               client.containsEachAsync(expression, query.getIds()),
               JavaTransport::digestFlags);
       case COUNT -> convertResult(query, client.countAsync(expression, range), Long::longValue);
+      case EXPLAIN, SPLIT ->
+          throw new IllegalArgumentException("Only HTTP carries query kind " + query.kind());
       case PAGES, SLOW_PAGES, TEXT_EXPORT, ROARING_EXPORT ->
           Transport.callAsync(() ->
               createResponse(

@@ -9,7 +9,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Publishes, deletes and rolls back segments, often as races between loads on one base. */
+/**
+ * Publishes, updates, deletes and rolls back segments, often as races between loads on one base.
+ */
 public final class PublishLoad {
   private static final int WORKER_COUNT = 8;
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(800);
@@ -64,12 +66,18 @@ public final class PublishLoad {
               raceLoads(segment, Event.LoadKind.DELETE, random);
               tasks.awaitStop(Duration.ofMillis(random.nextInt(4000)));
             }
-            raceLoads(
-                segment,
-                random.nextInt(15) == 0 ? Event.LoadKind.ROLLBACK : Event.LoadKind.REPLACE,
-                random);
+            raceLoads(segment, chooseKind(random), random);
           });
     }
+  }
+
+  private static Event.LoadKind chooseKind(SplittableRandom random) {
+    return switch (random.nextInt(15)) {
+      case 0 -> Event.LoadKind.ROLLBACK;
+      case 1 -> Event.LoadKind.ADD;
+      case 2 -> Event.LoadKind.REMOVE;
+      default -> Event.LoadKind.REPLACE;
+    };
   }
 
   /** Runs a load of {@code kind}, and up to two rivals on the same base. */

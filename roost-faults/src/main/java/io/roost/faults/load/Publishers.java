@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
@@ -62,7 +63,7 @@ public final class Publishers {
         commandPermit.release();
       }
     }
-    if (load.kind() != Event.LoadKind.REPLACE) {
+    if (load.kind() == Event.LoadKind.DELETE || load.kind() == Event.LoadKind.ROLLBACK) {
       return recordAttempt(load, "library", () -> callLibrary(load));
     }
     ManagedProcess writer = writers.get(random.nextInt(writers.size()));
@@ -87,8 +88,12 @@ public final class Publishers {
   private static Response sendToWriter(Event.Load load, ManagedProcess writer)
       throws IOException, InterruptedException {
     String path =
-        "/v1/segments/%s?format=roaring&allow_empty=true&base=%d&load_id=%s"
-            .formatted(load.findSegment().name(), load.baseVersion(), load.loadId());
+        "/v1/segments/%s?format=roaring&allow_empty=true&base=%d&load_id=%s&mode=%s"
+            .formatted(
+                load.findSegment().name(),
+                load.baseVersion(),
+                load.loadId(),
+                load.kind().name().toLowerCase(Locale.ROOT));
     HttpResponse<byte[]> response =
         HttpCalls.sendRequest("PUT", writer.getUri().resolve(path), encodeContent(load));
     return response.statusCode() == 200
@@ -108,19 +113,20 @@ public final class Publishers {
     return Response.ofSuccess(List.of(), published.version());
   }
 
+  private String writeInputFile(Event.Load load) throws IOException {
+    return Files.write(scratchDirectory.resolve("input.roaring"), encodeContent(load)).toString();
+  }
+
   private Response runCommand(Event.Load load, Duration killDelay)
       throws IOException, InterruptedException {
     String name = load.findSegment().name();
     List<String> arguments =
         new ArrayList<>(
             switch (load.kind()) {
-              case REPLACE ->
-                  List.of(
-                      "publish",
-                      name,
-                      "--allow-empty",
-                      Files.write(scratchDirectory.resolve("input.roaring"), encodeContent(load))
-                          .toString());
+              case REPLACE -> List.of("publish", name, "--allow-empty", writeInputFile(load));
+              case ADD -> List.of("publish", name, "--allow-empty", "--add", writeInputFile(load));
+              case REMOVE ->
+                  List.of("publish", name, "--allow-empty", "--remove", writeInputFile(load));
               case DELETE -> List.of("delete", name);
               case ROLLBACK -> List.of("rollback", name, Long.toString(load.argument()));
             });

@@ -91,14 +91,15 @@ public final class QueryGenerator {
     }
     long maxSpan =
         switch (kind) {
-          case CHECK -> 1;
+          case CHECK, EXPLAIN -> 1;
           case PAGES, SLOW_PAGES, TEXT_EXPORT -> 3 * CHUNK_IDS;
           case BATCH, ROARING_EXPORT -> Math.min(radius, 48 * CHUNK_IDS);
-          case COUNT -> radius;
+          case COUNT, SPLIT -> radius;
         };
     int idCount =
         switch (kind) {
-          case CHECK -> 1;
+          case CHECK, EXPLAIN -> 1;
+          case SPLIT -> random.nextInt(1, 20);
           case BATCH -> random.nextInt(500) == 0 ? 10_000 : random.nextInt(2, 40);
           case PAGES, SLOW_PAGES -> random.nextInt(5000, 40_000);
           case COUNT, TEXT_EXPORT, ROARING_EXPORT -> 0;

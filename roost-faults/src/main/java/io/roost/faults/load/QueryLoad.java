@@ -28,7 +28,11 @@ public final class QueryLoad {
 
   private static final List<Query.Kind> SCAN_KINDS =
       List.of(
-          Query.Kind.COUNT, Query.Kind.PAGES, Query.Kind.TEXT_EXPORT, Query.Kind.ROARING_EXPORT);
+          Query.Kind.COUNT,
+          Query.Kind.PAGES,
+          Query.Kind.TEXT_EXPORT,
+          Query.Kind.ROARING_EXPORT,
+          Query.Kind.SPLIT);
 
   private final List<ManagedProcess> readers;
   private final TraceWriter trace;
@@ -90,7 +94,7 @@ public final class QueryLoad {
         });
   }
 
-  /** Starts counts, pages and exports, and cursors that pause for up to {@code maxPagePause}. */
+  /** Starts scans, explanations and cursors that pause for up to {@code maxPagePause}. */
   public void startScans(TaskGroup tasks, Duration maxPagePause) {
     var mix = new QueryGenerator.Mix(0.15, 0.2);
     startClient(
@@ -98,6 +102,7 @@ public final class QueryLoad {
     for (int index = 0; index < readers.size(); index++) {
       QueryClient.Target httpTarget = createHttpTarget(index, maxPagePause, tasks);
       startClient(tasks, httpTarget, SCAN_KINDS, mix, 3, 4);
+      startClient(tasks, httpTarget, List.of(Query.Kind.EXPLAIN), mix, 10, 8);
       startClient(tasks, httpTarget, List.of(Query.Kind.SLOW_PAGES), mix, 0.3, 256);
       startClient(tasks, createRespTarget(index), List.of(Query.Kind.COUNT), mix, 0.5, 2);
     }

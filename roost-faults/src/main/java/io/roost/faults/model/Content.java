@@ -2,18 +2,30 @@ package io.roost.faults.model;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The ids of one version, as a pure function of a seed. Two seeds disagree on about half of the
  * ids, so an answer from the wrong version, chunk or offset is soon detected.
+ *
+ * @param base the content that the seed's ids are added to or removed from, or null for none
  */
-public record Content(Segment segment, long seed) {
+public record Content(Segment segment, long seed, @Nullable Content base, boolean isRemoval) {
   static final int WORDS_PER_CHUNK = 1024;
+
+  public Content(Segment segment, long seed) {
+    this(segment, seed, null, false);
+  }
 
   /** Returns the membership of the 64 ids from {@code 64 * wordIndex}, lowest id in bit 0. */
   long getWord(int wordIndex) {
+    long baseWord = base == null ? 0 : base.getWord(wordIndex);
+    return isRemoval ? baseWord & ~generateWord(wordIndex) : baseWord | generateWord(wordIndex);
+  }
+
+  private long generateWord(int wordIndex) {
     int key = wordIndex / WORDS_PER_CHUNK;
     if (!segment.coversChunk(key)) {
       return 0;

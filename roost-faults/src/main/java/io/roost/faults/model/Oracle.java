@@ -1,6 +1,7 @@
 package io.roost.faults.model;
 
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Computes expected answers by brute force. An answer is a count, or an order-sensitive 64-bit
@@ -21,6 +22,12 @@ public final class Oracle {
   public static long computeAnswer(Query query, List<Content> contents) {
     long[] operandWords = new long[contents.size()];
     long answer = 0;
+    if (query.kind() == Query.Kind.EXPLAIN) {
+      long resultWord = computeWord(query, contents, query.from(), operandWords);
+      return LongStream.concat(LongStream.of(resultWord), LongStream.of(operandWords))
+          .map(word -> (word >>> query.from()) & 1)
+          .reduce(0, Oracle::updateDigest);
+    }
     if (query.kind() == Query.Kind.CHECK || query.kind() == Query.Kind.BATCH) {
       for (long id : query.getIds()) {
         answer = updateDigest(answer, (computeWord(query, contents, id, operandWords) >>> id) & 1);
@@ -35,7 +42,7 @@ public final class Oracle {
       long word = computeWord(query, contents, firstId, operandWords);
       word &= -1L << Math.max(0, query.from() - firstId);
       word &= -1L >>> Math.max(0, firstId + 63 - query.to());
-      if (query.kind() == Query.Kind.COUNT) {
+      if (query.kind() == Query.Kind.COUNT || query.kind() == Query.Kind.SPLIT) {
         answer += Long.bitCount(word);
       } else {
         for (; word != 0; word &= word - 1) {

@@ -8,7 +8,8 @@ import java.util.function.Function;
 /**
  * A request over the inclusive id range {@code from..to}.
  *
- * @param idCount the number of ids in a check or batch, or the limit of a page
+ * @param idCount the number of ids in a check or batch, the limit of a page, or the parts of a
+ *     split
  */
 public record Query(
     Kind kind, Formula formula, List<Operand> operands, long from, long to, int idCount) {
@@ -23,7 +24,11 @@ public record Query(
     /** Pages with a pause after the first that can exceed the retention time. */
     SLOW_PAGES,
     TEXT_EXPORT,
-    ROARING_EXPORT
+    ROARING_EXPORT,
+    /** A check whose answer also has each operand's membership. */
+    EXPLAIN,
+    /** Its answer is the sum of the parts' counts. */
+    SPLIT
   }
 
   public String formatExpression() {

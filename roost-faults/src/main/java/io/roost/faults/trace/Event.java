@@ -9,6 +9,8 @@ public sealed interface Event {
   /** What a load publishes. */
   enum LoadKind {
     REPLACE,
+    ADD,
+    REMOVE,
     DELETE,
     ROLLBACK
   }
