@@ -44,6 +44,23 @@ class CatalogDamageTest {
   }
 
   @Test
+  void compactorInstallsNothingInAHeadThatReusedItsSequenceNumbers() {
+    fixture.publishIds("vip", 1);
+    StoredObject baseHead = store.get(CatalogHead.KEY).orElseThrow();
+    StoredObject baseGuard = store.get(HeadGuard.KEY).orElseThrow();
+    fixture.publishIds("vip", 2);
+    CatalogHead compactedHead = new MetadataReader(store).readHead().orElseThrow();
+    // As if the head was deleted before the guard moved, and a stalled write continued baseHead.
+    store.put(HeadGuard.KEY, baseGuard.content(), WriteCondition.NONE);
+    store.put(CatalogHead.KEY, baseHead.content(), WriteCondition.NONE);
+    fixture.publishIds("vip", 3);
+
+    fixture.catalog.writeSnapshot(compactedHead);
+
+    assertResolvesFromCatalog("vip", 3);
+  }
+
+  @Test
   void publisherReplacesACorruptGuard() {
     fixture.publishIds("vip", 1);
     store.put(HeadGuard.KEY, new byte[40], WriteCondition.NONE);

@@ -226,9 +226,12 @@ public final class CatalogWriter {
       upload.complete();
     }
     // Requiring an unchanged snapshot also keeps a second rebuild's scan out of a finished catalog,
-    // where it could add entries that followers of the log never see.
+    // where it could add entries that followers of the log never see. The log must continue head's:
+    // where If-Match creates a deleted head, other changes can hold the same sequence numbers.
     return updater.updateHead(current ->
-        hasSameEpoch(current, head) && Objects.equals(current.snapshot(), head.snapshot())
+        hasSameEpoch(current, head)
+                && Objects.equals(current.snapshot(), head.snapshot())
+                && HeadGuard.of(head).accepts(current)
             ? CompactionPolicy.trimLog(current.withSnapshot(snapshot), getEpochSecond())
             : current);
   }
