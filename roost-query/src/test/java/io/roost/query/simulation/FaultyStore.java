@@ -6,7 +6,9 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,10 @@ final class FaultyStore extends InterceptingObjectStore {
     }
   }
 
+  /** A process may treat a key as corrupt only after this many consecutive corrupt reads. */
+  private static final int MIN_READ_ATTEMPTS = 4;
+
+  private final Map<String, Integer> consecutiveCorruptReadCounts = new HashMap<>();
   private final PromiseChecker checker;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -66,13 +72,21 @@ final class FaultyStore extends InterceptingObjectStore {
     if (drawFault(1)) {
       throw new StoreException(Kind.UNAVAILABLE, "injected lost response");
     }
-    if (response instanceof Optional<?> body
-        && body.orElse(null) instanceof StoredObject object
-        && drawFault(1)) {
-      object.content()[random.nextInt(object.content().length)] ^= 1;
-      checker.recordCorruptRead(key);
+    if (response instanceof Optional<?> body && body.orElse(null) instanceof StoredObject object) {
+      simulateCorruption(key, object.content());
     }
     return response;
+  }
+
+  private void simulateCorruption(String key, byte[] content) {
+    if (!drawFault(1)) {
+      consecutiveCorruptReadCounts.remove(key);
+      return;
+    }
+    content[random.nextInt(content.length)] ^= 1;
+    if (consecutiveCorruptReadCounts.merge(key, 1, Integer::sum) >= MIN_READ_ATTEMPTS) {
+      checker.recordUnreadableKey(key);
+    }
   }
 
   private void applyLate(Supplier<?> request) {

@@ -8,6 +8,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -32,6 +33,9 @@ final class PromiseChecker extends InterceptingObjectStore {
   private static final long FRESHNESS_MILLIS = 2000;
   private static final long RETENTION_MILLIS = 600_000;
 
+  /** A write of either key can make a head visible: readers ignore one that the guard rejects. */
+  private static final Set<String> CATALOG_KEYS = Set.of(CatalogHead.KEY, HeadGuard.KEY);
+
   /** Everything that has happened to one segment. Times are indexed by version. */
   private static final class Timeline {
     final List<VersionRecord> commits = new ArrayList<>();
@@ -47,7 +51,7 @@ final class PromiseChecker extends InterceptingObjectStore {
   private final Set<String> failedLoads = new HashSet<>();
   private final Set<String> committedLoads = new HashSet<>();
   private final Map<String, Long> lastResolvedAt = new HashMap<>();
-  private final Map<String, Integer> corruptReadCounts = new HashMap<>();
+  private final Set<String> unreadableKeys = new HashSet<>();
 
   PromiseChecker(ObjectStore store, Scheduler scheduler) {
     super(store);
@@ -62,7 +66,7 @@ final class PromiseChecker extends InterceptingObjectStore {
     try {
       if (operation == Operation.DELETE) {
         checkDelete(key);
-      } else if (operation == Operation.PUT && key.equals(CatalogHead.KEY)) {
+      } else if (operation == Operation.PUT && CATALOG_KEYS.contains(key)) {
         checkCatalog();
       } else if (operation == Operation.PUT && key.startsWith(Pointer.PREFIX)) {
         checkPointer(metadata.readPointer(key.substring(Pointer.PREFIX.length())).pointer());
@@ -78,8 +82,14 @@ final class PromiseChecker extends InterceptingObjectStore {
     idsByLoad.put(loadId, ids);
   }
 
-  void recordCorruptRead(String key) {
-    corruptReadCounts.merge(key, 1, Integer::sum);
+  void recordUnreadableKey(String key) {
+    unreadableKeys.add(key);
+  }
+
+  /** Checks the catalog after faults have ended and repairs have run: no version may be unknown. */
+  void checkRepairedCatalog() {
+    unreadableKeys.clear();
+    checkCatalog();
   }
 
   List<VersionRecord> getCommits(String segment) {
@@ -192,7 +202,7 @@ final class PromiseChecker extends InterceptingObjectStore {
       if (version == CatalogEntry.createUnknown(segment).version()) {
         // Readers then use the pointer, which checkResolution verifies.
         check(
-            corruptReadCounts.getOrDefault(Pointer.getKey(segment), 0) >= 4,
+            unreadableKeys.contains(Pointer.getKey(segment)),
             "P1",
             "the version of " + segment + " is unknown although its pointer was readable");
         return;

@@ -152,7 +152,7 @@ final class Simulation {
         checker.check(
             !isConflict || commits.size() > baseVersion,
             "P3",
-            loadId + " got a conflict without a rival");
+            loadId + " got a conflict without a competing load");
         checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
         // Only a conflict resolves the unknown outcome of an earlier attempt.
         if (isConflict || attempt == 0) {
@@ -268,6 +268,7 @@ final class Simulation {
           scheduler.sleep(Duration.ofHours(2));
           assertThat(collector.collectGarbage().problems()).isEmpty();
         });
+    checker.checkRepairedCatalog();
     StoreInspector inspector = new StoreInspector(store, createEnvironment());
     StoreInspector.VerificationReport report = inspector.verifySegments(List.of());
     assertThat(report.errors()).isEmpty();
