@@ -42,8 +42,10 @@ final class BenchCacheCommand implements Runnable {
       description = "Readers whose Zipf checks stand for the fleet. Default: ${DEFAULT-VALUE}.")
   private int sampledReaderCount = 16;
 
-  @Option(names = "--rivals", description = "Also simulate LRU and W-TinyLFU caches.")
-  private boolean includesRivals;
+  @Option(
+      names = {"--baselines", "--rivals"},
+      description = "Also simulate LRU and W-TinyLFU caches.")
+  private boolean includesBaselines;
 
   @Option(
       names = "--ablations",
@@ -75,6 +77,6 @@ final class BenchCacheCommand implements Runnable {
             killedReaderCount);
     System.out.print(
         new CacheSimulator(workload.createTraffic(), settings)
-            .createReport(includesRivals, includesAblations));
+            .createReport(includesBaselines, includesAblations));
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.cli;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -60,9 +61,7 @@ class QueryCommandTest {
             new ConnectionOptions("secret", null),
             null);
     reader = new ReaderServer(settings, (_, _) -> store);
-    while (!reader.isReady()) {
-      Thread.sleep(10);
-    }
+    waitUntil(reader::isReady);
   }
 
   @Test

@@ -66,10 +66,6 @@ public record StoreStatistics(List<Counter> counters) {
     return sumCounters(Counter::throttledCount);
   }
 
-  public long getFaultCount() {
-    return sumCounters(Counter::faultCount);
-  }
-
   /** Returns the response body bytes that the store sent. */
   public long getBytesSent() {
     return sumCounters(Counter::bytesSent);

@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
@@ -36,8 +37,7 @@ class AddressReuseTest {
     ReaderServer survivor = fleet.startReader();
     ReaderServer stopped = fleet.startReader();
     try (RoostClient client = connectClient(survivor)) {
-      ReaderFleet.waitUntil(
-          () -> client.contains("s0", 1).getValue() && client.getReaders().size() == 2);
+      waitUntil(() -> client.contains("s0", 1).getValue() && client.getReaders().size() == 2);
       stopped.close();
       startReader(foreignFleet, stopped.getAddress());
 

@@ -1,6 +1,6 @@
 package io.roost.reader;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.roost.devstore.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
 import io.roost.bitmap.IdSet;
@@ -17,10 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -101,14 +98,6 @@ final class ReaderFleet implements AutoCloseable {
     readers.add(reader);
     waitUntil(reader::isReady);
     return reader;
-  }
-
-  static void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
-      LockSupport.parkNanos(10_000_000);
-    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.reader.ReaderFleet.AUDIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +55,7 @@ class ReaderServerTest {
                 return new DocumentedApi(leaving, "").getJson("/readyz", 503).toString();
               }
             });
-        ReaderFleet.waitUntil(() -> client.contains(AUDIENCE, 18).getValue() && drained.isDone());
+        waitUntil(() -> client.contains(AUDIENCE, 18).getValue() && drained.isDone());
         assertThat(drained.get()).contains("draining");
         assertThat(client.contains(AUDIENCE, 12).getValue()).isFalse();
       }
@@ -71,7 +72,7 @@ class ReaderServerTest {
           _ -> {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
           };
-      ReaderFleet.waitUntil(() -> !reader.isReady());
+      waitUntil(() -> !reader.isReady());
       api.getJson("/readyz", 503);
       api.getJson("/healthz", 200);
       assertThat(
@@ -84,7 +85,7 @@ class ReaderServerTest {
             .startsWith("-TRYAGAIN store_unavailable retry_after_ms=");
       }
       fleet.storeHook = _ -> {};
-      ReaderFleet.waitUntil(reader::isReady);
+      waitUntil(reader::isReady);
       api.getJson("/v1/contains?q=even&id=2", 200);
     }
   }

@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
@@ -115,8 +116,7 @@ class SecurityTest {
       try (var client =
           RoostClient.builder(address).setToken(TOKEN).enableTls(certificate).connect()) {
         // A peer enters the member list only after a successful exchange with it.
-        ReaderFleet.waitUntil(
-            () -> client.contains("even", 2).getValue() && client.getReaders().size() == 2);
+        waitUntil(() -> client.contains("even", 2).getValue() && client.getReaders().size() == 2);
         assertThat(client.count(ReaderFleet.AUDIENCE).getValue())
             .isEqualTo(ReaderFleet.AUDIENCE_SIZE);
       }

@@ -31,7 +31,7 @@ public final class CacheSimulator {
         traffic, objects, getFleetBytes(), settings.getWarmUpNanos(), settings.getEndNanos());
   }
 
-  public Tally simulateFleet(Set<Feature> disabledFeatures) {
+  public ReplayStatistics simulateFleet(Set<Feature> disabledFeatures) {
     var cache =
         new CacheSettings(
             settings.cache().dataBytes(), settings.cache().metadataBytes(), disabledFeatures);
@@ -39,15 +39,15 @@ public final class CacheSimulator {
   }
 
   /** Simulates the designs in parallel and returns a table of their results. */
-  public String createReport(boolean includesRivals, boolean includesAblations) {
-    Map<String, Supplier<Tally>> designs = new LinkedHashMap<>();
+  public String createReport(boolean includesBaselines, boolean includesAblations) {
+    Map<String, Supplier<ReplayStatistics>> designs = new LinkedHashMap<>();
     designs.put("Roost", () -> simulateFleet(Set.of()));
     for (Feature feature : includesAblations ? Feature.values() : new Feature[0]) {
       designs.put(
           "Roost without " + feature.name().toLowerCase(Locale.ROOT),
           () -> simulateFleet(Set.of(feature)));
     }
-    if (includesRivals) {
+    if (includesBaselines) {
       designs.put(
           "LRU per reader",
           () ->
@@ -66,7 +66,7 @@ public final class CacheSimulator {
       }
     }
     double bound = computeBound();
-    List<Tally> tallies =
+    List<ReplayStatistics> results =
         List.copyOf(designs.values()).parallelStream().map(Supplier::get).toList();
     var report =
         new StringBuilder(
@@ -80,18 +80,18 @@ public final class CacheSimulator {
             .formatted("Design", "Misses", "x lowest", "Worst 10 s", "GETs / 1,000", "MB / 1,000"));
     int row = 0;
     for (String name : designs.keySet()) {
-      Tally tally = tallies.get(row++);
+      ReplayStatistics statistics = results.get(row++);
       report.append(
           "%-34s %7.3f%% %9.2f %10.3f%% %13.2f %12.2f%n"
               .formatted(
                   name,
-                  100 * tally.getMissRatio(),
-                  tally.getMissRatio() / bound,
-                  100 * Arrays.stream(tally.getWindowMissRatios()).max().orElseThrow(),
-                  1000 * tally.getReadsPerCheck(),
-                  tally.getReadBytesPerCheck() / 1000));
+                  100 * statistics.getMissRatio(),
+                  statistics.getMissRatio() / bound,
+                  100 * Arrays.stream(statistics.getWindowMissRatios()).max().orElseThrow(),
+                  1000 * statistics.getReadsPerCheck(),
+                  statistics.getReadBytesPerCheck() / 1000));
     }
-    Tally roost = tallies.getFirst();
+    ReplayStatistics roost = results.getFirst();
     return report
         .append(
             "%nRoost's misses by kind of check, %%: %s%nRoost's misses by 10 s, %%: %s%n"

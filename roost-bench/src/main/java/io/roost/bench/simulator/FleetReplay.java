@@ -167,7 +167,7 @@ final class FleetReplay extends Replay {
           @Override
           public void close() {}
         };
-    tally.recordRead(nowNanos, length, weight);
+    statistics.recordRead(nowNanos, length, weight);
     storeBusyUntilNanos =
         Math.max(storeBusyUntilNanos, nowNanos - SECONDS.toNanos(1))
             + (long) (weight * 1e9 / settings.storeReadsPerSecond());

@@ -14,7 +14,7 @@ abstract class Replay {
   final Traffic traffic;
   final List<ModelObject> objects;
   final SimulationSettings settings;
-  final Tally tally;
+  final ReplayStatistics statistics;
   long nowNanos;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -25,7 +25,7 @@ abstract class Replay {
     this.traffic = traffic;
     this.objects = objects;
     this.settings = settings;
-    tally = new Tally(settings);
+    statistics = new ReplayStatistics(settings);
   }
 
   /** Returns whether the check has to wait for the store. */
@@ -39,7 +39,7 @@ abstract class Replay {
   abstract void publishVersion(int segmentIndex);
 
   /** Replays one of {@code shardCount} equal random shares of the checks. */
-  final Tally replayTraffic(int shardCount) {
+  final ReplayStatistics replayTraffic(int shardCount) {
     for (Traffic.Publish publish : traffic.getPublishes(settings.getEndNanos())) {
       scheduleAt(publish.timeNanos(), () -> publishVersion(publish.segment().getIndex()));
     }
@@ -51,9 +51,9 @@ abstract class Replay {
         event.action.run();
       }
       nowNanos = checks.getTimeNanos();
-      tally.recordCheck(nowNanos, checks.getKind(), countMisses(checks));
+      statistics.recordCheck(nowNanos, checks.getKind(), countMisses(checks));
     }
-    return tally;
+    return statistics;
   }
 
   final void scheduleAt(long timeNanos, Runnable action) {

@@ -48,10 +48,6 @@ public final class TaskGroup implements AutoCloseable {
         });
   }
 
-  public boolean isStopped() {
-    return stopSignal.getCount() == 0;
-  }
-
   /** Returns whether the group stopped within {@code timeout}. */
   public boolean awaitStop(Duration timeout) throws InterruptedException {
     return stopSignal.await(timeout.toNanos(), TimeUnit.NANOSECONDS);

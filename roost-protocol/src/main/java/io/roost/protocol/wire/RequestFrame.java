@@ -140,11 +140,6 @@ public final class RequestFrame {
     return buffer.toString(getExpressionOffset(), expressionLength, UTF_8);
   }
 
-  /** Returns the number of versions sent, which may be below the number of segments. */
-  public int getVersionCount() {
-    return versionCount;
-  }
-
   /** Returns the version for a segment, or 0 if the request has none. */
   public long getVersion(int segmentIndex) {
     return segmentIndex < versionCount

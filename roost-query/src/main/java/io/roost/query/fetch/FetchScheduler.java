@@ -43,9 +43,6 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           + FetchDispatcher.MAX_BACKGROUND_REQUESTS
           + FetchDispatcher.MAX_EARLY_REQUESTS;
 
-  /** A buffer occupies its length rounded up to a multiple of this. */
-  public static final int ALLOCATION_UNIT = BufferPool.UNIT_LENGTH;
-
   private static final int MAX_CONCURRENT_ATTEMPTS = 8;
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();

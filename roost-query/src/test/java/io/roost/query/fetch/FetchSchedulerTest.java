@@ -1,5 +1,6 @@
 package io.roost.query.fetch;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.query.fetch.RangeFetcher.Priority.CHECK;
 import static io.roost.query.fetch.RangeFetcher.Priority.PREFETCH;
 import static io.roost.query.fetch.RangeFetcher.Priority.SCAN;
@@ -23,7 +24,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -271,12 +271,6 @@ class FetchSchedulerTest {
       Thread.sleep(Long.MAX_VALUE);
     } catch (InterruptedException interrupt) {
       throw new StoreException(Kind.UNAVAILABLE, "interrupted", interrupt);
-    }
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(1);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.query.scan;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.ErrorCode;
@@ -18,7 +19,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,12 +84,6 @@ abstract class ScanFixture {
     waitUntil(() ->
         services.values().stream()
             .allMatch(service -> service.getStatistics().reservedBytes() == 0));
-  }
-
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(2);
-    }
   }
 
   static RoostException assertFailure(CompletableFuture<?> future, ErrorCode expectedCode) {

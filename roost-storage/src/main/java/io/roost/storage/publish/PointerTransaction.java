@@ -231,7 +231,7 @@ final class PointerTransaction {
     return committed;
   }
 
-  /** Rivals write identical bytes to these keys, so the writes need no condition. */
+  /** Concurrent loads write identical bytes to these keys, so the writes need no condition. */
   private void archiveHistory() {
     for (VersionRecord record : getPointer().getRecordsToArchive()) {
       List<String> keys =
@@ -287,7 +287,7 @@ final class PointerTransaction {
             upload == null ? encodeObject(ids, OutputStream.nullOutputStream()) : upload.object());
   }
 
-  /** Announces the rival's version, in case the rival died first, and returns the error. */
+  /** Announces the winning version, in case its publisher crashed, and returns the error. */
   private RoostException reportConflict(long base, VersionRecord successor) {
     hasUnresolvedWrite = false;
     try {

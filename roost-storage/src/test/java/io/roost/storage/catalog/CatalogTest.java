@@ -1,5 +1,6 @@
 package io.roost.storage.catalog;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -174,9 +175,8 @@ class CatalogTest extends StorageFixture {
     for (int index = 0; index < 20; index++) {
       CatalogEntry entry = new CatalogEntry("segment-" + index, 1, null, index);
       threads.add(Thread.ofPlatform().start(() -> announcer.announceEntry(entry)));
-      while (writeCount.get() == 0 || threads.getLast().getState() == Thread.State.RUNNABLE) {
-        Thread.sleep(1);
-      }
+      waitUntil(
+          () -> writeCount.get() > 0 && threads.getLast().getState() != Thread.State.RUNNABLE);
     }
 
     release.complete(null);

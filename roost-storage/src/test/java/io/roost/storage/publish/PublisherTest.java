@@ -71,7 +71,7 @@ class PublisherTest extends StorageFixture {
             Pointer.PREFIX,
             request -> {
               var _ = request.get();
-              publishRivals();
+              publishLaterVersions();
               return throwTimeout();
             });
 
@@ -149,7 +149,7 @@ class PublisherTest extends StorageFixture {
   void repeatedLoadIdReturnsItsVersionOnlyForTheSameContent() {
     LoadOptions options = DEFAULT.withLoadId("nightly/../2027 ü");
     VersionRecord original = publisher.publishSegment("vip", IdSet.of(7), options);
-    publishRivals();
+    publishLaterVersions();
 
     assertThat(publisher.publishSegment("vip", IdSet.of(7), options)).isEqualTo(original);
     assertFails(
@@ -205,7 +205,7 @@ class PublisherTest extends StorageFixture {
     assertFails(ErrorCode.VERSION_NOT_FOUND, () -> publisher.rollBackSegment("vip", 4, DEFAULT));
   }
 
-  private void publishRivals() {
+  private void publishLaterVersions() {
     for (int index = 0; index < 2 * Pointer.MAX_HISTORY_LENGTH; index++) {
       publisher.publishSegment("vip", IdSet.of(100 + index));
     }

@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.storage.store.ObjectStoreContract.FIRST;
 import static io.roost.storage.store.ObjectStoreContract.SECOND;
 import static io.roost.storage.store.ObjectStoreContract.assertFails;
@@ -59,10 +60,8 @@ class TestStoreFaultTest {
         .open(16, timeout);
   }
 
-  private void waitUntilStored(String key) throws InterruptedException {
-    while (store.get(key).isEmpty()) {
-      Thread.sleep(10);
-    }
+  private void waitUntilStored(String key) {
+    waitUntil(() -> store.get(key).isPresent());
   }
 
   @ParameterizedTest
@@ -114,9 +113,8 @@ class TestStoreFaultTest {
       Thread reader =
           Thread.startVirtualThread(
               () -> assertFails(Kind.UNAVAILABLE, () -> readRange(store, "key", 0, 1)));
-      while (server.getControl().getStatistics().getRequestCount() < i) {
-        Thread.sleep(1);
-      }
+      int expectedCount = i;
+      waitUntil(() -> server.getControl().getStatistics().getRequestCount() >= expectedCount);
       reader.interrupt();
       assertThat(reader.join(Duration.ofSeconds(30))).isTrue();
     }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The counts of one simulated design after the warm-up. */
-public final class Tally {
+public final class ReplayStatistics {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final SimulationSettings settings;
@@ -16,7 +16,7 @@ public final class Tally {
   private double readCount;
   private double readBytes;
 
-  Tally(SimulationSettings settings) {
+  ReplayStatistics(SimulationSettings settings) {
     this.settings = settings;
     checksByWindow =
         new long
