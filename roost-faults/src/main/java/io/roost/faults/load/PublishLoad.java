@@ -80,12 +80,13 @@ public final class PublishLoad {
     };
   }
 
-  /** Runs a load of {@code kind}, and up to two rivals on the same base. */
+  /** Runs a load of {@code kind}, and up to two competing loads on the same base. */
   private void raceLoads(Segment segment, Event.LoadKind kind, SplittableRandom random) {
     long baseVersion = publishedVersions.get(segment.index());
-    int rivalCount = segment.index() == Segment.HUGE_INDEX ? 0 : Math.max(0, random.nextInt(-2, 3));
+    int competingLoadCount =
+        segment.index() == Segment.HUGE_INDEX ? 0 : Math.max(0, random.nextInt(-2, 3));
     try (var race = new TaskGroup()) {
-      for (int index = 0; index <= rivalCount; index++) {
+      for (int index = 0; index <= competingLoadCount; index++) {
         Event.Load load =
             createLoad(segment, baseVersion, index == 0 ? kind : Event.LoadKind.REPLACE, random);
         SplittableRandom loadRandom = random.split();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -108,10 +109,13 @@ public final class CatalogWriter {
   }
 
   /**
-   * Ensures that no stalled write can undo {@code head}'s changes. Returns false if one may have.
+   * Ensures that no stalled write can undo {@code head}'s changes. Returns the latest head known,
+   * or empty if one may have.
    */
-  public boolean confirmHead(CatalogHead head) {
-    return !head.isGuarded() || HeadGuard.of(head).accepts(updater.updateHead(current -> current));
+  public Optional<CatalogHead> confirmHead(CatalogHead head) {
+    return head.isGuarded()
+        ? Optional.of(updater.updateHead(current -> current)).filter(HeadGuard.of(head)::accepts)
+        : Optional.of(head);
   }
 
   /**

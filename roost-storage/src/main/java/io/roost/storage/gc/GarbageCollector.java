@@ -99,7 +99,11 @@ public final class GarbageCollector {
             catalogWriter::repairCatalog);
         head = isDryRun ? head : catalog.refreshEntries();
       }
-      if (head.isPresent() && (isDryRun || catalogWriter.confirmHead(head.get()))) {
+      if (!isDryRun) {
+        // A stalled write can undo a compaction, so the confirmed head may name an older snapshot.
+        head = head.flatMap(catalogWriter::confirmHead);
+      }
+      if (head.isPresent()) {
         collectAll(head.get());
       } else if (!isDryRun) {
         problems.add("catalog: the head was replaced meanwhile, so nothing was collected");
