@@ -83,6 +83,12 @@ between checks fail over to readers that never held the data. The rule now deman
 sampled every 50 ms, and still reports the misses. The burst is real, though: in a large fleet, the first readers to
 recover will fetch their peers' data from a store that has just come back.
 
+**That second rule was too weak.** It passed a cache that keeps its bytes but cannot use them, and growth from failover
+could hide a loss. Cached bytes are now compared with their running peak, and the scenario starts with three outages
+during which no checks run, so nothing fails over. Those were followed by 0, 8 and 0 misses in 5 s, which failed a limit
+of zero. In a control run, six such outages were followed by no miss, and six pauses without an outage by 7, 0, 0, 0, 0
+and 0; filling the caches took 3,052. So the limit is 1% of the earlier misses.
+
 ## Lost and throttled responses
 
 `bin/roost fault-test --scenario lossy --duration 2m`, with 5% cold checks and 575 publishes: 0 of 657,181 checks

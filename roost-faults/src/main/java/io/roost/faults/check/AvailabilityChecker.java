@@ -22,22 +22,25 @@ import java.util.TreeMap;
 final class AvailabilityChecker {
   private static final double MAX_FAILED_SHARE = 0.0001;
 
-  private static final class Tally {
+  /** Not zero, because warm caches have a few misses without any outage. */
+  private static final double MAX_REPEATED_MISS_SHARE = 0.01;
+
+  private static final class FaultStatistics {
     final Event.Injection injection;
     final Map<Integer, Long> recoveryMicrosByReader = new TreeMap<>();
     long lastAnswerMicros;
     long queryCount;
     long failureCount;
 
-    Tally(Event.Injection injection) {
+    FaultStatistics(Event.Injection injection) {
       this.injection = injection;
     }
   }
 
   private final Map<String, Event.CacheChange> cacheChangeByOutage = new HashMap<>();
   private final Set<Integer> readerIndexes = new HashSet<>();
-  private final List<Tally> outages = new ArrayList<>();
-  private final List<Tally> degradations = new ArrayList<>();
+  private final List<FaultStatistics> outages = new ArrayList<>();
+  private final List<FaultStatistics> degradations = new ArrayList<>();
 
   AvailabilityChecker(Trace trace) throws IOException {
     trace
@@ -45,9 +48,9 @@ final class AvailabilityChecker {
         .forEach(change -> cacheChangeByOutage.put(change.outageName(), change));
     for (Event.Injection injection : trace.readEvents(Event.Injection.class)) {
       if (cacheChangeByOutage.containsKey(injection.name())) {
-        outages.add(new Tally(injection));
+        outages.add(new FaultStatistics(injection));
       } else if (injection.effect() == Event.Effect.DEGRADATION) {
-        degradations.add(new Tally(injection));
+        degradations.add(new FaultStatistics(injection));
       }
     }
   }
@@ -55,58 +58,65 @@ final class AvailabilityChecker {
   void addQuery(QueryEvent event) {
     boolean isAnswered = event.response().outcome() == Outcome.SUCCESS;
     readerIndexes.add(event.readerIndex());
-    for (Tally tally : outages) {
-      long sinceEndMicros = event.endMicros() - tally.injection.endMicros();
+    for (FaultStatistics statistics : outages) {
+      long sinceEndMicros = event.endMicros() - statistics.injection.endMicros();
       if (isAnswered && sinceEndMicros >= 0) {
-        tally.recoveryMicrosByReader.merge(event.readerIndex(), sinceEndMicros, Math::min);
+        statistics.recoveryMicrosByReader.merge(event.readerIndex(), sinceEndMicros, Math::min);
       } else if (isAnswered) {
-        tally.lastAnswerMicros =
-            Math.max(tally.lastAnswerMicros, event.endMicros() - tally.injection.startMicros());
+        statistics.lastAnswerMicros =
+            Math.max(
+                statistics.lastAnswerMicros,
+                event.endMicros() - statistics.injection.startMicros());
       }
     }
-    for (Tally tally : degradations) {
-      if (event.endMicros() >= tally.injection.startMicros()
-          && event.startMicros() <= tally.injection.endMicros()) {
-        tally.queryCount++;
-        tally.failureCount += isAnswered ? 0 : 1;
+    for (FaultStatistics statistics : degradations) {
+      if (event.endMicros() >= statistics.injection.startMicros()
+          && event.startMicros() <= statistics.injection.endMicros()) {
+        statistics.queryCount++;
+        statistics.failureCount += isAnswered ? 0 : 1;
       }
     }
   }
 
   void reportResults(Report report) {
-    for (Tally tally : outages) {
+    for (FaultStatistics statistics : outages) {
       long recoveryMicros =
           readerIndexes.stream()
-              .mapToLong(
-                  index -> tally.recoveryMicrosByReader.getOrDefault(index, SegmentHistory.NEVER))
+              .mapToLong(index ->
+                  statistics.recoveryMicrosByReader.getOrDefault(index, SegmentHistory.NEVER))
               .max()
               .orElse(SegmentHistory.NEVER);
       Event.CacheChange cache =
-          Objects.requireNonNull(cacheChangeByOutage.get(tally.injection.name()));
+          Objects.requireNonNull(cacheChangeByOutage.get(statistics.injection.name()));
       report.addMeasurement(
-          tally.injection.name(),
+          statistics.injection.name(),
           "last answer received after %d ms, every reader answered %d ms after the end, %d cached bytes lost, %d misses"
               .formatted(
-                  tally.lastAnswerMicros / 1000,
+                  statistics.lastAnswerMicros / 1000,
                   recoveryMicros / 1000,
                   cache.lostBytes(),
                   cache.missCount()));
       if (recoveryMicros > QueryChecker.FRESHNESS_MICROS) {
         report.addViolation(
-            Promise.AVAILABILITY, "reads resumed over 2 s after an outage", tally.injection);
+            Promise.AVAILABILITY, "reads resumed over 2 s after an outage", statistics.injection);
       }
       if (cache.lostBytes() > 0) {
         report.addViolation(
-            Promise.AVAILABILITY, "a cache lost data in an outage", tally.injection);
+            Promise.AVAILABILITY, "a cache lost data in an outage", statistics.injection);
+      }
+      if (cache.isIdle()
+          && cache.missCount() > cache.initialMissCount() * MAX_REPEATED_MISS_SHARE) {
+        report.addViolation(
+            Promise.AVAILABILITY, "warm caches missed after an idle outage", statistics.injection);
       }
     }
-    for (Tally tally : degradations) {
+    for (FaultStatistics statistics : degradations) {
       report.addMeasurement(
-          tally.injection.name(),
-          tally.failureCount + " of " + tally.queryCount + " checks failed");
-      if (tally.failureCount >= tally.queryCount * MAX_FAILED_SHARE) {
+          statistics.injection.name(),
+          statistics.failureCount + " of " + statistics.queryCount + " checks failed");
+      if (statistics.failureCount >= statistics.queryCount * MAX_FAILED_SHARE) {
         report.addViolation(
-            Promise.AVAILABILITY, "0.01% of checks or more failed", tally.injection);
+            Promise.AVAILABILITY, "0.01% of checks or more failed", statistics.injection);
       }
     }
   }

@@ -32,6 +32,9 @@ public final class FaultRun {
 
   private static final Duration MAX_PAGE_PAUSE = Duration.ofMinutes(14);
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
+  private static final Duration RECOVERY_DURATION = Duration.ofSeconds(5);
+  private static final List<String> OUTAGE_KINDS =
+      List.of("connections closed", "requests lost", "store paused");
 
   /** Which faults a run injects. */
   public enum Scenario {
@@ -168,32 +171,58 @@ public final class FaultRun {
   }
 
   private void runOutages(TaskGroup load) throws IOException, InterruptedException {
-    queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0, 0));
-    Thread.sleep(WARM_UP_DURATION);
-    long deadlineMicros = testbed.trace.getTimeMicros() + settings.duration().toMillis() * 1000;
-    List<String> kinds = List.of("connections closed", "requests lost", "store paused");
-    for (int index = 0;
-        index < kinds.size() || testbed.trace.getTimeMicros() < deadlineMicros;
-        index++) {
-      Duration duration = Duration.ofMillis(random.nextInt(1000, 15_000));
-      String name =
-          "Outage %d (%s for %d ms)"
-              .formatted(
-                  index + 1,
-                  kinds.get(index % kinds.size()),
-                  duration.plus(FaultAction.FRESHNESS_LIMIT).toMillis());
-      int kindIndex = index % kinds.size();
-      observer.recordCacheChange(
-          name,
-          () -> {
-            switch (kindIndex) {
-              case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);
-              case 1 -> storeFaults.cutStore(name, Fault.LOST_REQUEST, Trace.ANY_READER, duration);
-              default -> storeFaults.pauseStore(name, duration);
-            }
-            Thread.sleep(5000);
-          });
+    runCachedChecks(WARM_UP_DURATION);
+    int outageCount = 0;
+    // Without checks during the outage nothing fails over, so misses afterwards mean a cold cache.
+    while (outageCount < OUTAGE_KINDS.size()) {
+      injectOutage(outageCount++, true);
     }
+    startCachedChecks(load);
+    Thread.sleep(RECOVERY_DURATION);
+    long deadlineMicros = testbed.trace.getTimeMicros() + settings.duration().toMillis() * 1000;
+    while (outageCount < 2 * OUTAGE_KINDS.size()
+        || testbed.trace.getTimeMicros() < deadlineMicros) {
+      injectOutage(outageCount++, false);
+    }
+  }
+
+  private void injectOutage(int index, boolean isIdle) throws IOException, InterruptedException {
+    int kindIndex = index % OUTAGE_KINDS.size();
+    Duration duration = Duration.ofMillis(random.nextInt(1000, 15_000));
+    String name =
+        "Outage %d (%s for %d ms, %s)"
+            .formatted(
+                index + 1,
+                OUTAGE_KINDS.get(kindIndex),
+                duration.plus(FaultAction.FRESHNESS_LIMIT).toMillis(),
+                isIdle ? "idle" : "under load");
+    observer.recordCacheChange(
+        name,
+        isIdle,
+        () -> {
+          switch (kindIndex) {
+            case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);
+            case 1 -> storeFaults.cutStore(name, Fault.LOST_REQUEST, Trace.ANY_READER, duration);
+            default -> storeFaults.pauseStore(name, duration);
+          }
+          if (isIdle) {
+            testbed.readers.forEach(ManagedProcess::waitUntilReady);
+            runCachedChecks(RECOVERY_DURATION);
+          } else {
+            Thread.sleep(RECOVERY_DURATION);
+          }
+        });
+  }
+
+  private void runCachedChecks(Duration duration) throws InterruptedException {
+    try (var checks = new TaskGroup()) {
+      startCachedChecks(checks);
+      Thread.sleep(duration);
+    }
+  }
+
+  private void startCachedChecks(TaskGroup tasks) {
+    queries.startChecks(tasks, settings.checksPerSecond(), new QueryGenerator.Mix(0, 0));
   }
 
   private void runLossyStore(TaskGroup load) throws IOException, InterruptedException {

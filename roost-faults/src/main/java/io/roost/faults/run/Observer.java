@@ -104,10 +104,10 @@ final class Observer {
   }
 
   /** Samples the readers' caches while {@code outageAndRecovery} runs. */
-  void recordCacheChange(String outageName, TaskGroup.Task outageAndRecovery)
+  void recordCacheChange(String outageName, boolean isIdle, TaskGroup.Task outageAndRecovery)
       throws IOException, InterruptedException {
     long initialMissCount = LongStream.of(readMetric(CACHE_MISSES)).sum();
-    long[] initialBytes = readMetric(CACHED_BYTES);
+    long[] peakBytes = readMetric(CACHED_BYTES);
     var lostBytes = new AtomicLong();
     try (var sampling = new TaskGroup()) {
       sampling.startLoop(
@@ -116,13 +116,15 @@ final class Observer {
           () -> {
             long[] cachedBytes = readMetric(CACHED_BYTES);
             for (int index = 0; index < cachedBytes.length; index++) {
-              lostBytes.accumulateAndGet(initialBytes[index] - cachedBytes[index], Math::max);
+              peakBytes[index] = Math.max(peakBytes[index], cachedBytes[index]);
+              lostBytes.accumulateAndGet(peakBytes[index] - cachedBytes[index], Math::max);
             }
           });
       outageAndRecovery.run();
     }
     long missCount = LongStream.of(readMetric(CACHE_MISSES)).sum() - initialMissCount;
-    testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
+    testbed.trace.writeEvent(
+        new Event.CacheChange(outageName, isIdle, lostBytes.get(), initialMissCount, missCount));
   }
 
   /** Returns the value of the metric {@code name} at each reader. */

@@ -114,10 +114,18 @@ class TraceCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"31900, 0,", "32001, 0, AVAILABILITY", "31900, 1, AVAILABILITY"})
-  void checksRecovery(long firstAnswerMillis, long lostBytes, Promise expected) throws IOException {
+  @CsvSource({
+    "31900, true, 0, 10,",
+    "31900, false, 0, 11,",
+    "32001, false, 0, 0, AVAILABILITY",
+    "31900, false, 1, 0, AVAILABILITY",
+    "31900, true, 0, 11, AVAILABILITY"
+  })
+  void checksRecovery(
+      long firstAnswerMillis, boolean isIdle, long lostBytes, long missCount, Promise expected)
+      throws IOException {
     writeFault(Event.Effect.OUTAGE, Trace.ANY_READER);
-    writer.writeEvent(new Event.CacheChange("fault", lostBytes, 0));
+    writer.writeEvent(new Event.CacheChange("fault", isIdle, lostBytes, 1000, missCount));
     writeAnswer(firstAnswerMillis, createQuery(Operand.Constraint.NONE, 0), 2, 2);
     assertViolation(expected);
   }
@@ -141,7 +149,7 @@ class TraceCheckerTest {
 
   @Test
   void rejectsTwoWinners() throws IOException {
-    writeAttempt("rival", 2, 9000, Outcome.SUCCESS);
+    writeAttempt("competing", 2, 9000, Outcome.SUCCESS);
     assertThat(checkTrace()).containsExactly(Promise.P1, Promise.P3);
   }
 
