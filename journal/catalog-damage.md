@@ -21,7 +21,17 @@ the write of its guard, and a reader that accepted it then would see "unchanged"
 first.
 
 A third of the simulation's seeds now run on a store with MinIO's behaviour. With the guard disabled, seed 1253 loses
-an acknowledged version from the catalog. With it, seeds 0 to 9,999 pass.
+an acknowledged version from the catalog. With it, seeds 0 to 9,999 passed, but three of 100,000 did not:
+
+| Seed | Violation | Cause | Change |
+| ---: | --- | --- | --- |
+| 12524 | P10 | The checker. A write of the guard made a rebuilt head visible, and it only observed writes of the head. | It observes both. |
+| 27911 | P1 | A stalled write recreated the head with another change at the same sequence number. A compactor then installed its snapshot of the lost change, which hid an acknowledged version. | A snapshot needs a log with the same digest. |
+| 49838 | P2 | A stalled write undid a compaction. A collector that had read the compacted head deleted the current snapshot. | It uses the head that it confirmed. |
+
+The last change narrows the window without closing it: the stalled write can also arrive after the confirmation.
+Closing it would need the snapshot's identity in the guard. The result is a missing snapshot, which is detected and
+rebuilt, so the guard's format was kept.
 
 ## A corrupt pointer during a rebuild
 
@@ -31,8 +41,9 @@ replaces is wrong too, since a stalled announcer may bring an old version. So th
 only another rebuild removes it.
 
 Seed 2747 corrupts four reads of one pointer in transit, which produces a marker. The simulation's checker took that
-for an uncommitted version. It now allows a marker only for a pointer with at least four corrupted reads, and still
-checks every resolution of that segment.
+for an uncommitted version. Its first correction allowed a marker after any four corrupted reads of the pointer in a
+whole run, which was too weak. It now needs four consecutive ones in one process, and no marker may remain after the
+final collections. Every resolution of that segment is still checked.
 
 ## Who rebuilds
 

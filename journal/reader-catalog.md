@@ -2,8 +2,8 @@
 
 ## Problem
 
-One poll proves every segment fresh only if the reader holds the whole catalog. A 512 MiB reader has
-an 80 MiB heap, and the design asks for room for a million segments.
+One poll proves every segment fresh only if the reader holds the whole catalog. A 512 MiB reader then had
+an 80 MiB heap, and the target is a million segments.
 
 ## Options measured
 

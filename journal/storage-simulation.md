@@ -60,6 +60,6 @@ The last one was reported past the 200 seeds that a normal build runs. Run a few
 ## Not covered
 
 Objects are tiny, so multipart uploads are covered only by `PublisherTest`. Each simulated process runs one operation
-at a time, so the group commit is covered by `CatalogTest` and `ConcurrentPublishTest`. The store has S3's conditional
-writes, not MinIO's, and its clock never jumps; a forward jump would shorten retention. Readers query too rarely to
+at a time, so the group commit is covered by `CatalogTest` and `ConcurrentPublishTest`. The store's clock
+never jumps; a forward jump would shorten retention. Readers query too rarely to
 delay a version switch.
