@@ -22,25 +22,39 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class ConnectionLimitsTest {
+  private static final int STALLED_REQUEST_COUNT = 50;
+
   @Test
   void evictsStalledRequestsAndKeepsServing() throws Exception {
+    assertThat(stallRequests("*2\r\n$4\r\nECHO\r\n$300000\r\n" + "x".repeat(250_000)))
+        .startsWith("-TRYAGAIN overloaded retry_after_ms=");
+  }
+
+  /** Sends {@code partialCommand} on many connections, and returns the reply to the first. */
+  private static String stallRequests(String partialCommand) throws Exception {
     List<TextSocket> stalled = new ArrayList<>();
     try (var fleet = new ReaderFleet()) {
       HostPort address = fleet.startReader().getAddress();
-      String partialCommand = "*2\r\n$4\r\nECHO\r\n$300000\r\n" + "x".repeat(250_000);
-      while (stalled.size() < ReaderFleet.MEMORY.networkBytes() / partialCommand.length()) {
+      while (stalled.size() < STALLED_REQUEST_COUNT) {
         stalled.add(new TextSocket(address));
         stalled.getLast().sendText(partialCommand);
       }
-      assertThat(stalled.getFirst().readLine()).startsWith("-TRYAGAIN overloaded retry_after_ms=");
+      String reply = stalled.getFirst().readLine();
       try (var socket = new TextSocket(address)) {
         assertThat(socket.executeCommand("GETBIT", "even", "2")).isEqualTo(":1");
       }
+      return reply;
     } finally {
       for (TextSocket socket : stalled) {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void chargesPartialRequestsForTheirParsedHeaders() throws Exception {
+    assertThat(stallRequests("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(1500)))
+        .startsWith("HTTP/1.1 429");
   }
 
   @Test

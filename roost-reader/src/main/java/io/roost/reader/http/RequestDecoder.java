@@ -34,8 +34,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_BODY_BYTES = 384 << 10;
   private static final int OWN_BYTES = 1024;
 
-  /** Parsed headers and growing buffers take several times the bytes that were received. */
-  private static final int EXPANSION_FACTOR = 3;
+  /** Buffers that grow by doubling take up to twice the bytes that were received. */
+  private static final int BUFFER_EXPANSION = 2;
+
+  /** A header line of 5 bytes becomes up to 160 bytes of objects. */
+  private static final int HEADER_EXPANSION = 32;
 
   private final List<Object> decoded = new ArrayList<>(2);
   private @Nullable HttpRequest head;
@@ -83,7 +86,8 @@ final class RequestDecoder extends HttpRequestDecoder {
   }
 
   int getRetainedBytes() {
-    return OWN_BYTES + EXPANSION_FACTOR * consumedBytes;
+    int headerBytes = Math.min(consumedBytes - body.size(), MAX_HEADER_BYTES);
+    return OWN_BYTES + BUFFER_EXPANSION * consumedBytes + HEADER_EXPANSION * headerBytes;
   }
 
   private @Nullable ReceivedRequest addPart(HttpObject part, Consumer<HttpRequest> headListener) {

@@ -166,7 +166,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     try {
       failSession(error);
     } finally {
-      isClosing = true;
+      // channelInactive comes only after the current round, which may evict thousands more.
+      releaseSession();
       var _ = channel.close();
     }
   }
@@ -199,12 +200,17 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    releaseSession();
+    processInput();
+  }
+
+  private void releaseSession() {
     isClosing = true;
     if (session != null) {
       session.close();
       session = null;
     }
-    processInput();
+    retainUndecodedInput();
   }
 
   @Override
