@@ -21,17 +21,14 @@ the write of its guard, and a reader that accepted it then would see "unchanged"
 first.
 
 A third of the simulation's seeds now run on a store with MinIO's behaviour. With the guard disabled, seed 1253 loses
-an acknowledged version from the catalog. With it, seeds 0 to 9,999 passed, but three of 100,000 did not:
+an acknowledged version from the catalog. With it, seeds 0 to 9,999 passed, but runs of 100,000 failed four times:
 
 | Seed | Violation | Cause | Change |
 | ---: | --- | --- | --- |
 | 12524 | P10 | The checker. A write of the guard made a rebuilt head visible, and it only observed writes of the head. | It observes both. |
 | 27911 | P1 | A stalled write recreated the head with another change at the same sequence number. A compactor then installed its snapshot of the lost change, which hid an acknowledged version. | A snapshot needs a log with the same digest. |
 | 49838 | P2 | A stalled write undid a compaction. A collector that had read the compacted head deleted the current snapshot. | It uses the head that it confirmed. |
-
-The last change narrows the window without closing it: the stalled write can also arrive after the confirmation.
-Closing it would need the snapshot's identity in the guard. The result is a missing snapshot, which is detected and
-rebuilt, so the guard's format was kept.
+| 14861 | P2 | The same, with the stalled write after the confirmation. The previous change had only narrowed the window. | The guard also holds the epoch and the snapshot's nonce. |
 
 ## A corrupt pointer during a rebuild
 

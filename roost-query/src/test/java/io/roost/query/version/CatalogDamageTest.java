@@ -61,6 +61,19 @@ class CatalogDamageTest {
   }
 
   @Test
+  void rejectsARecreatedHeadWhoseSnapshotWasFenced() {
+    fixture.publishIds("vip", 1);
+    var metadata = new MetadataReader(store);
+    CatalogHead oldHead = metadata.readHead().orElseThrow();
+    fixture.catalog.fenceSnapshots(fixture.catalog.writeSnapshot(oldHead));
+
+    for (CatalogHead stalledHead : List.of(oldHead, oldHead.withNextEpoch())) {
+      store.put(CatalogHead.KEY, stalledHead.encode(), WriteCondition.NONE);
+      assertFailsWith(ErrorCode.CORRUPT_DATA, metadata::readHead);
+    }
+  }
+
+  @Test
   void publisherReplacesACorruptGuard() {
     fixture.publishIds("vip", 1);
     store.put(HeadGuard.KEY, new byte[40], WriteCondition.NONE);

@@ -6,18 +6,28 @@ package io.roost.storage.metadata;
  *
  * <p>Invariant: the guard covers every acknowledged announcement. It is never deleted, and moves
  * only by compare-and-swap to a head that it {@linkplain #accepts accepts}. So a head holds
- * everything that was acknowledged before the read of a guard that accepts it.
+ * everything that was acknowledged before the read of a guard that accepts it. Of the snapshots of
+ * earlier epochs it accepts only its own, so the collector may delete the others.
+ *
+ * @param snapshotNonce identifies the head's snapshot, or is 0 if the head is rebuilding
  */
-public record HeadGuard(long generation, long incarnation, long sequence, long digest) {
+public record HeadGuard(
+    long generation, long incarnation, long sequence, long digest, long epoch, long snapshotNonce) {
   /** Outside {@code catalog/}, which an operator may delete. */
   public static final String KEY = "guard/catalog-head";
 
-  static final HeadGuard ABSENT = new HeadGuard(0, 0, 0, 0);
+  static final HeadGuard ABSENT = new HeadGuard(0, 0, 0, 0, 0, 0);
 
   public static HeadGuard of(CatalogHead head) {
     long sequence = head.log().getSequence();
+    SnapshotReference snapshot = head.snapshot();
     return new HeadGuard(
-        head.generation(), head.incarnation(), sequence, head.log().computeDigest(sequence));
+        head.generation(),
+        head.incarnation(),
+        sequence,
+        head.log().computeDigest(sequence),
+        head.epoch(),
+        snapshot == null ? 0 : snapshot.nonce());
   }
 
   /** Returns whether {@code head} continues this position or starts a later incarnation. */
@@ -25,7 +35,11 @@ public record HeadGuard(long generation, long incarnation, long sequence, long d
     if (head.incarnation() != incarnation) {
       return head.generation() > generation && head.isRebuilding();
     }
-    return head.log().covers(sequence) && head.log().computeDigest(sequence) == digest;
+    SnapshotReference snapshot = head.snapshot();
+    return head.log().covers(sequence)
+        && head.log().computeDigest(sequence) == digest
+        && head.epoch() >= epoch
+        && (snapshot == null || snapshot.epoch() >= epoch || snapshot.nonce() == snapshotNonce);
   }
 
   /** Throws {@code corrupt_data} unless this guard accepts {@code head}. */
@@ -42,6 +56,8 @@ public record HeadGuard(long generation, long incarnation, long sequence, long d
     encoder.writeLong(incarnation);
     encoder.writeVarint(sequence);
     encoder.writeLong(digest);
+    encoder.writeVarint(epoch);
+    encoder.writeLong(snapshotNonce);
     return encoder.finish();
   }
 
@@ -52,6 +68,8 @@ public record HeadGuard(long generation, long incarnation, long sequence, long d
         bytes,
         decoder ->
             new HeadGuard(
+                decoder.readVarint(),
+                decoder.readLong(),
                 decoder.readVarint(),
                 decoder.readLong(),
                 decoder.readVarint(),
