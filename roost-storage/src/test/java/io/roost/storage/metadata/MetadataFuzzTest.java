@@ -39,7 +39,7 @@ class MetadataFuzzTest {
     return Stream.of(
             record.encode(),
             Pointer.createInitial("a").withVersion(record).encode(),
-            new HeadGuard(1, 2, 3, 4).encode(),
+            new HeadGuard(1, 2, 3, 4, 5, 6).encode(),
             new CatalogHead(0, 1, 0, new SnapshotReference(0, 0, 0, 0, 2), log).encode(),
             Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length))
         .map(bytes -> Arrays.copyOfRange(bytes, Integer.BYTES + 1, bytes.length - Integer.BYTES));
