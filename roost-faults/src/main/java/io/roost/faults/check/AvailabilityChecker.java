@@ -22,9 +22,6 @@ import java.util.TreeMap;
 final class AvailabilityChecker {
   private static final double MAX_FAILED_SHARE = 0.0001;
 
-  /** Not zero, because warm caches have a few misses without any outage. */
-  private static final double MAX_REPEATED_MISS_SHARE = 0.01;
-
   private static final class FaultStatistics {
     final Event.Injection injection;
     final Map<Integer, Long> recoveryMicrosByReader = new TreeMap<>();
@@ -104,10 +101,9 @@ final class AvailabilityChecker {
         report.addViolation(
             Promise.AVAILABILITY, "a cache lost data in an outage", statistics.injection);
       }
-      if (cache.isIdle()
-          && cache.missCount() > cache.initialMissCount() * MAX_REPEATED_MISS_SHARE) {
+      if (cache.missCount() > 0) {
         report.addViolation(
-            Promise.AVAILABILITY, "warm caches missed after an idle outage", statistics.injection);
+            Promise.AVAILABILITY, "warm caches missed after an outage", statistics.injection);
       }
     }
     for (FaultStatistics statistics : degradations) {

@@ -198,7 +198,6 @@ public final class FaultRun {
                 isIdle ? "idle" : "under load");
     observer.recordCacheChange(
         name,
-        isIdle,
         () -> {
           switch (kindIndex) {
             case 0 -> storeFaults.cutStore(name, Fault.OUTAGE, Trace.ANY_READER, duration);

@@ -104,7 +104,7 @@ final class Observer {
   }
 
   /** Samples the readers' caches while {@code outageAndRecovery} runs. */
-  void recordCacheChange(String outageName, boolean isIdle, TaskGroup.Task outageAndRecovery)
+  void recordCacheChange(String outageName, TaskGroup.Task outageAndRecovery)
       throws IOException, InterruptedException {
     long initialMissCount = LongStream.of(readMetric(CACHE_MISSES)).sum();
     long[] peakBytes = readMetric(CACHED_BYTES);
@@ -123,8 +123,7 @@ final class Observer {
       outageAndRecovery.run();
     }
     long missCount = LongStream.of(readMetric(CACHE_MISSES)).sum() - initialMissCount;
-    testbed.trace.writeEvent(
-        new Event.CacheChange(outageName, isIdle, lostBytes.get(), initialMissCount, missCount));
+    testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
   }
 
   /** Returns the value of the metric {@code name} at each reader. */

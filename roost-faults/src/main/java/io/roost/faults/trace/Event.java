@@ -77,13 +77,7 @@ public sealed interface Event {
   /**
    * The caches from before an outage until after the recovery.
    *
-   * @param isIdle whether checks were suspended until every reader was ready again
    * @param lostBytes the most by which any reader's cached bytes fell below an earlier sample
-   * @param initialMissCount the misses before the outage, including those that filled the caches
-   * @param missCount unless {@code isIdle}, includes misses on other readers' partitions: readers
-   *     refuse and resume at different instants, and checks fail over in between
    */
-  record CacheChange(
-      String outageName, boolean isIdle, long lostBytes, long initialMissCount, long missCount)
-      implements Event {}
+  record CacheChange(String outageName, long lostBytes, long missCount) implements Event {}
 }

@@ -115,17 +115,15 @@ class TraceCheckerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "31900, true, 0, 10,",
-    "31900, false, 0, 11,",
-    "32001, false, 0, 0, AVAILABILITY",
-    "31900, false, 1, 0, AVAILABILITY",
-    "31900, true, 0, 11, AVAILABILITY"
+    "31900, 0, 0,",
+    "32001, 0, 0, AVAILABILITY",
+    "31900, 1, 0, AVAILABILITY",
+    "31900, 0, 1, AVAILABILITY"
   })
-  void checksRecovery(
-      long firstAnswerMillis, boolean isIdle, long lostBytes, long missCount, Promise expected)
+  void checksRecovery(long firstAnswerMillis, long lostBytes, long missCount, Promise expected)
       throws IOException {
     writeFault(Event.Effect.OUTAGE, Trace.ANY_READER);
-    writer.writeEvent(new Event.CacheChange("fault", isIdle, lostBytes, 1000, missCount));
+    writer.writeEvent(new Event.CacheChange("fault", lostBytes, missCount));
     writeAnswer(firstAnswerMillis, createQuery(Operand.Constraint.NONE, 0), 2, 2);
     assertViolation(expected);
   }

@@ -141,6 +141,11 @@ public final class SegmentCache {
   /** Answers a probe that missed. The store read is shared, and no waiter can cancel it. */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
+    return loadInBackground(version, id);
+  }
+
+  /** As {@link #load}, for a page that no check waits for, so it counts no miss. */
+  public CompletableFuture<Boolean> loadInBackground(SegmentVersion version, int id) {
     return submit(() -> controller.answerMiss(version, id));
   }
 

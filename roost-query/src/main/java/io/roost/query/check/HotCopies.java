@@ -85,7 +85,7 @@ final class HotCopies {
     recordProbe(counter, copyBytes);
     byte value = cache.probe(version, id);
     if (value == SegmentCache.NOT_CACHED && loadPermits.tryAcquire()) {
-      var _ = cache.load(version, id).whenComplete((_, _) -> loadPermits.release());
+      var _ = cache.loadInBackground(version, id).whenComplete((_, _) -> loadPermits.release());
     }
     return value;
   }

@@ -306,8 +306,11 @@ final class PendingCheck {
         error -> {
           routedIdCount -= lookup.rowCount;
           engine.peerFailureCount.increment();
-          if (error.getCode() == ErrorCode.OVERLOADED) {
-            // Readers that all bypassed a busy owner would each fetch its data from the store.
+          if (error.getCode() == ErrorCode.OVERLOADED
+              || (error.getCode() == ErrorCode.STORE_UNAVAILABLE
+                  && !engine.resolver.hasSteadyStoreAccess())) {
+            // Readers that all bypassed an owner which is busy, or which shares their outage,
+            // would each fetch its data from the store.
             failure = error;
           } else {
             routeRows(lookup);

@@ -42,6 +42,9 @@ final class CatalogState {
 
   static final long MAX_DEFERRAL_MILLIS = 1700;
 
+  /** Readers notice the start or the end of an outage well within this time of each other. */
+  private static final long STEADY_ACCESS_MILLIS = 1000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
   private static final int MAX_RECENT_ENTRY_COUNT = 4096;
   private static final int RETRY_AFTER_MILLIS = 100;
@@ -71,6 +74,7 @@ final class CatalogState {
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
   private volatile Timestamp storeReachedAt = Timestamp.NEVER;
+  private volatile Timestamp storeRegainedAt = Timestamp.NEVER;
 
   CatalogState(TimeSource time, VersionListener listener, long maxTableBytes) {
     this.maxTableBytes = maxTableBytes;
@@ -117,7 +121,7 @@ final class CatalogState {
 
   /** Records that the store answered a poll, whatever the state of the head. */
   synchronized void confirmStoreReached(Timestamp sentAt) {
-    storeReachedAt = storeReachedAt.selectLater(sentAt);
+    recordStoreAccess(sentAt);
   }
 
   /** Records that every entry of the catalog, as of a poll, has been applied. */
@@ -266,6 +270,20 @@ final class CatalogState {
 
   boolean isStoreReachable(Timestamp now) {
     return storeReachedAt.isYoungerThan(FRESHNESS_MILLIS, now);
+  }
+
+  /** Returns false while an outage may be starting, and just after one has ended. */
+  boolean hasSteadyStoreAccess(Timestamp now) {
+    return storeReachedAt.isYoungerThan(STEADY_ACCESS_MILLIS, now)
+        && !storeRegainedAt.isYoungerThan(STEADY_ACCESS_MILLIS, now);
+  }
+
+  private synchronized void recordStoreAccess(Timestamp sentAt) {
+    Timestamp now = Timestamp.read(time);
+    if (!storeReachedAt.equals(Timestamp.NEVER) && !isStoreReachable(now)) {
+      storeRegainedAt = now;
+    }
+    storeReachedAt = storeReachedAt.selectLater(sentAt);
   }
 
   Timestamp getConfirmedAt() {

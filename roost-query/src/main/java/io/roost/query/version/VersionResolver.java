@@ -114,6 +114,11 @@ public final class VersionResolver implements AutoCloseable {
     return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
   }
 
+  /** Returns whether a peer that cannot reach the store is evidently alone in that. */
+  public boolean hasSteadyStoreAccess() {
+    return state.hasSteadyStoreAccess(Timestamp.read(time));
+  }
+
   public TimeSource getTimeSource() {
     return time;
   }
