@@ -2,6 +2,7 @@ package io.roost.reader;
 
 import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.reader.ReaderFleet.AUDIENCE;
+import static io.roost.reader.TextSocket.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
@@ -9,8 +10,12 @@ import io.roost.protocol.HostPort;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,48 @@ class ReaderServerTest {
       fleet.storeHook = _ -> {};
       waitUntil(reader::isReady);
       api.getJson("/v1/contains?q=even&id=2", 200);
+    }
+  }
+
+  @Test
+  void refusesAnswersThatWaitedUntilStoreOutage() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      fleet.publish("counted", 1, 2, 3);
+      ReaderServer reader = fleet.startReader();
+      new DocumentedApi(reader, "").getJson("/v1/contains?q=opted-out&id=6", 200);
+      Set<String> pendingKeys = ConcurrentHashMap.newKeySet();
+      var dataRelease = new CompletableFuture<Void>();
+      var isCatalogDown = new AtomicBoolean();
+      fleet.storeHook =
+          key -> {
+            if (key.startsWith("data/")) {
+              pendingKeys.add(key);
+              dataRelease.join();
+            } else if (isCatalogDown.get()) {
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+            }
+          };
+      try (var pipeline = new TextSocket(reader.getAddress());
+          var check = new TextSocket(reader.getAddress());
+          var count = new TextSocket(reader.getAddress())) {
+        pipeline.sendText(
+            encodeCommand("GETBIT", "even", "2")
+                + encodeCommand("GETBIT", "opted-out", "6")
+                + encodeCommand("SMISMEMBER", "opted-out", "6")
+                + encodeCommand("PING"));
+        check.sendText("GET /v1/contains?q=triple&id=3 HTTP/1.1\r\n\r\n");
+        count.sendText("GET /v1/count?q=counted&from=2 HTTP/1.1\r\n\r\n");
+        waitUntil(() -> pendingKeys.size() == 3);
+        isCatalogDown.set(true);
+        waitUntil(() -> !reader.isReady());
+        dataRelease.complete(null);
+        for (int index = 0; index < 3; index++) {
+          assertThat(pipeline.readLine()).startsWith("-TRYAGAIN store_unavailable retry_after_ms=");
+        }
+        assertThat(pipeline.readLine()).isEqualTo("+PONG");
+        assertThat(check.readLine()).startsWith("HTTP/1.1 503");
+        assertThat(count.readLine()).startsWith("HTTP/1.1 503");
+      }
     }
   }
 

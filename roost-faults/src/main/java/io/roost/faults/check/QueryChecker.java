@@ -32,6 +32,7 @@ final class QueryChecker {
   private final RetentionChecker retention;
   private long maxVisibilityDelayMicros;
   private long maxOutageAnswerMicros;
+  private long maxOutageReceiptMicros;
   private long missingHintCount;
 
   QueryChecker(
@@ -86,6 +87,8 @@ final class QueryChecker {
         "Largest delay from acknowledgement to visibility (ms)", maxVisibilityDelayMicros / 1000.0);
     report.addMeasurement(
         "Latest start of an answered query in an outage (ms)", maxOutageAnswerMicros / 1000.0);
+    report.addMeasurement(
+        "Latest receipt of an answer in an outage (ms)", maxOutageReceiptMicros / 1000.0);
     report.addMeasurement("Refusals without a retry hint", missingHintCount);
   }
 
@@ -139,6 +142,8 @@ final class QueryChecker {
       if (outage.affectsReader(event.readerIndex()) && event.endMicros() < outage.endMicros()) {
         long elapsedMicros = event.startMicros() - outage.startMicros();
         maxOutageAnswerMicros = Math.max(maxOutageAnswerMicros, elapsedMicros);
+        maxOutageReceiptMicros =
+            Math.max(maxOutageReceiptMicros, event.endMicros() - outage.startMicros());
         if (elapsedMicros > FRESHNESS_MICROS) {
           report.addViolation(Promise.P8, "answer over 2 s into an outage", List.of(outage, event));
         }

@@ -238,6 +238,7 @@ final class PendingCheck {
       }
     }
     if (undecidedCount == 0) {
+      engine.resolver.checkStoreReachable();
       result.complete(new CheckResult(versions, members));
     } else if (requestsInFlight == 0) {
       result.completeExceptionally(

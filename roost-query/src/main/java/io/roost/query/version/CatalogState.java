@@ -207,14 +207,7 @@ final class CatalogState {
    */
   synchronized @Nullable SegmentVersion resolveSegment(
       VersionConstraint constraint, Timestamp now) {
-    if (!isStoreReachable(now)) {
-      throw new RoostException(
-          ErrorCode.STORE_UNAVAILABLE,
-          "the store has answered no catalog poll in the last " + FRESHNESS_MILLIS + " ms",
-          RETRY_AFTER_MILLIS,
-          Map.of(),
-          null);
-    }
+    checkStoreReachable(now);
     String segment = constraint.segment();
     CatalogEntry latest = getLatestEntry(segment);
     if (constraint.isExact()) {
@@ -284,6 +277,17 @@ final class CatalogState {
       storeRegainedAt = now;
     }
     storeReachedAt = storeReachedAt.selectLater(sentAt);
+  }
+
+  void checkStoreReachable(Timestamp now) {
+    if (!isStoreReachable(now)) {
+      throw new RoostException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "the store has answered no catalog poll in the last " + FRESHNESS_MILLIS + " ms",
+          RETRY_AFTER_MILLIS,
+          Map.of(),
+          null);
+    }
   }
 
   Timestamp getConfirmedAt() {

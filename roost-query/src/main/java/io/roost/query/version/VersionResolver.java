@@ -119,6 +119,14 @@ public final class VersionResolver implements AutoCloseable {
     return state.hasSteadyStoreAccess(Timestamp.read(time));
   }
 
+  /**
+   * Throws {@code store_unavailable} if new requests are refused for an outage. An answer that has
+   * waited since its resolution must pass this test before it is sent.
+   */
+  public void checkStoreReachable() {
+    state.checkStoreReachable(Timestamp.read(time));
+  }
+
   public TimeSource getTimeSource() {
     return time;
   }

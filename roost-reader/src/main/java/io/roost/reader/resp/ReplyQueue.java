@@ -1,7 +1,9 @@
 package io.roost.reader.resp;
 
 import io.roost.protocol.RoostException;
+import io.roost.query.version.VersionResolver;
 import io.roost.reader.net.Connection;
+import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RequestMetrics.Operation;
 import java.util.ArrayDeque;
@@ -10,7 +12,10 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Writes replies in request order, although their requests run concurrently. */
+/**
+ * Writes replies in request order, although their requests run concurrently. An answer whose turn
+ * comes during a store outage is replaced by the refusal that a new request would get.
+ */
 final class ReplyQueue {
   private static final int ENTRY_BYTES = 8;
 
@@ -22,23 +27,29 @@ final class ReplyQueue {
     byte @Nullable [] bytes;
     final @Nullable Future<?> work;
 
-    Reply(byte @Nullable [] bytes, @Nullable Future<?> work) {
+    /** Whether the bytes state a fact about segments. */
+    boolean isAnswer;
+
+    Reply(byte @Nullable [] bytes, boolean isAnswer, @Nullable Future<?> work) {
       this.bytes = bytes;
+      this.isAnswer = isAnswer;
       this.work = work;
     }
   }
 
-  private static final Reply ZERO = new Reply(RespEncoding.encodeInteger(0), null);
-  private static final Reply ONE = new Reply(RespEncoding.encodeInteger(1), null);
+  private static final Reply ZERO = new Reply(RespEncoding.encodeInteger(0), true, null);
+  private static final Reply ONE = new Reply(RespEncoding.encodeInteger(1), true, null);
 
   private final Connection connection;
   private final RequestMetrics metrics;
+  private final VersionResolver resolver;
   private @Nullable ArrayDeque<Reply> queue;
   private int queuedBytes;
 
-  ReplyQueue(Connection connection, RequestMetrics metrics) {
+  ReplyQueue(Connection connection, ReaderServices services) {
     this.connection = connection;
-    this.metrics = metrics;
+    this.metrics = services.requestMetrics();
+    this.resolver = services.resolver();
   }
 
   int getSize() {
@@ -50,7 +61,7 @@ final class ReplyQueue {
   }
 
   void addReply(byte[] bytes) {
-    addEntry(new Reply(bytes, null));
+    addEntry(new Reply(bytes, false, null));
   }
 
   void addMember(boolean member) {
@@ -65,16 +76,16 @@ final class ReplyQueue {
   <T> void addPendingReply(
       Operation operation, CompletableFuture<T> work, Function<T, byte[]> encoder) {
     long startNanos = System.nanoTime();
-    var reply = new Reply(null, work);
+    var reply = new Reply(null, false, work);
     addEntry(reply);
     queuedBytes += PENDING_REPLY_BYTES;
     connection.whenComplete(
         work,
         result -> {
           metrics.recordLatency(operation, startNanos, 1);
-          completeReply(reply, encoder.apply(result));
+          completeReply(reply, encoder.apply(result), true);
         },
-        error -> completeReply(reply, recordError(error)));
+        error -> completeReply(reply, recordError(error), !error.getCode().isRetryable()));
   }
 
   void cancelAll() {
@@ -104,16 +115,29 @@ final class ReplyQueue {
     queuedBytes += reply.bytes == null ? 0 : reply.bytes.length;
   }
 
-  private void completeReply(Reply reply, byte[] bytes) {
+  private void completeReply(Reply reply, byte[] bytes, boolean isAnswer) {
     reply.bytes = bytes;
+    reply.isAnswer = isAnswer;
     queuedBytes += bytes.length - PENDING_REPLY_BYTES;
+    RoostException outage = findOutage();
     for (byte[] next; queue != null && (next = queue.getFirst().bytes) != null; ) {
-      connection.getOutput().writeBytes(next);
       queuedBytes -= next.length;
-      queue.removeFirst();
+      if (queue.removeFirst().isAnswer && outage != null) {
+        next = recordError(outage);
+      }
+      connection.getOutput().writeBytes(next);
       if (queue.isEmpty()) {
         queue = null;
       }
+    }
+  }
+
+  private @Nullable RoostException findOutage() {
+    try {
+      resolver.checkStoreReachable();
+      return null;
+    } catch (RoostException outage) {
+      return outage;
     }
   }
 }

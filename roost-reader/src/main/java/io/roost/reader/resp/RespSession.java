@@ -25,7 +25,7 @@ final class RespSession implements Session {
   RespSession(RespFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
     this.connection = connection;
-    this.replies = new ReplyQueue(connection, frontEnd.services.requestMetrics());
+    this.replies = new ReplyQueue(connection, frontEnd.services);
     this.connectionCommands = new ConnectionCommands(frontEnd.services.token());
   }
 

@@ -66,7 +66,10 @@ public final class ScanRunner {
               var query = new ScanQuery(expression, versions.toList());
               CompletableFuture<T> running = scan.apply(scans, query);
               var _ = result.whenComplete((_, _) -> running.cancel(false));
-              return running.thenApply(value -> new Result<>(versions, query, value));
+              return running.thenApply(value -> {
+                resolver.checkStoreReachable();
+                return new Result<>(versions, query, value);
+              });
             })
             .handle((value, failure) -> {
               permits.release(permitCount);
