@@ -12,7 +12,7 @@ against seed 1. The tables use `--seed 11 --data-seed 12`, 120 s of warm-up and 
 
 ## Policy and cached form
 
-`roost bench-cache --scale local --cache 210MiB --rivals`. The rivals are favoured: their reads take
+`roost bench-cache --scale local --cache 210MiB --baselines`. The rivals are favoured: their reads take
 no time and their directories are free.
 
 | Checks that miss | `send`, Roaring | `send`, Elias-Fano | `flat`, Roaring | `flat`, Elias-Fano |

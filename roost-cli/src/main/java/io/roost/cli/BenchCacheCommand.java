@@ -43,7 +43,7 @@ final class BenchCacheCommand implements Runnable {
   private int sampledReaderCount = 16;
 
   @Option(
-      names = {"--baselines", "--rivals"},
+      names = "--baselines",
       description = "Also simulate LRU and W-TinyLFU caches.")
   private boolean includesBaselines;
 

@@ -143,12 +143,26 @@ public final class CheckEngine {
     pendingBytes.addAndGet(-byteCount);
   }
 
-  /** Misses leave a quarter of the budget to checks that peers can answer from their caches. */
-  boolean admitsMiss(long reservedBytes) {
-    return pendingBytes.get() - reservedBytes < maxPendingBytes * 3 / 4;
+  /** Returns the reason why a check must not read {@code id} from the store now, or null. */
+  @Nullable RoostException findMissRefusal(
+      ResolvedVersions versions, int segmentIndex, int id, long reservedBytes) {
+    // Misses leave a quarter of the budget to checks that peers can answer from their caches.
+    if (pendingBytes.get() - reservedBytes >= maxPendingBytes * 3 / 4) {
+      return createOverloadError();
+    }
+    // Owners resume at different instants, and the clients' retries then delay their pings.
+    if (resolver.isRecoveringFromOutage()
+        && !peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id))) {
+      return new RoostException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "the reader that caches "
+              + versions.getVersion(segmentIndex).segment()
+              + " has not resumed after a store outage");
+    }
+    return null;
   }
 
-  RoostException createOverloadError() {
+  private RoostException createOverloadError() {
     return new RoostException(
         ErrorCode.OVERLOADED,
         "checks that wait for the store or a peer exhaust their budget of "

@@ -20,6 +20,11 @@ public interface PeerRouter {
   /** Returns the first responsive choice for {@code slot}, or null if that is this reader. */
   @Nullable Peer findPeer(int slot);
 
+  /** Returns whether this reader is assigned {@code slot}, as opposed to being a later choice. */
+  default boolean ownsSlot(int slot) {
+    return findPeer(slot) == null;
+  }
+
   /** Returns the number of readers that own slots. */
   default int getReaderCount() {
     return 1;

@@ -309,7 +309,7 @@ final class PendingCheck {
           engine.peerFailureCount.increment();
           if (error.getCode() == ErrorCode.OVERLOADED
               || (error.getCode() == ErrorCode.STORE_UNAVAILABLE
-                  && !engine.resolver.hasSteadyStoreAccess())) {
+                  && engine.resolver.isOutageSuspected())) {
             // Readers that all bypassed an owner which is busy, or which shares their outage,
             // would each fetch its data from the store.
             failure = error;
@@ -320,7 +320,7 @@ final class PendingCheck {
   }
 
   private void loadCell(int row, int segmentIndex) {
-    if (!needsLoad(row, segmentIndex) || !admitMiss()) {
+    if (!needsLoad(row, segmentIndex) || !admitMiss(row, segmentIndex)) {
       return;
     }
     awaitReply(
@@ -338,10 +338,13 @@ final class PendingCheck {
     for (int i = 0; i < lookup.rowCount; i++) {
       int row = lookup.rows[i];
       if (needsLoad(row, lookup.segmentIndex)) {
+        if (!admitMiss(row, lookup.segmentIndex)) {
+          return;
+        }
         idRowPairs[missCount++] = Integer.toUnsignedLong(ids[row]) * ids.length + row;
       }
     }
-    if (missCount == 0 || !admitMiss()) {
+    if (missCount == 0) {
       return;
     }
     Arrays.sort(idRowPairs, 0, missCount);
@@ -380,12 +383,13 @@ final class PendingCheck {
   }
 
   /** Returns whether a load may start, and otherwise records the refusal. */
-  private boolean admitMiss() {
-    boolean isAdmitted = engine.admitsMiss(reservedBytes);
-    if (!isAdmitted) {
-      failure = engine.createOverloadError();
+  private boolean admitMiss(int row, int segmentIndex) {
+    RoostException refusal =
+        engine.findMissRefusal(versions, segmentIndex, ids[row], reservedBytes);
+    if (refusal != null) {
+      failure = refusal;
     }
-    return isAdmitted;
+    return refusal == null;
   }
 
   private <T> void awaitReply(

@@ -43,7 +43,7 @@ final class CatalogState {
   static final long MAX_DEFERRAL_MILLIS = 1700;
 
   /** Readers notice the start or the end of an outage well within this time of each other. */
-  private static final long STEADY_ACCESS_MILLIS = 1000;
+  private static final long OUTAGE_SKEW_MILLIS = 1000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
   private static final int MAX_RECENT_ENTRY_COUNT = 4096;
@@ -265,10 +265,12 @@ final class CatalogState {
     return storeReachedAt.isYoungerThan(FRESHNESS_MILLIS, now);
   }
 
-  /** Returns false while an outage may be starting, and just after one has ended. */
-  boolean hasSteadyStoreAccess(Timestamp now) {
-    return storeReachedAt.isYoungerThan(STEADY_ACCESS_MILLIS, now)
-        && !storeRegainedAt.isYoungerThan(STEADY_ACCESS_MILLIS, now);
+  boolean isOutageSuspected(Timestamp now) {
+    return !storeReachedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now);
+  }
+
+  boolean isRecoveringFromOutage(Timestamp now) {
+    return storeRegainedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now);
   }
 
   private synchronized void recordStoreAccess(Timestamp sentAt) {

@@ -114,9 +114,14 @@ public final class VersionResolver implements AutoCloseable {
     return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
   }
 
-  /** Returns whether a peer that cannot reach the store is evidently alone in that. */
-  public boolean hasSteadyStoreAccess() {
-    return state.hasSteadyStoreAccess(Timestamp.read(time));
+  /** Returns whether no poll of the last second was answered, so an outage may be starting. */
+  public boolean isOutageSuspected() {
+    return state.isOutageSuspected(Timestamp.read(time));
+  }
+
+  /** Returns whether an outage ended within the last second, so peers may still be refusing. */
+  public boolean isRecoveringFromOutage() {
+    return state.isRecoveringFromOutage(Timestamp.read(time));
   }
 
   /**

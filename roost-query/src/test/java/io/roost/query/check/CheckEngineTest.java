@@ -61,7 +61,7 @@ class CheckEngineTest {
 
     @Override
     public boolean ownsSlot(int slot) {
-      return true;
+      return peerBySlot[slot] == null;
     }
 
     @Override
@@ -299,6 +299,28 @@ class CheckEngineTest {
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     assertThat(cache.getStatistics().missCount()).isZero();
     assertThat(checkIds("a OR b", 4)).containsExactly(true);
+  }
+
+  @Test
+  void doesNotBypassAnOwnerThatLostTheStoreAtTheSameTime() {
+    assignOwner("a", createFailingPeer(ErrorCode.STORE_UNAVAILABLE));
+    fixture.advanceMillis(1000);
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+    assertThat(cache.getStatistics().missCount()).isZero();
+  }
+
+  @Test
+  void readsOnlyItsOwnPartitionsForOneSecondAfterAnOutage() {
+    assignOwner("a", createFailingPeer(ErrorCode.READER_UNAVAILABLE));
+    fixture.advanceMillis(2000);
+    fixture.resolver.pollCatalog();
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", new int[100]));
+    assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(checkIds("b", 2)).containsExactly(true);
+
+    fixture.advanceMillis(1000);
+    assertThat(checkIds("a", 1)).containsExactly(true);
   }
 
   @Test
