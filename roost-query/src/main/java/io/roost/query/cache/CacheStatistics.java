@@ -4,6 +4,7 @@ package io.roost.query.cache;
 public record CacheStatistics(
     long hitCount,
     long missCount,
+    long backgroundLoadCount,
     long cachedBytes,
     long capacityBytes,
     long metadataBytes,

@@ -33,6 +33,7 @@ public final class SegmentCache {
   private final Object controllerLock = new Object();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
+  private final LongAdder backgroundLoadCount = new LongAdder();
   private final PageStore store;
   private final Executor cacheThread;
   private final CacheController controller;
@@ -141,11 +142,12 @@ public final class SegmentCache {
   /** Answers a probe that missed. The store read is shared, and no waiter can cancel it. */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
-    return loadInBackground(version, id);
+    return submit(() -> controller.answerMiss(version, id));
   }
 
   /** As {@link #load}, for a page that no check waits for, so it counts no miss. */
   public CompletableFuture<Boolean> loadInBackground(SegmentVersion version, int id) {
+    backgroundLoadCount.increment();
     return submit(() -> controller.answerMiss(version, id));
   }
 
@@ -237,6 +239,7 @@ public final class SegmentCache {
     return new CacheStatistics(
         hitCount.sum(),
         missCount.sum(),
+        backgroundLoadCount.sum(),
         queue.getCachedBytes(),
         store.getCapacityBytes(),
         index.getHeapBytes(),

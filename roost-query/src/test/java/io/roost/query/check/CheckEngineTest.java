@@ -265,10 +265,11 @@ class CheckEngineTest {
   void copiesAPeersSmallSegmentOnlyWhileItIsHot() {
     assignOwner("b", (_, _) -> CompletableFuture.completedFuture(new boolean[] {true}));
     assertThat(countPeerRequests(20)).as("at 50 checks/s").isEqualTo(1000);
-    assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(cache.getStatistics().backgroundLoadCount()).isZero();
 
     countPeerRequests(5);
-    assertThat(cache.getStatistics().missCount())
+    assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(cache.getStatistics().backgroundLoadCount())
         .as("background loads at 200 checks/s")
         .isPositive();
     cache.load(fixture.resolver.findLatestVersion("b"), 2).join();

@@ -25,27 +25,27 @@ class HotCopiesTest implements PeerRouter, CacheEnvironment {
 
   @Test
   void copiesALargeSegmentOnlyInThisReadersColocatedRanges() {
-    assertThat(countCacheProbes(100 << 20, FOREIGN_ID)).isZero();
-    assertThat(countCacheProbes(100 << 20, OWN_ID)).isPositive();
-    assertThat(countCacheProbes(100 << 20, FOREIGN_ID)).isZero();
+    assertThat(countBackgroundLoads(100 << 20, FOREIGN_ID)).isZero();
+    assertThat(countBackgroundLoads(100 << 20, OWN_ID)).isPositive();
+    assertThat(countBackgroundLoads(100 << 20, FOREIGN_ID)).isZero();
   }
 
   @Test
   void doesNotCopyRangesOfASegmentThatNoFleetColocates() {
-    assertThat(countCacheProbes(32 << 20, OWN_ID)).isZero();
+    assertThat(countBackgroundLoads(32 << 20, OWN_ID)).isZero();
   }
 
   /** Checks {@code id} 200 times a second for 5 s. */
-  private long countCacheProbes(int objectLength, int id) {
+  private long countBackgroundLoads(int objectLength, int id) {
     var object = new ObjectDescriptor(objectLength, objectLength - 1024, 512, 0, 1, 0, 39_999);
     var version = new SegmentVersion("opted-out", 1, 0, 0, object);
-    long initialMissCount = cache.getStatistics().missCount();
+    long initialLoadCount = cache.getStatistics().backgroundLoadCount();
     for (int i = 0; i < 1000; i++) {
       clock.advanceMillis(5);
       assertThat(copies.probeCopy(this, version, id)).isEqualTo(SegmentCache.NOT_CACHED);
       copies.recordPeerRequest(this, version, id);
     }
-    return cache.getStatistics().missCount() - initialMissCount;
+    return cache.getStatistics().backgroundLoadCount() - initialLoadCount;
   }
 
   @Override

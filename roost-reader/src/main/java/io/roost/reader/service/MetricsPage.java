@@ -34,6 +34,10 @@ final class MetricsPage {
     CacheStatistics cache = statistics.cache();
     addCounter("roost_cache_hits", "Probes answered from the cache", cache.hitCount());
     addCounter("roost_cache_misses", "Probes that waited for the store", cache.missCount());
+    addCounter(
+        "roost_cache_copy_loads",
+        "Background loads into copies of peers' hot segments",
+        cache.backgroundLoadCount());
     addCounter("roost_cache_evictions", "Pages evicted", cache.evictionCount());
     addCounter("roost_cache_prefetched_bytes", "Bytes prefetched", cache.prefetchedBytes());
     addGauge("roost_cache_used_bytes", "Cached data", cache.cachedBytes());
