@@ -87,7 +87,17 @@ recover will fetch their peers' data from a store that has just come back.
 could hide a loss. Cached bytes are now compared with their running peak, and the scenario starts with three outages
 during which no checks run, so nothing fails over. Those were followed by 0, 8 and 0 misses in 5 s, which failed a limit
 of zero. In a control run, six such outages were followed by no miss, and six pauses without an outage by 7, 0, 0, 0, 0
-and 0; filling the caches took 3,052. So the limit is 1% of the earlier misses.
+and 0; filling the caches took 3,052. So the limit became 1% of the earlier misses.
+
+**The first rule was right after all.** Both replacements were looser than it, and it had found a real fault. It is back,
+beside the rule on cached bytes, and the readers changed instead:
+
+| Change | Outages followed by misses |
+| --- | --- |
+| None | 9 of 9, with 2-1,000 |
+| Do not bypass an owner's `store_unavailable` around an outage that the reader shares | 0-278 misses in eight outages |
+| Tracing showed that no check waited for most of those: they were background fills of hot copies, which now have their own counter | 1 of 13 with 226, then 4 of 28 with 13-451 |
+| Logging every failover placed the rest 0.25-0.45 s after the end, with no GC pause: the clients' retries kept owners from answering pings for 50 ms. For 1 s after an outage a reader now loads only its own partitions. | 0 of 28; every reader answered within 316 ms |
 
 ## Lost and throttled responses
 
