@@ -20,23 +20,19 @@ final class ContainerEncoder implements ChunkSink {
   private static final int MIN_BULK_COPY_COUNT = 16;
 
   private final Output output;
-  private final boolean runsAllowed;
+  private final int minRunCardinality;
   private final long[] scratchWords = new long[Chunks.WORD_COUNT];
   private final char[] scratchValues = new char[Chunks.MAX_ARRAY_CARDINALITY];
   private int previousKey = -1;
 
   ContainerEncoder(Output output) {
-    this(output, true);
+    this(output, 0);
   }
 
-  private ContainerEncoder(Output output, boolean runsAllowed) {
+  /** Creates an encoder that uses no run container for fewer than {@code minRunCardinality} ids. */
+  ContainerEncoder(Output output, int minRunCardinality) {
     this.output = output;
-    this.runsAllowed = runsAllowed;
-  }
-
-  /** Returns an encoder that writes only array and bitmap containers. */
-  static ContainerEncoder withoutRuns(Output output) {
-    return new ContainerEncoder(output, false);
+    this.minRunCardinality = minRunCardinality;
   }
 
   /** Starts another sequence of ascending keys. */
@@ -86,7 +82,7 @@ final class ContainerEncoder implements ChunkSink {
   }
 
   private ContainerType chooseType(int cardinality, int runCount) {
-    return runsAllowed
+    return cardinality >= minRunCardinality
         ? ContainerType.chooseType(cardinality, runCount)
         : ContainerType.of(false, cardinality);
   }

@@ -3,13 +3,14 @@ package io.roost.bitmap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Streams a 32-bit portable Roaring bitmap. Not thread-safe.
  *
- * <p>The format's header lists every container's offset before the first container. Cardinalities
- * determine those offsets only for array and bitmap containers, so the output has no run
- * containers.
+ * <p>The format's header lists every container's offset before the first container. A cardinality
+ * determines the length of a run container only if the chunk is full, so no other chunk uses one.
  */
 public final class RoaringEncoder implements ChunkSink {
   private static final int BUFFER_LENGTH = 4 * Chunks.BITMAP_LENGTH;
@@ -18,7 +19,7 @@ public final class RoaringEncoder implements ChunkSink {
   private final int[] cardinalityByKey;
   private final ByteBuffer buffer = LittleEndian.allocateBuffer(BUFFER_LENGTH);
   private final ContainerEncoder containerEncoder =
-      ContainerEncoder.withoutRuns(this::reserveContainer);
+      new ContainerEncoder(this::reserveContainer, Chunks.MAX_CARDINALITY);
   private int nextKey;
 
   /**
@@ -75,26 +76,44 @@ public final class RoaringEncoder implements ChunkSink {
 
   private void writeHeader() throws IOException {
     int containerCount = 0;
+    var runFlags = new BitSet();
     for (int cardinality : cardinalityByKey) {
       if (cardinality < 0 || cardinality > Chunks.MAX_CARDINALITY) {
         throw new IllegalArgumentException(
             "cardinalityByKey holds " + cardinality + ", expected 0..65536");
       }
+      runFlags.set(containerCount, isFull(cardinality));
       containerCount += Integer.signum(cardinality);
     }
-    buffer.putInt(RoaringHeader.COOKIE_WITHOUT_RUNS).putInt(containerCount);
+    if (runFlags.isEmpty()) {
+      buffer.putInt(RoaringHeader.COOKIE_WITHOUT_RUNS).putInt(containerCount);
+    } else {
+      buffer.putInt(RoaringHeader.COOKIE_WITH_RUNS | (containerCount - 1) << 16);
+      buffer.put(Arrays.copyOf(runFlags.toByteArray(), Math.ceilDiv(containerCount, Byte.SIZE)));
+    }
     int offset = buffer.position() + containerCount * 2 * Integer.BYTES;
     for (int key = 0; key < Chunks.KEY_COUNT; key++) {
       if (cardinalityByKey[key] > 0) {
         reserveBytes(Integer.BYTES).putChar((char) key).putChar((char) (cardinalityByKey[key] - 1));
       }
     }
+    if (RoaringHeader.hasOffsets(!runFlags.isEmpty(), containerCount)) {
+      writeOffsets(offset);
+    }
+  }
+
+  private void writeOffsets(int firstOffset) throws IOException {
+    int offset = firstOffset;
     for (int cardinality : cardinalityByKey) {
       if (cardinality > 0) {
         reserveBytes(Integer.BYTES).putInt(offset);
-        offset += ContainerType.of(false, cardinality).getLength(cardinality, 0);
+        offset += ContainerType.of(isFull(cardinality), cardinality).getLength(cardinality, 1);
       }
     }
+  }
+
+  private static boolean isFull(int cardinality) {
+    return cardinality == Chunks.MAX_CARDINALITY;
   }
 
   private ByteBuffer reserveContainer(int key, ContainerType type, int cardinality, int length)

@@ -6,7 +6,7 @@ import java.util.BitSet;
 /** The validated header of a portable Roaring bitmap, as defined by RoaringFormatSpec. */
 final class RoaringHeader {
   static final int COOKIE_WITHOUT_RUNS = 12346;
-  private static final int COOKIE_WITH_RUNS = 12347;
+  static final int COOKIE_WITH_RUNS = 12347;
 
   /** With run flags, a header of fewer containers omits their offsets. */
   private static final int MIN_COUNT_WITH_OFFSETS = 4;
@@ -38,7 +38,7 @@ final class RoaringHeader {
     }
     BitSet runFlags = BitSet.valueOf(input.readBytes(hasRunFlags ? (count + 7) / 8 : 0));
     int[] entries = input.readInts(count);
-    int[] offsets = input.readInts(hasRunFlags && count < MIN_COUNT_WITH_OFFSETS ? 0 : count);
+    int[] offsets = input.readInts(hasOffsets(hasRunFlags, count) ? count : 0);
     var header = new RoaringHeader(runFlags, entries, offsets);
     for (int i = 1; i < count; i++) {
       if (header.getKey(i) <= header.getKey(i - 1)) {
@@ -47,6 +47,10 @@ final class RoaringHeader {
       }
     }
     return header;
+  }
+
+  static boolean hasOffsets(boolean hasRunFlags, int containerCount) {
+    return !hasRunFlags || containerCount >= MIN_COUNT_WITH_OFFSETS;
   }
 
   int getContainerCount() {

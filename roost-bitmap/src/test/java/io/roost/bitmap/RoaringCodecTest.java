@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,7 +17,9 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.Container;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RunContainer;
 
 class RoaringCodecTest {
   private final SplittableRandom random = TestSets.createRandom();
@@ -37,12 +40,21 @@ class RoaringCodecTest {
   }
 
   @RepeatedTest(10)
-  void exportsTheBytesThatRoaringWritesWithoutRuns() throws IOException {
-    for (RoaringBitmap set : generateSets()) {
+  void exportsTheBytesThatRoaringWritesWithRunsOnlyForFullChunks() throws IOException {
+    var sets = new ArrayList<>(generateSets());
+    for (long chunkCount = 1; chunkCount <= 10; chunkCount++) {
+      sets.add(RoaringBitmap.bitmapOfRange(chunkCount % 2, chunkCount << 16));
+    }
+    for (RoaringBitmap set : sets) {
       var output = new ByteArrayOutputStream();
       RoaringEncoder.encode(TestSets.convertToIdSet(set, random.nextBoolean()), output);
       set.removeRunCompression();
-      assertThat(output.toByteArray()).isEqualTo(TestSets.serializePortable(set));
+      var expected = new RoaringBitmap();
+      for (var chunk = set.getContainerPointer(); chunk.getContainer() != null; chunk.advance()) {
+        Container container = chunk.getContainer();
+        expected.append(chunk.key(), container.isFull() ? RunContainer.full() : container);
+      }
+      assertThat(output.toByteArray()).isEqualTo(TestSets.serializePortable(expected));
     }
   }
 
