@@ -120,6 +120,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   private void handleReply(Reply<V> reply) {
     tracked.recordVersions(reply);
     dispatcher.hedgeBudget.recordReply();
+    dispatcher.retryPacer.recordReply(System::nanoTime);
     complete(new QueryResult<>(tracked.expression, reply, valueMapper.apply(reply.getValue())));
     if (finishAttempt()) {
       cancelAttempts();

@@ -18,4 +18,26 @@ class RetryPacerTest {
 
     assertThat(pacer.reserveDelay(2 * INTERVAL_NANOS, MAX_DELAY_NANOS)).hasValue(0);
   }
+
+  @Test
+  void replyFreesOnePermitOfTheBacklog() {
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(0);
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(INTERVAL_NANOS);
+
+    pacer.recordReply(() -> 0);
+
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(INTERVAL_NANOS);
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).isEmpty();
+  }
+
+  @Test
+  void savesNoPermitsWithoutABacklog() {
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(0);
+    for (int i = 0; i < 100; i++) {
+      pacer.recordReply(() -> 0);
+    }
+
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(0);
+    assertThat(pacer.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(INTERVAL_NANOS);
+  }
 }
