@@ -74,6 +74,7 @@ is not built.
 | Fail a count over after 800 ms of silence instead of a check's 50 ms, and share identical parts (one commit) | Cold counts read 1.7-4.3 GB; repeated ones up to 7.9 GB and were never served from the cache alone | 0.99 GB; 0 from the third count |
 | Include stored page cardinalities when estimating what a small operand's exact keys save | `large EXCLUDING small` read all 16.8 MB of the test's object | Under 1% |
 | Read a members page in one pass if the operands total at most 1 MiB | One round trip per eightfold growth of the range | One GET per operand |
+| Build `publish --from-query` from whole chunks instead of single ids | 28.2 s for 4.3 billion ids, one run | 3.5-4.1 s, three runs |
 | Size the Java iterator's ranges for 512 KiB pages, with 24 in flight | 42 million ids/s | 219-343 million ids/s |
 
 ## Wrong guesses

@@ -23,8 +23,12 @@ publish outcome and every resolved version. After the faults stop, four collecti
 
 Seeds 0 to 99,999 passed at commit 3622b8e, in 536 s on 8 threads of a heavily loaded machine. They held 3,402,980
 acknowledged loads, 631,913 conflicts, 40,517 unknown outcomes, 477,244 crashes, 384,181 rebuilds by collectors,
-3,168,633 deletes of expired versions, 25,783 deletes of fenced uploads and 8,817,340 resolved queries. The simulation
-found no bug in the production code, so its value rests on the planted bugs below.
+3,168,633 deletes of expired versions, 25,783 deletes of fenced uploads and 8,817,340 resolved queries. That run
+found no bug in the production code.
+
+Adding a store on which `If-Match` creates a missing key then found three; see [catalog damage](catalog-damage.md). With
+their fixes, seeds 0 to 99,999 passed again at commit df78563, in 184 s on 8 cores, with 3,336,369 acknowledged loads,
+586,806 conflicts, 73,840 unknown outcomes, 512,154 crashes and 8,618,813 resolved queries.
 
 ## Planted bugs
 

@@ -60,17 +60,27 @@ public final class IdSetBuilder {
     ids.writeTo(asSink());
   }
 
+  /** Adds the chunk {@code key}, given as in {@link ChunkSink#writeWords}. */
+  public void addWords(int key, long[] words) {
+    updateChunk(key, chunk -> chunk.addWords(words));
+  }
+
+  /** Adds the chunk {@code key}, given as in {@link ChunkSink#writeValues}. */
+  public void addValues(int key, char[] values, int count) {
+    updateChunk(key, chunk -> chunk.addValues(values, 0, count));
+  }
+
   /** Returns a thread-safe sink that adds the chunks that it receives, in any key order. */
   public ChunkSink asSink() {
     return new ChunkSink() {
       @Override
       public void writeWords(int key, long[] words) {
-        updateChunk(key, chunk -> chunk.addWords(words));
+        addWords(key, words);
       }
 
       @Override
       public void writeValues(int key, char[] values, int count) {
-        updateChunk(key, chunk -> chunk.addValues(values, 0, count));
+        addValues(key, values, count);
       }
     };
   }

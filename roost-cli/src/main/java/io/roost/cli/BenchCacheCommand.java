@@ -42,9 +42,7 @@ final class BenchCacheCommand implements Runnable {
       description = "Readers whose Zipf checks stand for the fleet. Default: ${DEFAULT-VALUE}.")
   private int sampledReaderCount = 16;
 
-  @Option(
-      names = "--baselines",
-      description = "Also simulate LRU and W-TinyLFU caches.")
+  @Option(names = "--baselines", description = "Also simulate LRU and W-TinyLFU caches.")
   private boolean includesBaselines;
 
   @Option(

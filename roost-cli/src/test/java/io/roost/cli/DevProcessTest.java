@@ -55,6 +55,25 @@ class DevProcessTest {
   }
 
   @Test
+  void publishesAQueryResultWithItsSourceVersions() throws Exception {
+    startDev();
+    String script =
+        """
+        set -e -o pipefail
+        { seq 3 3 9000000; seq 4294000000 1000 4294967295; } >all.txt
+        seq 2 2 300000 >out.txt
+        roost publish all all.txt >/dev/null
+        roost publish out out.txt >/dev/null
+        roost publish audience --from-query 'all EXCLUDING out' >/dev/null
+        roost export audience | cmp - <(grep -vxFf out.txt all.txt)
+        roost history audience
+        """;
+    Result result = runScript(script);
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.output()).contains("source_versions=all@1 out@1");
+  }
+
+  @Test
   void servicesStopWithTheCommandAndTheDataDirectorySurvives() throws Exception {
     Process dev = startDev();
     assertThat(runScript("seq 5 | roost publish vip -").exitCode()).isZero();

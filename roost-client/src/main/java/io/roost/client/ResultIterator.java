@@ -7,7 +7,9 @@ import java.util.Deque;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * The ids of a query result in ascending order, all from the same segment versions. Not
@@ -42,9 +44,11 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
       waiter;
   private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
   private final long lastId;
+  private ResultPage currentPage;
   private PrimitiveIterator.OfLong pageIds;
   private long unrequestedId;
   private long keysPerPage;
+  private boolean hasReadId;
   private boolean closed;
 
   ResultIterator(
@@ -69,7 +73,24 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
     if (!hasNext()) {
       throw new NoSuchElementException("the result has no more ids");
     }
+    hasReadId = true;
     return pageIds.nextLong();
+  }
+
+  /**
+   * Passes the whole result to {@code action} in ascending pages, which is faster than iterating
+   * ids. Afterwards the iterator is at its end.
+   *
+   * @throws IllegalStateException if an id has already been read
+   */
+  public void forEachPage(Consumer<ResultPage> action) {
+    if (hasReadId) {
+      throw new IllegalStateException("forEachPage must be called before the first id is read");
+    }
+    while (hasNext()) {
+      pageIds = LongStream.empty().iterator();
+      action.accept(currentPage);
+    }
   }
 
   /** Cancels the requests in flight. Needed only if iteration stops before the end. */
@@ -91,6 +112,7 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
   }
 
   private void startPage(IdRange range, ResultPage page) {
+    currentPage = page;
     pageIds = page.iterator();
     boolean isComplete = page.getNextId() == ResultPage.NO_NEXT_ID;
     long keyCount = ((isComplete ? range.to() : page.getNextId()) >>> 16) - range.getFirstKey() + 1;

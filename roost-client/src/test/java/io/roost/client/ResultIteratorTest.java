@@ -46,6 +46,24 @@ class ResultIteratorTest {
   }
 
   @Test
+  void passesEveryChunkOnceAsPages() {
+    ResultIterator ids = createIterator(this::completePage);
+    var visitedKeys = IntStream.builder();
+    ids.forEachPage(page ->
+        page.forEachChunk(
+            (values, key) -> visitedKeys.add(key), (words, key) -> visitedKeys.add(-1)));
+    assertThat(visitedKeys.build().toArray()).isEqualTo(keys);
+    assertThat(ids.hasNext()).isFalse();
+  }
+
+  @Test
+  void refusesPagesAfterAnIdWasRead() {
+    ResultIterator ids = createIterator(this::completePage);
+    assertThat(ids.nextLong()).isZero();
+    assertThatThrownBy(() -> ids.forEachPage(page -> {})).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
   void failedPageIsNeverTheEnd() {
     var error = new RoostException(ErrorCode.VERSION_EXPIRED, "version 1 has expired");
     ResultIterator ids =

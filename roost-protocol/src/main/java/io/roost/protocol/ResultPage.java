@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Consecutive ids of a query result, in compact form. Immutable.
@@ -62,6 +63,26 @@ public final class ResultPage {
   /** Returns the ids in ascending order. */
   public PrimitiveIterator.OfLong iterator() {
     return new IdIterator(chunks);
+  }
+
+  /** Passes each chunk to the consumer for its form, with its key. */
+  public void forEachChunk(
+      ObjIntConsumer<char[]> valuesConsumer, ObjIntConsumer<long[]> wordsConsumer) {
+    for (ByteBuffer rest = getChunks(); rest.hasRemaining(); ) {
+      int offset = rest.position();
+      int key = rest.getChar();
+      int cardinality = rest.getChar() + 1;
+      if (cardinality > MAX_ARRAY_CARDINALITY) {
+        long[] words = new long[(MAX_CHUNK_LENGTH - CHUNK_HEADER_LENGTH) / Long.BYTES];
+        rest.asLongBuffer().get(words);
+        wordsConsumer.accept(words, key);
+      } else {
+        char[] values = new char[cardinality];
+        rest.asCharBuffer().get(values);
+        valuesConsumer.accept(values, key);
+      }
+      rest.position(offset + getChunkLength(cardinality));
+    }
   }
 
   private static int countIds(ByteBuffer chunks) {

@@ -71,7 +71,7 @@ public final class QueryLoad {
           client.iterateMembers(requireCurrentVersions(metadata, expression));
       change =
           new SegmentChange.Replace(
-              listener -> InputReader.readIterator(result.getValue(), listener));
+              listener -> InputReader.readResult(result.getValue(), listener));
       annotated =
           annotated.withNote(
               "source_versions",

@@ -3,7 +3,6 @@ package io.roost.writer.input;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSetBuilder;
-import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -32,15 +31,15 @@ final class IdCollector implements ChunkSink {
   }
 
   @Override
-  public void writeWords(int key, long[] words) throws IOException {
+  public void writeWords(int key, long[] words) {
     countRows(Chunks.countBits(words));
-    builder.asSink().writeWords(key, words);
+    builder.addWords(key, words);
   }
 
   @Override
-  public void writeValues(int key, char[] values, int count) throws IOException {
+  public void writeValues(int key, char[] values, int count) {
     countRows(count);
-    builder.asSink().writeValues(key, values, count);
+    builder.addValues(key, values, count);
   }
 
   private void countRows(int count) {

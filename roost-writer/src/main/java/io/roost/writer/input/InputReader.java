@@ -2,16 +2,14 @@ package io.roost.writer.input;
 
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.IdSetBuilder;
 import io.roost.bitmap.RoaringDecoder;
-import io.roost.protocol.Ids;
+import io.roost.client.ResultIterator;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -60,17 +58,13 @@ public final class InputReader {
     return collector.build();
   }
 
-  /** Collects the ids of {@code iterator}, such as a query's result. */
-  public static InputIds readIterator(PrimitiveIterator.OfLong iterator, ReadListener listener) {
+  /** Collects a query's result, of which no id has been read. */
+  public static InputIds readResult(ResultIterator result, ReadListener listener) {
     var collector = new IdCollector(listener);
-    int[] ids = new int[IdSetBuilder.BATCH_SIZE];
-    while (iterator.hasNext()) {
-      int count = 0;
-      while (count < ids.length && iterator.hasNext()) {
-        ids[count++] = Ids.checkId("id", iterator.nextLong());
-      }
-      collector.addIds(ids, count);
-    }
+    result.forEachPage(page ->
+        page.forEachChunk(
+            (values, key) -> collector.writeValues(key, values, values.length),
+            (words, key) -> collector.writeWords(key, words)));
     return collector.build();
   }
 
