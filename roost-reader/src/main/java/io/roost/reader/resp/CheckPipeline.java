@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.check.Checker;
 import io.roost.query.version.PreparedExpression;
@@ -11,6 +12,7 @@ import io.roost.reader.net.Connection;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RequestMetrics.Operation;
+import java.util.Arrays;
 
 /**
  * Collects the consecutive single-id checks of a pipeline and answers them together, so that their
@@ -28,12 +30,46 @@ final class CheckPipeline {
   private final int[] ids = new int[CAPACITY];
   private final byte[] results = new byte[CAPACITY];
   private final byte[] replyBytes = REPLY_TEMPLATE.repeat(CAPACITY).getBytes(UTF_8);
+  private final CheckCommand checkCommand = new CheckCommand();
   private int count;
 
   CheckPipeline(ReaderServices services, Checker checker) {
     this.engine = services.checks();
     this.metrics = services.requestMetrics();
     this.checker = checker;
+  }
+
+  /**
+   * Adds the checks that start at {@code start}, until the pipeline is full or another command
+   * follows, and returns the offset after them. {@code bytes} needs {@link
+   * CheckCommand#PADDING_BYTES} after {@code limit}.
+   */
+  int addChecks(byte[] bytes, int start, int limit, Connection connection, ReplyQueue replies) {
+    CheckCommand command = checkCommand;
+    PreparedExpression expression = null;
+    int keyOffset = 0;
+    int keyEnd = 0;
+    int position = start;
+    while (count < CAPACITY && position < limit && command.parse(bytes, position, limit)) {
+      int offset = command.getKeyOffset();
+      int end = offset + command.getKeyLength();
+      if (expression == null || !Arrays.equals(bytes, keyOffset, keyEnd, bytes, offset, end)) {
+        try {
+          expression = engine.prepare(bytes, offset, end - offset);
+        } catch (RoostException _) {
+          break; // The caller passes the command to addCheck, which reports the error.
+        }
+        keyOffset = offset;
+        keyEnd = end;
+      }
+      expressions[count] = expression;
+      ids[count++] = command.getId();
+      position = command.getEnd();
+    }
+    if (count == CAPACITY) {
+      answerChecks(connection, replies);
+    }
+    return position;
   }
 
   /** Adds a command of the form {@code NAME expression id}, or throws {@code invalid_argument}. */

@@ -26,8 +26,9 @@ public final class RespFrontEnd {
 
   /** Returns an array that starts with the readable bytes of {@code input}, until the next call. */
   byte[] copyInput(ByteBuf input) {
-    if (inputCopy.length < input.readableBytes()) {
-      inputCopy = new byte[2 * Integer.highestOneBit(input.readableBytes())];
+    int paddedLength = input.readableBytes() + CheckCommand.PADDING_BYTES;
+    if (inputCopy.length < paddedLength) {
+      inputCopy = new byte[2 * Integer.highestOneBit(paddedLength)];
     }
     input.getBytes(input.readerIndex(), inputCopy, 0, input.readableBytes());
     return inputCopy;

@@ -40,12 +40,19 @@ final class RespSession implements Session {
     int length = input.readableBytes();
     int position = 0;
     try {
-      while (command.parse(bytes, position, length) && executeCommand(command)) {
-        position = command.getEnd();
-        if (isBlocked() || !connection.isWritable()) {
+      do {
+        int checksEnd =
+            connectionCommands.isAuthenticated()
+                ? frontEnd.pipeline.addChecks(bytes, position, length, connection, replies)
+                : position;
+        if (checksEnd > position) {
+          position = checksEnd;
+        } else if (command.parse(bytes, position, length) && executeCommand(command)) {
+          position = command.getEnd();
+        } else {
           break;
         }
-      }
+      } while (position < length && !isBlocked() && connection.isWritable());
     } finally {
       input.skipBytes(position);
       frontEnd.pipeline.answerChecks(connection, replies);

@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +17,7 @@ class RespCommandFuzzTest {
   @MethodSource("listSeeds")
   @FuzzTest(maxDuration = "1m")
   void parsesOrRefuses(byte[] input) {
+    CheckCommandTest.compareParsers(Arrays.copyOf(input, input.length + CheckCommand.PADDING_BYTES), input.length);
     var command = new RespCommand();
     try {
       if (!command.parse(input, 0, input.length)) {
@@ -37,6 +39,7 @@ class RespCommandFuzzTest {
     return Stream.of(
             "*3\r\n$6\r\nGETBIT\r\n$1\r\na\r\n$12\r\n004294967295\r\n",
             "\r\n*1\r\n$0\r\n\r\n",
+            "*3\r\n$9\r\nSISMEMBER\r\n$1\r\na\r\n$10\r\n4294967295\r\n",
             "*-1\r\n",
             "*1\r\n$2147483648\r\n")
         .map(text -> text.getBytes(UTF_8));
