@@ -36,7 +36,7 @@ reader_jvm_options=(
   -XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000
   '-XX:CompileCommand=dontinline,software.amazon.*::*' '-XX:CompileCommand=dontinline,org.apache.hc.*::*'
   '-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture*::*'
-  '-XX:CompileCommand=dontinline,io.roost.reader.net.Connection::processInput'
+  '-XX:CompileCommand=dontinline,io.roost.reader.net.Connection::decodeInput'
   '-XX:CompileCommand=dontinline,io.roost.query.check.PendingCheck::*'
   '-XX:CompileCommand=dontinline,io.roost.query.check.CheckEngine::runReserved'
   '-XX:CompileCommand=dontinline,io.roost.query.check.ExpressionCache::parseExpression'

@@ -80,6 +80,20 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void answersRequestThatArrivesWithEndOfInput() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      HostPort address = fleet.startReader().getAddress();
+      for (int index = 0; index < 100; index++) {
+        try (var socket = new TextSocket(address)) {
+          socket.sendText("PING\r\n");
+          socket.shutdownOutput();
+          assertThat(socket.readRemainingLines()).isEqualTo("+PONG");
+        }
+      }
+    }
+  }
+
+  @Test
   void refusesConnectionOverLimitWithRetryHint() throws Exception {
     EventLoopGroup eventLoops = Transports.createEventLoopGroup("test", 1);
     try (var listener =

@@ -39,6 +39,10 @@ final class TextSocket implements AutoCloseable {
     return readLine();
   }
 
+  void shutdownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   String readLine() throws IOException {
     return input.readLine();
   }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.roost.protocol.ErrorCode;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * an event is charged to its event loop's {@link BufferBudget}. Every event ends in {@link
  * #processInput}, which decodes what it can, flushes once, and stops reading from the socket while
  * undecoded requests wait. A client that sends faster than it is served therefore queues in TCP.
+ * After a read, {@link FlushBatch} may delay that until the end of the event loop's round.
  * Only {@link #execute} may be called off the event loop.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
@@ -38,6 +40,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final BufferBudget budget;
   private final BacklogShedder shedder;
+  private final FlushBatch flushBatch;
   private final Session.Factory sessionFactory;
 
   private @Nullable RoostException refusal;
@@ -56,11 +59,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       SocketChannel channel,
       BufferBudget budget,
       BacklogShedder shedder,
+      FlushBatch flushBatch,
       Session.Factory sessionFactory,
       @Nullable RoostException refusal) {
     this.channel = channel;
     this.budget = budget;
     this.shedder = shedder;
+    this.flushBatch = flushBatch;
     this.sessionFactory = sessionFactory;
     this.refusal = refusal;
   }
@@ -187,8 +192,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         received.release();
       }
     }
+    decodeInput();
+    if (input == null && output != null && output.writerIndex() <= FlushBatch.MAX_REPLY_BYTES) {
+      flushBatch.addConnection(this);
+    } else {
+      finishEvent();
+    }
+  }
 
-    processInput();
+  /** The end of input can arrive with the last request, whose reply is then not yet sent. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      resumeProcessing();
+      var _ = channel.close();
+    }
   }
 
   @Override
@@ -237,20 +255,33 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         .eventLoop()
         .execute(() -> {
           isProcessingScheduled = false;
-          try {
-            processInput();
-          } catch (RuntimeException | OutOfMemoryError failure) {
-            handleFailure(failure);
-          }
+          resumeProcessing();
         });
   }
 
+  /** Runs {@link #processInput} outside this connection's events. */
+  void resumeProcessing() {
+    try {
+      processInput();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      handleFailure(failure);
+    }
+  }
+
   private void processInput() {
+    decodeInput();
+    finishEvent();
+  }
+
+  private void decodeInput() {
     if (input != null && input.isReadable() && isWritable()) {
       decode(input);
     }
-    boolean wasOutputFull = !isWritable();
     retainUndecodedInput();
+  }
+
+  private void finishEvent() {
+    boolean wasOutputFull = !isWritable();
     writeOutput();
     boolean madeProgress = hasWritten;
     if (hasWritten) {

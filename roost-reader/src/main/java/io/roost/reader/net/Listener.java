@@ -49,7 +49,7 @@ public final class Listener implements AutoCloseable {
       int maxConnections, long bufferBytesPerEventLoop, @Nullable SslContext tlsContext) {}
 
   private record EventLoopState(
-      BufferBudget budget, BacklogShedder shedder, Session.Factory sessions) {}
+      BufferBudget budget, BacklogShedder shedder, FlushBatch flushBatch, Session.Factory sessions) {}
 
   private final Settings settings;
   private final EventLoopGroup eventLoops;
@@ -74,6 +74,7 @@ public final class Listener implements AutoCloseable {
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_ROUND))
             .option(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BUFFER_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 createReadAllocator(settings).maxMessagesPerRead(1))
@@ -107,7 +108,7 @@ public final class Listener implements AutoCloseable {
       eventLoopStates.put(
           eventLoop,
           new EventLoopState(
-              budget, new BacklogShedder(eventLoop, System::nanoTime), sessionFactories.get()));
+              budget, new BacklogShedder(eventLoop, System::nanoTime), new FlushBatch(eventLoop), sessionFactories.get()));
     }
     serverChannel.config().setAutoRead(true);
   }
@@ -157,7 +158,7 @@ public final class Listener implements AutoCloseable {
                 null);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
     var connection =
-        new Connection(channel, state.budget(), state.shedder(), state.sessions(), refusal);
+        new Connection(channel, state.budget(), state.shedder(), state.flushBatch(), state.sessions(), refusal);
     channel.pipeline().addLast(connection);
     if (refusal != null) {
       connection.closeAfter(REFUSED_CONNECTION_MILLIS);
