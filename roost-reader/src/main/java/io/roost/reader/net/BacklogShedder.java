@@ -13,19 +13,27 @@ import org.jspecify.annotations.Nullable;
  * Bounds the time that one event loop spends on one round over its readable sockets.
  *
  * <p>Refusing a cache hit costs about as much as answering it, so a backlog of hits cannot be shed
- * request by request. Instead, once a round has taken too long, each further connection with a deep
- * backlog is refused whole. Connections with few requests waiting are always served. Only the event
+ * request by request. Instead, once a round has taken too long, connections with a deep backlog are
+ * refused whole, with a probability that rises as the round goes on. Refusing all of them at once
+ * would leave too few to keep the event loop busy (journal/reader-memory.md). Connections with few requests waiting are always served. Only the event
  * loop uses an instance.
  */
 final class BacklogShedder {
   private static final int DEEP_BACKLOG_BYTES = 8 << 10;
-  private static final long MAX_ROUND_MILLIS = 100;
+
+  /** Between these durations of a round, the probability of a refusal rises from 0 to 1. */
+  private static final long TARGET_ROUND_MILLIS = 100;
+
+  private static final long MAX_ROUND_MILLIS = 800;
 
   /** A round with fewer deep backlogs is slow because the process was paused, not overloaded. */
   private static final int MIN_DEEP_BACKLOG_COUNT = 128;
 
-  /** Long and spread out, so that accepting the refused connections again takes little CPU. */
-  private static final int MIN_RETRY_AFTER_MILLIS = 2500;
+  /**
+   * A hint is the larger of two draws. Most are long, so that accepting the connections again takes
+   * little CPU, and a few are short, so that the event loop does not run out of requests.
+   */
+  private static final int MIN_RETRY_AFTER_MILLIS = 500;
 
   private static final int MAX_RETRY_AFTER_MILLIS = 5000;
 
@@ -49,17 +57,20 @@ final class BacklogShedder {
       // An event loop runs tasks between rounds.
       eventLoop.execute(() -> deepBacklogCount = 0);
     }
-    if (deepBacklogCount <= MIN_DEEP_BACKLOG_COUNT
-        || TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - roundStartNanos)
-            < MAX_ROUND_MILLIS) {
+    if (deepBacklogCount <= MIN_DEEP_BACKLOG_COUNT) {
       return null;
     }
-    int retryAfterMillis =
-        ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS);
+    long roundMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - roundStartNanos);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    if (roundMillis <= random.nextLong(TARGET_ROUND_MILLIS, MAX_ROUND_MILLIS)) {
+      return null;
+    }
     return new RoostException(
         ErrorCode.OVERLOADED,
-        "Requests have waited over " + MAX_ROUND_MILLIS + " ms for a saturated reader",
-        retryAfterMillis,
+        "Requests have waited over " + TARGET_ROUND_MILLIS + " ms for a saturated reader",
+        Math.max(
+            random.nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS),
+            random.nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS)),
         Map.of(),
         null);
   }
