@@ -71,7 +71,8 @@ public final class ReaderServer implements AutoCloseable {
       closeActions.push(listener::close);
       services = startServices(settings, stores, eventLoops, listener);
       httpApi = new HttpApi(services);
-      listener.startAccepting(() -> new ProtocolSelector(services, httpApi));
+      listener.startAccepting(
+          () -> new ProtocolSelector(services, httpApi), services.checks()::reportSaturation);
     } catch (RuntimeException failure) {
       close();
       throw failure;

@@ -101,7 +101,7 @@ class ConnectionLimitsTest {
             new HostPort("127.0.0.1", 0).toSocketAddress(),
             eventLoops,
             new Listener.Settings(1, 1 << 20, null))) {
-      listener.startAccepting(() -> (connection, _) -> new EchoSession(connection));
+      listener.startAccepting(() -> (connection, _) -> new EchoSession(connection), () -> {});
       var address = new HostPort("127.0.0.1", listener.getPort());
       try (var first = new TextSocket(address);
           var second = new TextSocket(address)) {

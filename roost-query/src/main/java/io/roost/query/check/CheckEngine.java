@@ -32,6 +32,11 @@ public final class CheckEngine {
 
   private static final int RESOLUTION_BYTES_PER_SEGMENT = 300;
 
+  /** About 60 misses, so that the cache of a saturated reader still adapts. */
+  private static final long SATURATED_MISS_BUDGET_BYTES = 64 << 10;
+
+  private static final long SATURATION_NANOS = 1_000_000_000;
+
   final VersionResolver resolver;
   final SegmentCache cache;
   final HotCopies hotCopies;
@@ -46,6 +51,7 @@ public final class CheckEngine {
   private final ExpressionCache expressions;
   private final long maxPendingBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
+  private volatile long saturationEndNanos;
 
   /**
    * Creates an engine.
@@ -61,6 +67,7 @@ public final class CheckEngine {
     this.peers = peers;
     this.expressions = new ExpressionCache(heapBytes / 2);
     this.maxPendingBytes = heapBytes / 2;
+    this.saturationEndNanos = resolver.getTimeSource().nanoTime();
   }
 
   /** Returns the expression with the given UTF-8 bytes, or throws {@code invalid_argument}. */
@@ -101,6 +108,14 @@ public final class CheckEngine {
       PreparedExpression prepared, RequestedVersions requested, int id) {
     return resolveVersions(prepared, requested, 1)
         .thenCompose(versions -> explainVersions(prepared.getExpression(), versions, id));
+  }
+
+  /**
+   * Reports that the reader has just refused cache hits for lack of CPU time. For the next second
+   * most misses are refused, because one costs as much as hundreds of hits.
+   */
+  public void reportSaturation() {
+    saturationEndNanos = resolver.getTimeSource().nanoTime() + SATURATION_NANOS;
   }
 
   public CheckStatistics getStatistics() {
@@ -149,6 +164,10 @@ public final class CheckEngine {
     // Misses leave a quarter of the budget to checks that peers can answer from their caches.
     if (pendingBytes.get() - reservedBytes >= maxPendingBytes * 3 / 4) {
       return createOverloadError();
+    }
+    if (pendingBytes.get() - reservedBytes >= SATURATED_MISS_BUDGET_BYTES
+        && resolver.getTimeSource().nanoTime() - saturationEndNanos < 0) {
+      return new RoostException(ErrorCode.OVERLOADED, "a saturated reader limits cache misses");
     }
     // Owners resume at different instants, and the clients' retries then delay their pings.
     if (resolver.isRecoveringFromOutage()

@@ -251,6 +251,19 @@ class CheckEngineTest {
   }
 
   @Test
+  void admitsFewMissesForOneSecondAfterSaturation() {
+    storeAvailability = new CompletableFuture<>();
+    engine.reportSaturation();
+    assertThat(engine.check(engine.prepare("a"), 1)).isNotDone();
+    for (int i = 0; i < 100; i++) {
+      var _ = engine.check(engine.prepare("a"), 1);
+    }
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
+    fixture.advanceMillis(1000);
+    assertThat(engine.check(engine.prepare("a"), 1)).isNotDone();
+  }
+
+  @Test
   void shedsMissesBeforeChecksThatAPeerCanAnswer() {
     storeAvailability = new CompletableFuture<>();
     for (int i = 0; i < 20_000; i++) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Refusing a cache hit costs about as much as answering it, so a backlog of hits cannot be shed
  * request by request. Instead, once a round has taken too long, connections with a deep backlog are
  * refused whole, with a probability that rises as the round goes on. Refusing all of them at once
- * would leave too few to keep the event loop busy (journal/reader-memory.md). Connections with few requests waiting are always served. Only the event
- * loop uses an instance.
+ * would leave too few to keep the event loop busy (journal/reader-memory.md). Connections with few
+ * requests waiting are always served. Only the event loop uses an instance.
  */
 final class BacklogShedder {
   private static final int DEEP_BACKLOG_BYTES = 8 << 10;
@@ -39,12 +39,14 @@ final class BacklogShedder {
 
   private final Executor eventLoop;
   private final LongSupplier nanoClock;
+  private final Runnable onRefusal;
   private int deepBacklogCount;
   private long roundStartNanos;
 
-  BacklogShedder(Executor eventLoop, LongSupplier nanoClock) {
+  BacklogShedder(Executor eventLoop, LongSupplier nanoClock, Runnable onRefusal) {
     this.eventLoop = eventLoop;
     this.nanoClock = nanoClock;
+    this.onRefusal = onRefusal;
   }
 
   /** Returns the refusal for a connection that has just read {@code byteCount} bytes, or null. */
@@ -65,12 +67,11 @@ final class BacklogShedder {
     if (roundMillis <= random.nextLong(TARGET_ROUND_MILLIS, MAX_ROUND_MILLIS)) {
       return null;
     }
+    onRefusal.run();
     return new RoostException(
         ErrorCode.OVERLOADED,
         "Requests have waited over " + TARGET_ROUND_MILLIS + " ms for a saturated reader",
-        Math.max(
-            random.nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS),
-            random.nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS)),
+        random.ints(2, MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS).max().orElseThrow(),
         Map.of(),
         null);
   }

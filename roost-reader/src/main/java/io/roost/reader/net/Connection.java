@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * an event is charged to its event loop's {@link BufferBudget}. Every event ends in {@link
  * #processInput}, which decodes what it can, flushes once, and stops reading from the socket while
  * undecoded requests wait. A client that sends faster than it is served therefore queues in TCP.
- * After a read, {@link FlushBatch} may delay that until the end of the event loop's round.
- * Only {@link #execute} may be called off the event loop.
+ * After a read, {@link FlushBatch} may delay that until the end of the event loop's round. Only
+ * {@link #execute} may be called off the event loop.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   /** Decoding pauses while more than this many reply bytes are unsent. */

@@ -49,7 +49,10 @@ public final class Listener implements AutoCloseable {
       int maxConnections, long bufferBytesPerEventLoop, @Nullable SslContext tlsContext) {}
 
   private record EventLoopState(
-      BufferBudget budget, BacklogShedder shedder, FlushBatch flushBatch, Session.Factory sessions) {}
+      BufferBudget budget,
+      BacklogShedder shedder,
+      FlushBatch flushBatch,
+      Session.Factory sessions) {}
 
   private final Settings settings;
   private final EventLoopGroup eventLoops;
@@ -101,14 +104,21 @@ public final class Listener implements AutoCloseable {
     serverChannel = binding.channel();
   }
 
-  /** Starts serving, with one result of {@code sessionFactories} for each event loop. */
-  public void startAccepting(Supplier<Session.Factory> sessionFactories) {
+  /**
+   * Starts serving, with one result of {@code sessionFactories} for each event loop.
+   *
+   * @param onSaturation runs on an event loop whenever it sheds a connection's backlog
+   */
+  public void startAccepting(Supplier<Session.Factory> sessionFactories, Runnable onSaturation) {
     for (EventExecutor eventLoop : eventLoops) {
       var budget = new BufferBudget(settings.bufferBytesPerEventLoop());
       eventLoopStates.put(
           eventLoop,
           new EventLoopState(
-              budget, new BacklogShedder(eventLoop, System::nanoTime), new FlushBatch(eventLoop), sessionFactories.get()));
+              budget,
+              new BacklogShedder(eventLoop, System::nanoTime, onSaturation),
+              new FlushBatch(eventLoop),
+              sessionFactories.get()));
     }
     serverChannel.config().setAutoRead(true);
   }
@@ -158,7 +168,13 @@ public final class Listener implements AutoCloseable {
                 null);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
     var connection =
-        new Connection(channel, state.budget(), state.shedder(), state.flushBatch(), state.sessions(), refusal);
+        new Connection(
+            channel,
+            state.budget(),
+            state.shedder(),
+            state.flushBatch(),
+            state.sessions(),
+            refusal);
     channel.pipeline().addLast(connection);
     if (refusal != null) {
       connection.closeAfter(REFUSED_CONNECTION_MILLIS);

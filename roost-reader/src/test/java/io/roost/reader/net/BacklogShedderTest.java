@@ -12,7 +12,9 @@ class BacklogShedderTest {
 
   private final List<Runnable> eventLoopTasks = new ArrayList<>();
   private long nowNanos;
-  private final BacklogShedder shedder = new BacklogShedder(eventLoopTasks::add, () -> nowNanos);
+  private int refusalCount;
+  private final BacklogShedder shedder =
+      new BacklogShedder(eventLoopTasks::add, () -> nowNanos, () -> refusalCount++);
 
   @Test
   void refusesOnlyDeepBacklogsUntilLongRoundEnds() {
@@ -24,6 +26,16 @@ class BacklogShedderTest {
     assertThat(shedder.checkRead(100)).isNull();
     eventLoopTasks.forEach(Runnable::run);
     assertThat(shedder.checkRead(FULL_READ_BYTES)).isNull();
+  }
+
+  @Test
+  void refusesOnlyPartOfModeratelyLongRound() {
+    assertThat(shedder.checkRead(FULL_READ_BYTES)).isNull();
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(450);
+    for (int index = 0; index < 10_000; index++) {
+      var _ = shedder.checkRead(FULL_READ_BYTES);
+    }
+    assertThat(refusalCount).isBetween(4000, 6000);
   }
 
   @Test

@@ -38,7 +38,8 @@ class CheckCommandTest {
     List<String> ids =
         IntStream.rangeClosed(1, 10).mapToObj(length -> "4294967295".substring(0, length)).toList();
     return Stream.of("GETBIT", "getbit", "SisMember")
-        .flatMap(name -> Stream.of("7", "a AND b1234").map(key -> encodeField(name) + encodeField(key)))
+        .flatMap(
+            name -> Stream.of("7", "a AND b1234").map(key -> encodeField(name) + encodeField(key)))
         .flatMap(fields -> ids.stream().map(id -> "*3\r\n" + fields + encodeField(id)));
   }
 

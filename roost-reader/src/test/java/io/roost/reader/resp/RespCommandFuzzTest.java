@@ -17,7 +17,8 @@ class RespCommandFuzzTest {
   @MethodSource("listSeeds")
   @FuzzTest(maxDuration = "1m")
   void parsesOrRefuses(byte[] input) {
-    CheckCommandTest.compareParsers(Arrays.copyOf(input, input.length + CheckCommand.PADDING_BYTES), input.length);
+    CheckCommandTest.compareParsers(
+        Arrays.copyOf(input, input.length + CheckCommand.PADDING_BYTES), input.length);
     var command = new RespCommand();
     try {
       if (!command.parse(input, 0, input.length)) {
