@@ -28,6 +28,8 @@ reader_jvm_options=(
   "-Xms${heap_mib}m" "-Xmx${heap_mib}m"
   # A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/check-latency.md.
   -XX:+UseShenandoahGC -XX:ConcGCThreads=1 -XX:ParallelGCThreads=1
+  # The collector's control thread otherwise wakes up to 1,000 times a second.
+  -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10
   # Store reads need little CPU time, and each idle carrier thread is woken to look for work.
   "-Djdk.virtualThreadScheduler.parallelism=$((2 + memory_limit_mib / 1024))"
   -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC

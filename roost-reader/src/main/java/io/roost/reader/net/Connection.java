@@ -193,7 +193,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     decodeInput();
-    if (input == null && output != null && output.writerIndex() <= FlushBatch.MAX_REPLY_BYTES) {
+    if (input == null
+        && !hasWritten
+        && (output == null || output.writerIndex() <= FlushBatch.MAX_REPLY_BYTES)) {
       flushBatch.addConnection(this);
     } else {
       finishEvent();
@@ -236,7 +238,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     handleFailure(failure);
   }
 
-  private void handleFailure(Throwable failure) {
+  /** Closes the connection without sending further replies. */
+  public void handleFailure(Throwable failure) {
     if (failure instanceof IOException || failure instanceof DecoderException) {
       LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), failure);
     } else if (!isClosing) {
@@ -281,6 +284,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void finishEvent() {
+    if (session != null) {
+      session.writeDeferredReplies();
+    }
     boolean wasOutputFull = !isWritable();
     writeOutput();
     boolean madeProgress = hasWritten;

@@ -5,9 +5,9 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * Sends the short replies of one event loop's round together. A client thread that waits for
- * several of them is then woken once, and waking it costs the sender more than decoding a pipeline
- * does. See journal/resp-throughput.md. Only the event loop uses an instance.
+ * Delays the short replies of one event loop's round until several connections have been read, so
+ * that the memory accesses of their checks overlap. See journal/resp-throughput.md. Only the event
+ * loop uses an instance.
  */
 final class FlushBatch {
   /** Bounds the delay of a reply, and with the next limit the bytes that no budget covers. */

@@ -19,6 +19,9 @@ public interface Session {
    */
   void decode(ByteBuf input);
 
+  /** Answers what {@link #decode} has held back to answer with other connections' requests. */
+  default void writeDeferredReplies() {}
+
   /** Returns whether decoding must wait for a request in flight. */
   boolean isBlocked();
 

@@ -15,8 +15,8 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import java.util.Arrays;
 
 /**
- * Collects the consecutive single-id checks of a pipeline and answers them together, so that their
- * DRAM accesses overlap. Hits allocate nothing. One event loop owns an instance.
+ * Collects the single-id checks of pipelines, from any connections of one event loop, and answers
+ * them together, so that their DRAM accesses overlap. Hits allocate nothing.
  */
 final class CheckPipeline {
   private static final int CAPACITY = 256;
@@ -33,6 +33,11 @@ final class CheckPipeline {
   private final CheckCommand checkCommand = new CheckCommand();
   private int count;
 
+  // A run is the consecutive checks of one connection.
+  private final ReplyQueue[] runReplies = new ReplyQueue[CAPACITY];
+  private final int[] runEnds = new int[CAPACITY];
+  private int runCount;
+
   CheckPipeline(ReaderServices services, Checker checker) {
     this.engine = services.checks();
     this.metrics = services.requestMetrics();
@@ -44,7 +49,7 @@ final class CheckPipeline {
    * follows, and returns the offset after them. {@code bytes} needs {@link
    * CheckCommand#PADDING_BYTES} after {@code limit}.
    */
-  int addChecks(byte[] bytes, int start, int limit, Connection connection, ReplyQueue replies) {
+  int addChecks(byte[] bytes, int start, int limit, ReplyQueue replies) {
     CheckCommand command = checkCommand;
     PreparedExpression expression = null;
     int keyOffset = 0;
@@ -62,37 +67,64 @@ final class CheckPipeline {
         keyOffset = offset;
         keyEnd = end;
       }
-      expressions[count] = expression;
-      ids[count++] = command.getId();
+      appendCheck(expression, command.getId(), replies);
       position = command.getEnd();
     }
     if (count == CAPACITY) {
-      answerChecks(connection, replies);
+      answerChecks();
     }
     return position;
   }
 
   /** Adds a command of the form {@code NAME expression id}, or throws {@code invalid_argument}. */
-  void addCheck(RespCommand command, Connection connection, ReplyQueue replies) {
-    expressions[count] =
-        engine.prepare(command.getBytes(), command.getOffset(1), command.getLength(1));
-    ids[count] = parseId(command, 2);
-    if (++count == CAPACITY) {
-      answerChecks(connection, replies);
+  void addCheck(RespCommand command, ReplyQueue replies) {
+    appendCheck(
+        engine.prepare(command.getBytes(), command.getOffset(1), command.getLength(1)),
+        parseId(command, 2),
+        replies);
+    if (count == CAPACITY) {
+      answerChecks();
     }
   }
 
+  private void appendCheck(PreparedExpression expression, int id, ReplyQueue replies) {
+    if (runCount == 0 || !replies.equals(runReplies[runCount - 1])) {
+      runReplies[runCount++] = replies;
+    }
+    expressions[count] = expression;
+    ids[count++] = id;
+    runEnds[runCount - 1] = count;
+  }
+
   /** Answers the checks added so far. Call it before any other reply is added. */
-  void answerChecks(Connection connection, ReplyQueue replies) {
-    int checkCount = count;
-    if (checkCount == 0) {
+  void answerChecks() {
+    if (count == 0) {
       return;
     }
-    count = 0;
-    long startNanos = System.nanoTime();
-    checker.checkAll(expressions, ids, checkCount, results);
-    int hitCount = replies.getSize() == 0 ? writeLeadingHits(connection, checkCount) : 0;
-    for (int index = hitCount; index < checkCount; index++) {
+    try {
+      long startNanos = System.nanoTime();
+      checker.checkAll(expressions, ids, count, results);
+      int hitCount = 0;
+      for (int run = 0; run < runCount; run++) {
+        hitCount += answerRun(runReplies[run], run == 0 ? 0 : runEnds[run - 1], runEnds[run]);
+      }
+      metrics.recordLatency(Operation.CHECK, startNanos, hitCount);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // A client that lacks one reply would match all later ones to the wrong commands.
+      for (int run = 0; run < runCount; run++) {
+        runReplies[run].getConnection().handleFailure(failure);
+      }
+    } finally {
+      count = 0;
+      runCount = 0;
+    }
+  }
+
+  /** Returns the number of hits. */
+  private int answerRun(ReplyQueue replies, int start, int end) {
+    int hitCount =
+        replies.getSize() == 0 ? writeLeadingHits(replies.getConnection(), start, end) : 0;
+    for (int index = start + hitCount; index < end; index++) {
       if (results[index] == Expression.UNKNOWN) {
         replies.addPendingReply(
             Operation.CHECK,
@@ -103,18 +135,18 @@ final class CheckPipeline {
         hitCount++;
       }
     }
-    metrics.recordLatency(Operation.CHECK, startNanos, hitCount);
+    return hitCount;
   }
 
-  private int writeLeadingHits(Connection connection, int checkCount) {
-    int index = 0;
-    for (; index < checkCount && results[index] != Expression.UNKNOWN; index++) {
-      replyBytes[REPLY_TEMPLATE.length() * index + 1] = (byte) ('0' + results[index]);
+  private int writeLeadingHits(Connection connection, int start, int end) {
+    int hitCount = 0;
+    for (; start + hitCount < end && results[start + hitCount] != Expression.UNKNOWN; hitCount++) {
+      replyBytes[REPLY_TEMPLATE.length() * hitCount + 1] = (byte) ('0' + results[start + hitCount]);
     }
-    if (index > 0) {
-      connection.getOutput().writeBytes(replyBytes, 0, REPLY_TEMPLATE.length() * index);
+    if (hitCount > 0) {
+      connection.getOutput().writeBytes(replyBytes, 0, REPLY_TEMPLATE.length() * hitCount);
     }
-    return index;
+    return hitCount;
   }
 
   /** Parses an id without allocating. Unusual text goes to {@link Ids}, which reports errors. */

@@ -52,6 +52,10 @@ final class ReplyQueue {
     this.resolver = services.resolver();
   }
 
+  Connection getConnection() {
+    return connection;
+  }
+
   int getSize() {
     return queue == null ? 0 : queue.size();
   }

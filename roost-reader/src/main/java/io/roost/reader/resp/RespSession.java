@@ -43,7 +43,7 @@ final class RespSession implements Session {
       do {
         int checksEnd =
             connectionCommands.isAuthenticated()
-                ? frontEnd.pipeline.addChecks(bytes, position, length, connection, replies)
+                ? frontEnd.pipeline.addChecks(bytes, position, length, replies)
                 : position;
         if (checksEnd > position) {
           position = checksEnd;
@@ -55,8 +55,12 @@ final class RespSession implements Session {
       } while (position < length && !isBlocked() && connection.isWritable());
     } finally {
       input.skipBytes(position);
-      frontEnd.pipeline.answerChecks(connection, replies);
     }
+  }
+
+  @Override
+  public void writeDeferredReplies() {
+    frontEnd.pipeline.answerChecks();
   }
 
   /** Returns false if the command must be offered again after the queued replies are written. */
@@ -65,19 +69,19 @@ final class RespSession implements Session {
       if (command.getArgumentCount() == 3
           && connectionCommands.isAuthenticated()
           && (command.hasName(GETBIT) || command.hasName(SISMEMBER))) {
-        frontEnd.pipeline.addCheck(command, connection, replies);
+        frontEnd.pipeline.addCheck(command, replies);
         return true;
       }
       return executeOtherCommand(command);
     } catch (RoostException error) {
-      frontEnd.pipeline.answerChecks(connection, replies);
+      writeDeferredReplies();
       replies.addError(error);
       return true;
     }
   }
 
   private boolean executeOtherCommand(RespCommand command) {
-    frontEnd.pipeline.answerChecks(connection, replies);
+    writeDeferredReplies();
     if (command.getKeyword(0).equals("QUIT")) {
       if (replies.getSize() == 0) {
         replies.addReply(RespEncoding.encodeLine("+OK"));
@@ -113,12 +117,14 @@ final class RespSession implements Session {
   /** The client reads the error as the reply to its oldest unanswered command. */
   @Override
   public void writeFatalError(RoostException error) {
+    writeDeferredReplies();
     frontEnd.services.requestMetrics().recordError(error);
     connection.getOutput().writeBytes(RespEncoding.encodeError(error));
   }
 
   @Override
   public void close() {
+    writeDeferredReplies();
     replies.cancelAll();
   }
 }
