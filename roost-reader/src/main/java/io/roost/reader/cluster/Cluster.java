@@ -90,7 +90,9 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
 
   /** Returns whether this reader has taken over its slots and has not begun to drain. */
   public boolean isJoined() {
-    return membership.getState() == MemberState.ACTIVE;
+    // The state changes just before the view does.
+    return membership.getState() == MemberState.ACTIVE
+        && getPlacement().getMembers().contains(self);
   }
 
   @Override
