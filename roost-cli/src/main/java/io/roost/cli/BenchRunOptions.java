@@ -24,6 +24,13 @@ final class BenchRunOptions {
   @Option(names = "--seed", paramLabel = "N", description = "Seed of the traffic. Default: 1.")
   private long seed = 1;
 
+  @Option(
+      names = "--offset",
+      paramLabel = "SECONDS",
+      description =
+          "Continues the seed's traffic at this time, for readers that are still warm from an earlier run. Default: 0.")
+  private int offsetSeconds;
+
   @Option(names = "--client", description = "java, or http to a random reader. Default: java.")
   private ClientKind client = ClientKind.JAVA;
 
@@ -85,7 +92,8 @@ final class BenchRunOptions {
                 minAudienceCardinality, data.shrinkSize(defaults.minAudienceCardinality())),
             requireNonNullElse(publishesPerHour, defaults.publishesPerHour()),
             requireNonNullElse(countsPerHour, defaults.countsPerHour()),
-            /* burstStartSeconds= */ Math.max(0, warmUp + measured / 3));
+            /* burstStartSeconds= */ Math.max(0, warmUp + measured / 3),
+            offsetSeconds);
     return new RunSettings(data.createSettings(), traffic, client, warmUp, measured, shardCount);
   }
 

@@ -58,6 +58,11 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
     return (double) (getCheckCount() - slowCount) / getCheckCount();
   }
 
+  /** Returns the share of the checks within {@code millis}, at the histogram's resolution. */
+  double getShareWithin(int millis) {
+    return (double) latencies.getCountBetweenValues(0, millis * 1_000L) / getCheckCount();
+  }
+
   void addInterval(Interval other) {
     latencies.add(other.latencies);
     other.metrics.forEach(this::recordMetric);

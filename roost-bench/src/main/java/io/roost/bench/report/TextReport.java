@@ -124,6 +124,11 @@ public final class TextReport {
         measured.getMetric(Metric.FAILED_CHECKS) + " failed",
         formatPercent(measured.getFastShare()) + " within 5 ms");
     appendRow("Latency", formatDistribution(measured.latencies()));
+    appendRow(
+        "Share of checks within",
+        IntStream.of(10, 20, 100)
+            .mapToObj(millis -> millis + " ms " + formatPercent(measured.getShareWithin(millis)))
+            .toArray(String[]::new));
     appendWorstWindow();
     appendRow(
         "Over 5 ms, of all checks",

@@ -67,6 +67,7 @@ public enum Scale {
         STANDARD_MIN_AUDIENCE_CARDINALITY * idCount / Dataset.STANDARD_ID_COUNT,
         PUBLISHES_PER_HOUR,
         countsPerHour,
-        BURST_START_SECONDS);
+        BURST_START_SECONDS,
+        /* offsetSeconds= */ 0);
   }
 }

@@ -55,9 +55,9 @@ public final class Traffic {
     var seeds = new SplittableRandom(settings.seed()).split();
     popularity = new Popularity(dataset, settings, seeds.nextLong());
     campaignSeed = seeds.nextLong();
-    checkSeed = seeds.nextLong();
-    publishSeed = seeds.nextLong();
-    countSeed = seeds.nextLong();
+    checkSeed = seeds.nextLong() + settings.offsetSeconds();
+    publishSeed = seeds.nextLong() + settings.offsetSeconds();
+    countSeed = seeds.nextLong() + settings.offsetSeconds();
     burstStartNanos = Duration.ofSeconds(settings.burstStartSeconds()).toNanos();
     segmentQueries = dataset.getSegments().stream().map(Query::createIntersection).toList();
     long min = settings.minAudienceCardinality();
@@ -114,9 +114,10 @@ public final class Traffic {
   /** Returns the campaigns that run at {@code timeNanos}, one per lane. */
   public List<Campaign> getCampaigns(long timeNanos) {
     List<Campaign> campaigns = new ArrayList<>();
+    long offsetNanos = Duration.ofSeconds(settings.offsetSeconds()).toNanos();
     for (int lane = 0; hasCampaigns() && lane < settings.campaignCount(); lane++) {
       // The first campaigns are under way at time 0, so that the lanes do not change together.
-      long startNanos = -MIN_CAMPAIGN_NANOS * lane / settings.campaignCount();
+      long startNanos = -MIN_CAMPAIGN_NANOS * lane / settings.campaignCount() - offsetNanos;
       campaigns.add(advanceCampaign(lane, createCampaign(lane, 0, startNanos), timeNanos));
     }
     return campaigns;

@@ -9,6 +9,8 @@ import io.roost.protocol.Arguments;
  * @param minAudienceCardinality audiences have between 1 and 50 times this many members
  * @param publishesPerHour a tenth of these replace a global segment
  * @param burstStartSeconds when the minute of {@link Workload#BURST} starts
+ * @param offsetSeconds how long the campaigns have run at time 0. Each value gives other checks,
+ *     publishes and counts with the same popularity.
  */
 public record TrafficSettings(
     long seed,
@@ -20,7 +22,8 @@ public record TrafficSettings(
     long minAudienceCardinality,
     int publishesPerHour,
     int countsPerHour,
-    int burstStartSeconds) {
+    int burstStartSeconds,
+    int offsetSeconds) {
   public TrafficSettings {
     Arguments.checkRange("checksPerSecond", (long) checksPerSecond, 1, 100_000_000);
     if (!Double.isFinite(zipfExponent) || zipfExponent < 0) {
@@ -31,5 +34,6 @@ public record TrafficSettings(
     Arguments.checkRange("publishesPerHour", publishesPerHour, 0, 1_000_000);
     Arguments.checkRange("countsPerHour", countsPerHour, 0, 1_000_000);
     Arguments.checkRange("burstStartSeconds", burstStartSeconds, 0, Integer.MAX_VALUE);
+    Arguments.checkRange("offsetSeconds", offsetSeconds, 0, 1_000_000);
   }
 }

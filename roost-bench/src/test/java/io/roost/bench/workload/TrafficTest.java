@@ -67,6 +67,39 @@ class TrafficTest {
   }
 
   @Test
+  void offsetContinuesCampaignsAndPopularityWithOtherChecks() {
+    Traffic original = createTraffic(Workload.SEND, Variant.STANDARD);
+    TrafficSettings settings = original.getSettings();
+    var continued =
+        new Traffic(
+            original.getDataset(),
+            new TrafficSettings(
+                SEED,
+                settings.workload(),
+                settings.variant(),
+                settings.checksPerSecond(),
+                settings.zipfExponent(),
+                settings.campaignCount(),
+                settings.minAudienceCardinality(),
+                settings.publishesPerHour(),
+                settings.countsPerHour(),
+                settings.burstStartSeconds(),
+                /* offsetSeconds= */ 300));
+
+    assertThat(continued.getSegmentShares(0)).isEqualTo(original.getSegmentShares(0));
+    assertThat(continued.getCampaigns(0).stream().map(campaign -> campaign.getProgress(0)))
+        .containsExactlyElementsOf(
+            original.getCampaigns(5 * MINUTE).stream()
+                .map(campaign -> campaign.getProgress(5 * MINUTE))
+                .toList());
+    CheckStream originalChecks = original.createCheckStream(0, 1);
+    CheckStream continuedChecks = continued.createCheckStream(0, 1);
+    originalChecks.advance();
+    continuedChecks.advance();
+    assertThat(continuedChecks.getTimeNanos()).isNotEqualTo(originalChecks.getTimeNanos());
+  }
+
+  @Test
   void burstTriplesTheChecksAndAdds300PublishesForOneMinute() {
     Traffic traffic = createTraffic(Workload.BURST, Variant.STANDARD);
 
