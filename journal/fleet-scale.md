@@ -67,3 +67,30 @@ versions that the writers acknowledged were intact afterwards, and `roost verify
 Two weaknesses remain. A miss that is in flight when its reader loses the store waits for the 3 s fetch timeout before
 it fails over. And when the readers split into equal halves, each half drops the other from its member list, so clients
 that reach both presumably alternate between two placements: misses rose to 7%.
+
+## Step 3: 200 readers
+
+### A first attempt whose figures are lost
+
+`full` ran unshrunk once, but the development machine was shut down before the figures were written down. Its two fixes
+survive, with what their commit messages say:
+
+| Commit | Symptom | Change |
+| --- | --- | --- |
+| `b9910b9` | One store shard sent ten times the bytes of the others. Its prefetches were hedged, aborted and requested again, and never cached. | A prefetch is not repeated while in flight, and a range that fails is not prefetched for 30 s. |
+| `177f49f` | 200 readers do not colocate the 100 MB opt-out list, so 20 of them answered 68,000 peer requests a second for it. | Each reader copies its own colocated id ranges of it, which halved the fleet's peer requests. |
+
+### Rehearsal: 14 readers of 4 GiB
+
+A fourteenth of `full` at `1c746cb`: 2,400 segments (150 GiB) on 8 one-core shards, 7 readers on each of two 8-core
+machines, and 21,000 checks/s from one 4-core driver.
+
+| Phase | Result |
+| --- | --- |
+| Load | 346 s, at about 55 MiB/s and 0.6 cores a shard |
+| Cold start at the full rate, 120 s | 508,208 of 2.5 million checks failed, none was wrong. Reader machines were at 95-98% CPU. A cold count took 159-191 s and read 5.6-6.9x its operands. The global segments, their publishes and the cold counts were not scaled down, so each reader had 14 times its share of them. |
+| Caches still filling, 19 MB/s a reader | The one shard inspected had no idle CPU. 211 checks failed in 90 s. |
+| Caches full, 70 s | None failed. p50 2.9, p99 19.1 ms; the network alone p50 2.9, p99 14.0 ms. 0.519% misses (bound 0.412%). Reader machines at 50% CPU, shards at 25%. |
+
+So these machines carry the steady state but not a cold start at the full rate: a shard or a tunnel spends 15-20 ms of
+CPU per MB. The large run therefore warms up at a lower rate, and has 6 readers a machine.
