@@ -94,3 +94,38 @@ machines, and 21,000 checks/s from one 4-core driver.
 
 So these machines carry the steady state but not a cold start at the full rate: a shard or a tunnel spends 15-20 ms of
 CPU per MB. The large run therefore warms up at a lower rate, and has 6 readers a machine.
+
+### The fleet
+
+`full` unshrunk, 2.4 TiB, on 163 machines: 116 store shards (113 of one core), 200 readers on 34 machines of 8 cores, 12
+drivers of 4 cores and one machine for publishes, counts and monitoring. 46 machines loaded the data in 484 s, limited
+by the shards' CPU at 43-59 MiB/s each. All readers listed 200 members within about 40 s of the last loader's end.
+
+### Hedges kept one shard congested
+
+At `2db2555` the first traffic, only 75,000 checks/s, failed 25% of its checks in every 10 s of 100, with no sign of
+recovery. One shard was at 100% CPU with 3,966 connections in `CLOSE-WAIT`: it was serving requests that their senders
+had abandoned. Checks of `eu-residents` hung, so it presumably held that segment's 160 kB directory, which all 200
+readers need at once.
+
+Each reader hedged the slow read every 130 ms, aborted its oldest attempt after 1 s, and began again after the 3 s
+timeout. The hedge budget did not stop that, because reads from the other 115 shards kept refilling it: a reader sent
+about 5 repeats a second, and the fleet 1,000. Three changes, measured only together:
+
+1. The delay doubles with each hedge of a fetch.
+2. The attempt timeout runs from the newest attempt. The oldest is the one that a congested store answers first.
+3. A range whose fetch timed out is not hedged until it has been read.
+
+| Failed checks of one driver in each 10 s from a cold start | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before, of 62,500 | 18,350 | 16,233 | 15,765 | 15,776 | 15,555 | 15,155 |
+| After, of 83,300 | 7,388 | 582 | 47 | 12 | 0 | 0 |
+
+One run each. The shards' JVMs were warmer in the second. S3 would probably absorb such a surge, but a throttled prefix
+behaves like this shard.
+
+### The tunnels set the latency
+
+With 12 drivers at 300,000 checks/s, p50 was 20-25 ms, and a bare 32-byte round trip from a driver took as long (p50 22,
+p99 102 ms). Each machine's traffic passes through two relay threads, which were at 55-73% of a core on a driver and
+75-99% on a reader machine. That run was stopped after 290 s, and 14 drivers of 3 cores were added.

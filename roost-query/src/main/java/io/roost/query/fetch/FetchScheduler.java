@@ -234,7 +234,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     synchronized (lock) {
       endCurrentAttempt(fetch, attempt);
       dispatcher.recordSuccess();
-      hedgePolicy.recordSuccess(attempt.getElapsedNanos(System.nanoTime()), fetch.length);
+      hedgePolicy.recordSuccess(fetch, attempt.getElapsedNanos(System.nanoTime()));
       fetch.queue.addCount(Counter.BYTES, fetch.length);
       boolean isFirst = deactivateFetch(fetch);
       dispatcher.dispatchWaiting();
@@ -303,6 +303,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           RoostException error = fetch.checkTimeout(now);
           if (error != null) {
             timedOut.put(fetch, error);
+            hedgePolicy.recordTimeout(fetch);
           } else if (fetch.hasBuffer && now - fetch.retryNanos >= 0) {
             retryOrHedge(fetch, now);
           }
@@ -330,27 +331,33 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     if (queue.priority == Priority.PREFETCH && fetch.attempts.getFirst().buffer != null) {
       return;
     }
+    if (queue.waiting.contains(fetch)) {
+      return;
+    }
     long delayNanos = hedgePolicy.getDelayNanos(fetch.length);
-    // The timeout grows with each failure, so that a store slower than it can still be read.
+    long elapsedNanos = fetch.attempts.getLast().getElapsedNanos(now);
+    // A scan's slow body usually means a busy CPU or link, which a duplicate would make worse.
+    boolean isReceivingScan =
+        queue.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
+    // The delay doubles with each attempt, because the whole fleet may be hedging this range.
+    if (elapsedNanos > delayNanos << (fetch.attempts.size() - 1)
+        && !isReceivingScan
+        && queue.priority != Priority.PREFETCH
+        && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
+        && hedgePolicy.canHedge(fetch)) {
+      queue.waiting.addFirst(fetch);
+      hedgePolicy.recordHedge();
+      queue.addCount(Counter.HEDGES, 1);
+      return;
+    }
+    // The timeout grows with each failure, so that a store slower than it can still be read. It
+    // runs from the newest attempt: a congested store answers the oldest one first.
     long timeoutNanos =
         Math.max(
             MIN_ATTEMPT_TIMEOUT_NANOS * (1 + fetch.failureCount),
             MAX_CONCURRENT_ATTEMPTS * delayNanos);
-    if (fetch.attempts.getFirst().getElapsedNanos(now) > timeoutNanos) {
+    if (elapsedNanos > timeoutNanos) {
       fetch.attempts.getFirst().thread.interrupt();
-    }
-    // A scan's slow body usually means a busy CPU or link, which a duplicate would make worse.
-    boolean isReceivingScan =
-        queue.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
-    if (fetch.attempts.getLast().getElapsedNanos(now) > delayNanos
-        && !isReceivingScan
-        && queue.priority != Priority.PREFETCH
-        && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
-        && hedgePolicy.hasBudget()
-        && !queue.waiting.contains(fetch)) {
-      queue.waiting.addFirst(fetch);
-      hedgePolicy.recordHedge();
-      queue.addCount(Counter.HEDGES, 1);
     }
   }
 

@@ -140,6 +140,30 @@ class FetchSchedulerTest {
   }
 
   @Test
+  void rangeThatTimedOutIsNotHedgedUntilItSucceeds() {
+    requestHook = _ -> blockUntilInterrupted();
+    assertFails(fetch(0, 100, CHECK), ErrorCode.STORE_UNAVAILABLE);
+    long hedgeCount = scheduler.getStatistics().getCount(Counter.HEDGES);
+    // Delays that double from 130 ms allow four hedges in 3 s.
+    assertThat(hedgeCount).isBetween(1L, 4L);
+
+    assertFails(fetch(0, 100, CHECK), ErrorCode.STORE_UNAVAILABLE);
+    assertThat(scheduler.getStatistics().getCount(Counter.HEDGES)).isEqualTo(hedgeCount);
+
+    requestHook = _ -> {};
+    assertFetched(fetch(0, 100, CHECK), 0, 100);
+    int lostRequestNumber = requestCount.get() + 1;
+    requestHook =
+        number -> {
+          if (number == lostRequestNumber) {
+            blockUntilInterrupted();
+          }
+        };
+    assertFetched(fetch(0, 100, CHECK), 0, 100);
+    assertThat(scheduler.getStatistics().getCount(Counter.HEDGES)).isGreaterThan(hedgeCount);
+  }
+
+  @Test
   void lateResponseOfACancelledFetchCannotOverwriteAnotherBuffer() throws InterruptedException {
     Semaphore lateResponse = new Semaphore(0);
     requestHook = number -> lateResponse.acquireUninterruptibly(number == 1 ? 1 : 0);
