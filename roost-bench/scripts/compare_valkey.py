@@ -30,6 +30,7 @@ CLIENT_COUNT = 4
 CONNECTIONS_PER_CLIENT = 12
 DISTINCT_REQUEST_COUNT = 1 << 20  # Their cache lines exceed the CPU's caches.
 PASS_COUNTS_BY_DEPTH = {128: 12, 16: 4, 1: 1}
+SLICE_COUNT = 8  # Alternating often lets both servers see the same machine load.
 START_TIMEOUT_SECONDS = 300
 
 
@@ -148,10 +149,16 @@ def compare_servers(reader: Server, valkey: Server, bitmap: bytes) -> None:
         pipelines = create_pipelines(bitmap, ids, depth) * pass_count
         request_count = len(ids) * pass_count
         measure_cpu_seconds(reader, pipelines)  # Warms up the JIT compiler.
+        slice_length = len(pipelines) // SLICE_COUNT
         ratios = []
         for _ in range(3):
-            reader_rate = request_count / measure_cpu_seconds(reader, pipelines)
-            valkey_rate = request_count / measure_cpu_seconds(valkey, pipelines)
+            reader_seconds = valkey_seconds = 0.0
+            for start in range(0, len(pipelines), slice_length):
+                batch = pipelines[start : start + slice_length]
+                reader_seconds += measure_cpu_seconds(reader, batch)
+                valkey_seconds += measure_cpu_seconds(valkey, batch)
+            reader_rate = request_count / reader_seconds
+            valkey_rate = request_count / valkey_seconds
             ratios.append(reader_rate / valkey_rate)
             print(f"depth {depth}: Roost {reader_rate:,.0f}, Valkey {valkey_rate:,.0f}")
         print(f"depth {depth}: median ratio {statistics.median(ratios):.2f}")
