@@ -72,7 +72,7 @@ public final class ReaderServer implements AutoCloseable {
       services = startServices(settings, stores, eventLoops, listener);
       httpApi = new HttpApi(services);
       listener.startAccepting(
-          () -> new ProtocolSelector(services, httpApi), services.checks()::reportSaturation);
+          () -> new ProtocolSelector(services, httpApi), this::reportSaturation);
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -148,6 +148,11 @@ public final class ReaderServer implements AutoCloseable {
         requestMetrics,
         monitor,
         startBackgroundThread());
+  }
+
+  private void reportSaturation() {
+    services.checks().reportSaturation();
+    services.scans().reportSaturation();
   }
 
   private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {

@@ -47,10 +47,7 @@ public final class OverloadBenchmark {
   private static final int SMALL_SEGMENT_COUNT = 40_000;
   private static final int SMALL_CARDINALITY = 100;
   private static final int PARALLELISM = 256;
-
-  /** A page holds three bitmap containers. */
-  private static final long IDS_PER_PAGE = 3 << 16;
-
+  private static final long IDS_PER_PAGE = 1 << 18;
   private static final long RECOVERED_LATENCY_NANOS = 5_000_000;
   private static final int RECOVERED_CHECK_COUNT = 100;
 

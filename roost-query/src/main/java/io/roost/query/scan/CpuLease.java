@@ -3,6 +3,7 @@ package io.roost.query.scan;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * One scan thread's use of the CPU permits that all scans share.
@@ -17,12 +18,17 @@ final class CpuLease implements AutoCloseable {
   /** Slices between handovers of the permit to another scan, each of which costs a wake-up. */
   private static final int SLICES_PER_LEASE = 10;
 
+  /** The pause after each slice while the reader refuses checks for lack of CPU time. */
+  private static final long SATURATED_PAUSE_MILLIS = 4;
+
   private final Semaphore permits;
+  private final BooleanSupplier isSaturated;
   private boolean held;
   private long sliceStartNanos;
   private int sliceCount;
 
-  CpuLease(Semaphore permits) {
+  CpuLease(Semaphore permits, BooleanSupplier isSaturated) {
+    this.isSaturated = isSaturated;
     this.permits = permits;
   }
 
@@ -31,6 +37,9 @@ final class CpuLease implements AutoCloseable {
     if (held) {
       if (System.nanoTime() - sliceStartNanos < SLICE_NANOS) {
         return;
+      }
+      if (isSaturated.getAsBoolean()) {
+        Thread.sleep(SATURATED_PAUSE_MILLIS);
       }
       if (++sliceCount % SLICES_PER_LEASE == 0) {
         close();

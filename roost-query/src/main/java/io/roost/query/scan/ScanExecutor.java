@@ -30,6 +30,8 @@ final class ScanExecutor implements AutoCloseable {
   /** The key sets of one operand in a plan. */
   private static final long PLAN_BYTES_PER_OPERAND = 24 << 10;
 
+  private static final long SATURATION_NANOS = 1_000_000_000;
+
   /** The body of a scan. Interruption cancels it. */
   interface Task<T> {
     T run(LocalScan scan) throws InterruptedException, ExecutionException, IOException;
@@ -43,6 +45,7 @@ final class ScanExecutor implements AutoCloseable {
   final Queue<MemorySegment> pageBuffers = new ConcurrentLinkedQueue<>();
 
   private final Semaphore cpuPermits;
+  private volatile long saturationEndNanos = System.nanoTime();
   private final AtomicInteger activeCount = new AtomicInteger();
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
@@ -70,7 +73,7 @@ final class ScanExecutor implements AutoCloseable {
       throws InterruptedException, ExecutionException {
     var result =
         new FutureTask<T>(() -> {
-          try (var cpu = new CpuLease(cpuPermits)) {
+          try (var cpu = new CpuLease(cpuPermits, this::isSaturated)) {
             return task.run(new LocalScan(this, cpu, query));
           }
         });
@@ -88,6 +91,14 @@ final class ScanExecutor implements AutoCloseable {
     } finally {
       result.cancel(true);
     }
+  }
+
+  void reportSaturation() {
+    saturationEndNanos = System.nanoTime() + SATURATION_NANOS;
+  }
+
+  private boolean isSaturated() {
+    return System.nanoTime() - saturationEndNanos < 0;
   }
 
   int getActiveCount() {

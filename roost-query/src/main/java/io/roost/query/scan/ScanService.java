@@ -165,6 +165,14 @@ public final class ScanService implements AutoCloseable {
     return completion;
   }
 
+  /**
+   * Reports that the reader has just refused cache hits for lack of CPU time. For the next second
+   * scans run at a twentieth of their speed, because they evict the checks' data from CPU caches.
+   */
+  public void reportSaturation() {
+    executor.reportSaturation();
+  }
+
   public ScanStatistics getStatistics() {
     List<ByteBudget> budgets =
         List.of(requestBudget, exportBudget, executor.heapBudget, executor.windowBudget);

@@ -33,6 +33,11 @@ public final class ScanRunner {
     this.scans = scans;
   }
 
+  /** See {@link ScanService#reportSaturation}. */
+  public void reportSaturation() {
+    scans.reportSaturation();
+  }
+
   public boolean hasPendingScans() {
     return permits.availablePermits() < MAX_PENDING_SEGMENT_COUNT;
   }
