@@ -4,7 +4,8 @@ import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.stream.LongStream;
 
@@ -19,8 +20,11 @@ final class TextEncoder implements ChunkSink {
   private static final long[] SUFFIXES =
       LongStream.range(0, SUFFIX_COUNT).map(n -> packDigits(n, 4) | ((long) '\n' << 32)).toArray();
 
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final OutputStream output;
-  private final ByteBuffer buffer = ByteBuffer.allocate(64 << 10).order(ByteOrder.LITTLE_ENDIAN);
+  private final byte[] buffer = new byte[64 << 10];
   private int length;
   private long prefixBaseId;
   private long prefix;
@@ -34,6 +38,12 @@ final class TextEncoder implements ChunkSink {
   public void writeWords(int key, long[] words) throws IOException {
     for (int i = 0; i < Chunks.WORD_COUNT; i++) {
       long baseId = ((long) key << 16) + (long) i * Long.SIZE;
+      if (prefixLength > 0
+          && baseId - prefixBaseId <= SUFFIX_COUNT - Long.SIZE
+          && length <= buffer.length - Long.SIZE * LINE_CAPACITY) {
+        writeLinesWithPrefix((int) (baseId - prefixBaseId), words[i]);
+        continue;
+      }
       for (long word = words[i]; word != 0; word &= word - 1) {
         writeLine(baseId + Long.numberOfTrailingZeros(word));
       }
@@ -48,12 +58,24 @@ final class TextEncoder implements ChunkSink {
   }
 
   void flushBuffer() throws IOException {
-    output.write(buffer.array(), buffer.arrayOffset(), length);
+    output.write(buffer, 0, length);
     length = 0;
   }
 
+  /** Writes a word whose ids all have the current prefix and fit in the buffer. */
+  private void writeLinesWithPrefix(int baseSuffix, long word) {
+    int offset = length;
+    for (long bits = word; bits != 0; bits &= bits - 1) {
+      LONG_VIEW.set(buffer, offset, prefix);
+      LONG_VIEW.set(
+          buffer, offset + prefixLength, SUFFIXES[baseSuffix + Long.numberOfTrailingZeros(bits)]);
+      offset += prefixLength + 5;
+    }
+    length = offset;
+  }
+
   private void writeLine(long id) throws IOException {
-    if (length > buffer.capacity() - LINE_CAPACITY) {
+    if (length > buffer.length - LINE_CAPACITY) {
       flushBuffer();
     }
     if (id - prefixBaseId >= SUFFIX_COUNT) {
@@ -64,7 +86,8 @@ final class TextEncoder implements ChunkSink {
     }
     int leadingZeroCount = prefixLength == 0 ? 4 - countDigits(id) : 0;
     long suffix = SUFFIXES[(int) (id - prefixBaseId)] >>> (leadingZeroCount * Byte.SIZE);
-    buffer.putLong(length, prefix).putLong(length + prefixLength, suffix);
+    LONG_VIEW.set(buffer, length, prefix);
+    LONG_VIEW.set(buffer, length + prefixLength, suffix);
     length += prefixLength + 5 - leadingZeroCount;
   }
 
