@@ -48,8 +48,20 @@ alternated. The last column's seeds 2 and 3 also include other changes, among th
 
 What remains is CPU, which is why the load matters so much. At load 116 a reader's third count took
 210 ms in the compilers, 202 ms on virtual threads and 78 ms on scan threads; its first took 618, 328
-and 221 ms. In a profile, only the socket reads (60 ms) stood out. A start-up warm-up was not built:
-it would cost every start and could not warm the socket path.
+and 221 ms. In a profile, only the socket reads (60 ms) stood out.
+
+Three attempts on the first count followed, with 8 readers and the store on 16 cores, at load 7-23. Times are in ms.
+
+| Attempt | First count | Third count | Outcome |
+| --- | --- | --- | --- |
+| Unchanged, alternating with the next row | 723, 792, 892, 837 | 396, 433, 461, 581 | |
+| 120 counts over a synthetic segment at start-up (commit f3bc823) | 688, 783, 768, 672 | 422, 455, 449, 487 | Removed |
+| Four carrier threads instead of two | 811 | 455 | No gain |
+| C1 only, to spare C2's 3 s of CPU | 927 | 687 | Worse: the kernels are not vectorized |
+
+The warm-up cut the scan threads' user time from 1.1-1.4 s to 0.4 s over all readers, but the count by only 80 ms,
+because compiling the socket and peer code remains. It took 1.3 s at every start, when the one C2 thread is needed for
+checks.
 
 Two smaller changes have no clear gain of their own. Sampling 24 partitions instead of all left the
 choice of readers at 2-58 ms, against 29-53 ms. After a scan's slow body ceased to be hedged, a first
@@ -75,6 +87,7 @@ is not built.
 | Include stored page cardinalities when estimating what a small operand's exact keys save | `large EXCLUDING small` read all 16.8 MB of the test's object | Under 1% |
 | Read a members page in one pass if the operands total at most 1 MiB | One round trip per eightfold growth of the range | One GET per operand |
 | Build `publish --from-query` from whole chunks instead of single ids | 28.2 s for 4.3 billion ids, one run | 3.5-4.1 s, three runs |
+| Encode text one bitmap word at a time, into a byte array | 22.8 s for 1.3 billion ids, one run | 14.7 s, one run; the event loop then spends 7.7 s in the kernel |
 | Size the Java iterator's ranges for 512 KiB pages, with 24 in flight | 42 million ids/s | 219-343 million ids/s |
 
 ## Wrong guesses

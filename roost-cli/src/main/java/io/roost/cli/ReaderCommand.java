@@ -6,13 +6,11 @@ import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.query.memory.MemoryPlan;
-import io.roost.query.scan.ScanWarmUp;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.ReaderSettings;
 import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +88,7 @@ final class ReaderCommand implements Callable<Integer> {
   private @Nullable Path trustedCertificates;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws InterruptedException {
     ReaderSettings settings = createSettings();
     StoreLocation location = store.getLocation();
     var server = new ReaderServer(settings, location::open);
@@ -101,7 +99,6 @@ final class ReaderCommand implements Callable<Integer> {
         server.getAddress(),
         settings.memory().cacheBytes() >> 20,
         settings.memory().limitBytes() >> 20);
-    ScanWarmUp.runCounts();
     Thread.currentThread().join();
     return 0;
   }
