@@ -36,6 +36,7 @@ public final class CheckEngine {
   private static final long SATURATED_MISS_BUDGET_BYTES = 64 << 10;
 
   private static final long SATURATION_NANOS = 1_000_000_000;
+  private static final long CONGESTION_NANOS = 1_000_000_000;
 
   final VersionResolver resolver;
   final SegmentCache cache;
@@ -52,6 +53,7 @@ public final class CheckEngine {
   private final long maxPendingBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
   private volatile long saturationEndNanos;
+  private volatile long congestionEndNanos;
 
   /**
    * Creates an engine.
@@ -68,6 +70,7 @@ public final class CheckEngine {
     this.expressions = new ExpressionCache(heapBytes / 2);
     this.maxPendingBytes = heapBytes / 2;
     this.saturationEndNanos = resolver.getTimeSource().nanoTime();
+    this.congestionEndNanos = saturationEndNanos;
   }
 
   /** Returns the expression with the given UTF-8 bytes, or throws {@code invalid_argument}. */
@@ -120,6 +123,13 @@ public final class CheckEngine {
 
   public CheckStatistics getStatistics() {
     return new CheckStatistics(peerRequestCount.sum(), peerFailureCount.sum(), pendingBytes.get());
+  }
+
+  /** Notes a failed load. One that timed out or was refused suggests a congested store. */
+  void recordLoadFailure(RoostException error) {
+    if (error.getCode().isRetryable()) {
+      congestionEndNanos = resolver.getTimeSource().nanoTime() + CONGESTION_NANOS;
+    }
   }
 
   PeerRouter getRouter(boolean mayForward) {
@@ -177,6 +187,12 @@ public final class CheckEngine {
           "the reader that caches "
               + versions.getVersion(segmentIndex).segment()
               + " has not resumed after a store outage");
+    }
+    // Otherwise each read that times out at its owner is repeated by several other readers.
+    if (resolver.getTimeSource().nanoTime() - congestionEndNanos < 0
+        && !peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id))) {
+      return new RoostException(
+          ErrorCode.OVERLOADED, "a reader whose store reads fail reads only its own partitions");
     }
     return null;
   }

@@ -327,7 +327,7 @@ final class PendingCheck {
         1,
         engine.cache.load(versions.getVersion(segmentIndex), ids[row]),
         isMember -> setCell(row, segmentIndex, toValue(isMember)),
-        error -> failure = error);
+        this::recordLoadFailure);
   }
 
   private void loadRows(Lookup lookup) {
@@ -367,7 +367,12 @@ final class PendingCheck {
             setCell(rows[i], lookup.segmentIndex, toValue(answers[i]));
           }
         },
-        error -> failure = error);
+        this::recordLoadFailure);
+  }
+
+  private void recordLoadFailure(RoostException error) {
+    engine.recordLoadFailure(error);
+    failure = error;
   }
 
   /** Probes the cell again, because an earlier load may have cached its page. */

@@ -20,6 +20,7 @@ import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolverFixture;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.StoreException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +72,7 @@ class CheckEngineTest {
   private final ResolverFixture fixture = new ResolverFixture();
   private final Peer[] peerBySlot = new Peer[Partitioning.SLOT_COUNT];
   private Peer nextChoice;
+  private volatile StoreException storeFailure;
   private volatile CompletableFuture<Boolean> storeAvailability =
       CompletableFuture.completedFuture(true);
   private final FetchScheduler fetcher =
@@ -79,6 +81,9 @@ class CheckEngineTest {
             @Override
             protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
               storeAvailability.join();
+              if (storeFailure != null) {
+                throw storeFailure;
+              }
               return request.get();
             }
           },
@@ -331,6 +336,19 @@ class CheckEngineTest {
     assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
     assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", new int[100]));
     assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(checkIds("b", 2)).containsExactly(true);
+
+    fixture.advanceMillis(1000);
+    assertThat(checkIds("a", 1)).containsExactly(true);
+  }
+
+  @Test
+  void readsOnlyItsOwnPartitionsForOneSecondAfterAFailedRead() {
+    assignOwner("a", createFailingPeer(ErrorCode.READER_UNAVAILABLE));
+    storeFailure = new StoreException(StoreException.Kind.REJECTED, "injected failure");
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("b", 2));
+    storeFailure = null;
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     assertThat(checkIds("b", 2)).containsExactly(true);
 
     fixture.advanceMillis(1000);
