@@ -129,3 +129,37 @@ behaves like this shard.
 With 12 drivers at 300,000 checks/s, p50 was 20-25 ms, and a bare 32-byte round trip from a driver took as long (p50 22,
 p99 102 ms). Each machine's traffic passes through two relay threads, which were at 55-73% of a core on a driver and
 75-99% on a reader machine. That run was stopped after 290 s, and 14 drivers of 3 cores were added.
+
+With 26 drivers, five missed their start time by a second, so that run was stopped too. At its 242,000 checks/s one
+driver saw p50 8-13 ms, and p99 62-131 ms outside global publishes.
+
+### Failover sustained an overload
+
+The next run stepped from idle to 300,000 checks/s on 26 new drivers, with warm caches. It degraded within 30 s and had
+not recovered when it was stopped after about 140 s.
+
+| 131 sampled readers | First 10 s | After 60 s |
+| --- | ---: | ---: |
+| Bare round trip, p50 | 38 ms | 159 ms |
+| Peer requests that failed | 18% | 60% |
+| Misses per second | 14,700 | 118,000 |
+| Failed checks of one driver | 0.01% | 7-8% |
+| Smallest member list | | 102 |
+
+Two loops fed it. Slow owners passed the silence threshold, which was capped at 500 ms, so peers read their data from
+the store, over the same saturated tunnels, and dropped them from their member lists. And a read that timed out at its
+owner was repeated by the next choice, then by the caller, then by two more readers that the client tried.
+
+The threshold was also too eager without an overload. It rose by 20 ms per false positive and fell by 20 ms a second, so
+on a noisy network each event loop settles at one false positive a second. 1% of peer requests failed in every run. With
+18 drivers and a gentler start the fleet stayed up, but one machine with 15% steal time had its readers dropped about
+once a second, and p99 stayed at 310-530 ms.
+
+Two changes, measured only together:
+
+1. Two false positives double the threshold, up to 1.5 s, and it halves every 16 s. That settles at one in 8 s.
+2. For a second after a failed store read, a reader refuses misses outside its own partitions as `overloaded`.
+
+At the same point of the warm-up, failed peer requests fell from 692 to 81 a second, although the network had become
+worse (round trip p99 255 ms, three machines with 24-43% steal time). The cost is that on such a network a dead reader
+is bypassed after up to 1.5 s, and that a slow one is waited for.
