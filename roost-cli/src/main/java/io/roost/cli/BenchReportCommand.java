@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,13 +40,22 @@ final class BenchReportCommand implements Callable<Integer> {
           "Adds a row to the report and a marker to the plot, such as for a fault. Repeatable.")
   private List<String> windows = new ArrayList<>();
 
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description =
+          "Reports only the start of the measured period. Counts, publishes and the verdict still cover the whole run.")
+  private @Nullable Integer measuredSeconds;
+
   @Override
   public Integer call() throws IOException {
     RunResult merged =
         RunResult.mergeShards(
             resultFiles.stream().map(ResultFiles::readResult).toList(),
             windows.stream().map(Window::parse).toList());
-    return writeReport(merged, outputDirectory);
+    return writeReport(
+        measuredSeconds == null ? merged : merged.truncateMeasuredPeriod(measuredSeconds),
+        outputDirectory);
   }
 
   /** Prints the summary, writes every form of {@code result} and returns the exit code. */

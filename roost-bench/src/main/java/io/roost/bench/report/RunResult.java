@@ -82,6 +82,28 @@ public record RunResult(
     return shards.stream().map(accessor).flatMap(List::stream).toList();
   }
 
+  /** Drops the seconds after the first {@code measuredSeconds} of the measured period. */
+  public RunResult truncateMeasuredPeriod(int measuredSeconds) {
+    Arguments.checkRange("measuredSeconds", measuredSeconds, 1, settings.measuredSeconds());
+    var truncated =
+        new RunSettings(
+            settings.dataset(),
+            settings.traffic(),
+            settings.client(),
+            settings.warmUpSeconds(),
+            measuredSeconds,
+            settings.shardCount());
+    return new RunResult(
+        truncated,
+        startEpochMillis,
+        checkShards,
+        seconds.subList(0, truncated.countSeconds()),
+        timings,
+        outcomes,
+        windows,
+        problems);
+  }
+
   /** Sums seconds {@code startSecond..endSecond - 1}, as far as the run covers them. */
   public Interval sumSeconds(int startSecond, int endSecond) {
     Interval sum = Interval.createEmpty();

@@ -57,6 +57,15 @@ class RunResultTest {
   }
 
   @Test
+  void truncationDropsTheEndOfTheMeasuredPeriod() {
+    RunResult result = createResult(0, Map.of());
+
+    assertThat(result.truncateMeasuredPeriod(30).sumMeasuredSeconds().getCheckCount())
+        .isEqualTo(3_000);
+    assertThatThrownBy(() -> result.truncateMeasuredPeriod(101)).hasMessageContaining("101");
+  }
+
+  @Test
   void refusesADamagedFile() throws IOException {
     Path file = directory.resolve("shard.json.gz");
     ResultFiles.writeResult(createResult(0, Map.of()), file);
