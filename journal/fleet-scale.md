@@ -163,3 +163,58 @@ Two changes, measured only together:
 At the same point of the warm-up, failed peer requests fell from 692 to 81 a second, although the network had become
 worse (round trip p99 255 ms, three machines with 24-43% steal time). The cost is that on such a network a dead reader
 is bypassed after up to 1.5 s, and that a slow one is waited for.
+
+### The measured runs
+
+The build was `43e599b` plus the change of `4c882cb`. 18 drivers. The 200 readers started cold, got 120,000 checks/s for
+50 s, and then ran the following without a pause. Each figure is from one run. [The plot](../docs/latency-200-readers.svg)
+shows the first two rows.
+
+| Run | Checks | Failed | p50, ms | p99, ms | Bare round trip p50, p99 | Misses |
+| --- | ---: | ---: | ---: | ---: | --- | ---: |
+| `send`, 600 s after 180 s | 180.0 million | 3,437 | 11.1 | 545 | 8.3, 280 | 0.633% (bound 0.337%) |
+| Then 20 readers lost, 80 s | 24 million | 0 | | 1,057, 602, 107, 82 in successive 10 s | | 1.57%, then 0.54% |
+| `burst`, its minute | 54 million | 7,041,389 | | failed | 223, over 1,000 | 6.15% |
+| `send` at 30,000/s, 25 s, no publishes or counts | 750,442 | 0 | 2.8 | 20.4 | 2.1, 9.0 | |
+| `flat`, 60 s after 30 s | 3.6 million | 458 | 3.0 | 143 | 2.6, 28 | 7.5% on 152 sampled readers |
+
+No answer was wrong or stale.
+
+- **Two machines set the tail.** They had 41% and 43% steal time and held 12 readers. Most of the logged failures name one
+  of them. In the last minute their steal time fell to 32%, the round trip's p99 to 66 ms, and the checks' p99 to 92-165 ms.
+  Waiting for slow readers instead of bypassing them probably raised this p99; no run separates that from the network.
+- **Republishing missed its target of 1.2x.** By the end of the run the store had sent 1.3-7.3x the bytes of each version
+  of `high-value` or `eu-residents`, and 4.2-22.8x of `opted-out`. The counter covers a version's whole life, mostly 180 s,
+  and so includes a count a second whose slow parts are repeated by readers that do not cache them, and every bypass of a
+  slow owner. The shares were not separated. The lowest ratio, 1.28x, is from the calmest minute.
+- **Cold counts** took 2.0 s at the median and 2.3 s at most (5 counts, 1.14-1.24x their operands' bytes).
+- **The regular counts** took 1.07 s at the median. All 200 readers read the excluded segment's directory from one shard
+  at once, and a third of all scan requests were hedges. Sending the directory with each part would avoid that; not built.
+- **`burst` saturated the machines.** The two changes did not prevent misses from rising tenfold, and some member lists
+  still fell to 100. But the fleet recovered under continuing load: 25 s after the burst, misses were below 1%. The 20
+  lost readers had been restarted, cold, a minute before it. The shards had no total limit, and served 29,900 requests/s.
+- **Balance.** Readers answered 501 to 7,446 checks/s, with a median of 1,737. A colocated segment has only 1,250 id ranges.
+- **The total store limit** of 20,000 GET/s was enforced only for `flat`, as 165 a second on each shard. `send` peaked at
+  13,863 GET/s in its measured period, 21,548 in its warm-up and 29,650 just after the loss of the readers.
+- The publishing driver's result for `flat` was lost, because the fleet was stopped before it had finished.
+
+### Equal halves, by reading the code
+
+Clients do not alternate, as step 2 presumed. A client that adopts one half's list contacts only that half, whose replies
+carry the same hash. The misses come from each half caching everything again with half of the memory. A split of 9 and 7
+does the same, so keeping the list on a tie would fix only one case, and would keep a dead half listed. Left unchanged.
+
+## 1,000 readers, on paper
+
+| Quantity | 200 readers | 1,000 readers |
+| --- | --- | --- |
+| Catalog polls, all on one key | 500/s | 2,500/s: 45% of a prefix's limit, $2,600 a month |
+| Probes per reader | 100/s, a round in 2 s | 100/s, a round in 10 s. Checks find a dead owner sooner. |
+| Inbound connections per reader | 449, measured | About 2,000, plus clients |
+| Ownership scan per member change | 2.1-2.5 ms, measured | 2.0 ms, measured |
+| Directory reads per version of a 328 MB segment | 32 MB, 0.1x | 160 MB, 0.5x, so 1.2x is out of reach |
+| Colocated id ranges per reader | 6.25 | 1.25: 29% of readers own none, and the busiest about 5 times the mean |
+| A count of cached segments | Runs at the owners | Reads the store: owner assignment stops at 256 readers |
+
+Membership and freshness scale to 1,000. The last three rows do not: they need directories from peers, narrower colocated
+ranges and a second level of count coordinators.
