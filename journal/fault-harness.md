@@ -76,6 +76,11 @@ one was answered. Every reader answered again within 238 ms of the end, and no c
 Some answers are *received* later, up to 7.8 s into an outage. In the first run all 48 of them were RESP replies to
 commands sent before the limit. RESP replies in order, and the delays of about 3 or 6 s fit a wait behind a failing miss.
 
+Since 94a2318, a check that waited, a scan and a queued RESP reply are refused if the store is unreachable when they end.
+Failing the waiting misses early would not have covered a miss or a scan that succeeds late. At eeea065 the last answer
+arrived 1,856 ms into an outage. A control without the fix gave 1,869 ms, so the scenario no longer produces the wait;
+`ReaderServerTest` does, and fails without the fix.
+
 **The first rule for warm caches was wrong.** It demanded zero misses, and failed in all nine outages with 2-1,000.
 Sampling the metrics four times a second showed that no reader's cached bytes ever fell. Misses came at the start and
 end of an outage, and the caches grew from 9.4 to 16 MiB in all. Readers refuse and resume at different instants, and in

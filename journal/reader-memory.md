@@ -1,0 +1,85 @@
+# A reader's memory cap and overload
+
+A reader must stay under `--memory-limit` as the kernel counts it, give 85% of 4 GiB to cached data, and keep 80% of its
+peak goodput at five times its capacity. `bin/roost bench-overload` measures all three; current figures are in
+[docs/benchmarks.md](../docs/benchmarks.md). The runs below used 16 cores of a 32-core AMD EPYC VM whose other half was
+busy, at load averages of 8-57. Peaks of identical code differ by 20%, and the experiments were run once each.
+
+## Roofline
+
+**Memory.** At 4 GiB the heap takes 262 MiB, the JVM outside it 180, connection buffers 40 and store reads 88. That
+leaves 3,526 MiB. The arena keeps one 8 MiB region empty and room for one page in each other region, so 3,504 MiB
+(85.6%) can hold pages. At 512 MiB the same fixed costs leave 198 MiB.
+
+**Goodput.** Two event loops are the bottleneck in both phases. At the peak they spend 15-17% of their time in the
+kernel, and read up to 512 checks at a time from 16 connections. Under overload it is 30-34%: reads are shorter, and
+2,000 connections a second are refused and accepted again. With the same cost per check the ceiling is therefore
+about 0.68 / 0.84 = 81%, before the scans and the load generator take their share of the CPU's caches. That was the
+estimate before the changes below. After them a profile at 4 GiB showed 10% and 13%, a ceiling of 97%.
+
+## Earlier changes
+
+Their measurements were lost. Only these statements survive, in commit messages:
+
+| Commit | Change | Evidence |
+| --- | --- | --- |
+| 7211956 | Limit each C2 compilation to 24 MiB | One compilation took 90 MiB and pushed a 512 MiB reader over its limit |
+| 61f1968 | Shed deep backlogs, and bound pending replies | No figure survives. Measured again below. |
+| 5c7173f, d2482eb | Accept up to 1,024 connections a round | The accept queue hid a backlog that took a minute to drain |
+| cfe0b4d, f144fe2 | Shenandoah instead of Serial, with more native memory | Serial's full collections outlasted the peers' silence threshold. No figure survives. |
+| 120bbfd | Retry hints of 2.5-5 s for shed connections | No figure survives |
+| a041b3c | Charge partial HTTP requests for their parsed headers | 10,000 connections with 1,500 header lines each brought down a 512 MiB reader |
+
+## Goodput was 37-56% of the peak
+
+At 1c746cb the cap, the hints and the recovery held, but goodput was 44% at 512 MiB and 56% at 4 GiB.
+
+**First guess: the collector.** At 512 MiB its thread was 97% busy and the event loops only 51-54%. Each cycle took 250 ms
+and freed 22 MiB, and Shenandoah then stalls whichever thread allocates. Store reads allocated 36 of the 61 MB/s.
+
+| Experiment with a cache of about 200 MiB | Peak, million checks/s | Overload | Share |
+| --- | ---: | ---: | ---: |
+| Unchanged, three runs (two with a profiler) | 1.23, 1.34, 1.25 | 0.55, 0.50, 0.55 | 44%, 37%, 44% |
+| Generational Shenandoah; it also stopped the process five times | 1.49 | 0.46 | 31% |
+| Two collector threads | 1.52 | 0.72 | 47% |
+| A heap of 500 MiB | 1.70 | 0.93 | 55% |
+| A heap of 500 MiB and no intersections | 1.90 | 1.07 | 56% |
+
+So neither the collector nor the scans were the main cause. With the large heap the event loops were still only 45% busy.
+
+**The cause was shedding too much.** Once a round had taken 100 ms, every further connection with 8 KiB waiting was
+refused. A connection of this test needs about 250 ms to queue that much, so a round refused most of them, and the event
+loops ran out of requests until the refused ones came back. Now the probability of a refusal rises from 0 at 100 ms to 1
+at 800 ms, and hints start at 0.5 s. The cost is that a round, and with it the latency of every client of a saturated
+reader, can reach 800 ms.
+
+**Then the collector mattered.** While connections are being shed, only about 60 misses may now wait, instead of 6,000.
+Refusing all misses would keep a cold cache cold for as long as the overload lasts.
+
+**Scans mattered too,** although removing them had gained only one point while the event loops were idle. At 4 GiB their
+operands are cached, and 200 intersections in 20 s read about 10 GB/s. The likely effect is that they evict the checks'
+data from the CPU's caches; that was not measured. While connections are being shed, a scan now pauses 4 ms after each
+0.2 ms of work. That cut the completed intersections from 204-226 to 88-95, which includes those that end after the load.
+
+| Change | Setting | Before | After |
+| --- | --- | ---: | ---: |
+| Gradual shedding | Heap of 500 MiB | 55% | 84% |
+| Gradual shedding | 4 GiB | 56% | 81% |
+| Limiting misses (removed from eeea065 to measure it) | 512 MiB | 44% | 112-118% |
+| Slowing scans, seeds 11 and 12 | 4 GiB | 78%, 71% | 84%, 96% |
+| Shedding at all (removed from eeea065) | 512 MiB | A check after the load timed out after 60 s | Recovery in 1 s |
+
+The first two rows and the two removals used phases of 12 s instead of 20 s.
+
+At 512 MiB goodput can exceed the "peak". The peak phase sheds no connection, so it admits every miss and is itself
+limited by the collector. Against the peaks with a heap of 500 MiB, its 1.41-1.48 million checks/s are 74-87%.
+
+## Not solved
+
+- Kernel socket buffers are outside the resident set, and so outside the limit.
+- A shed connection loses its unanswered requests and gets one refusal for all of them. About 50-60% of the checks that the
+  benchmark sends end that way.
+- The benchmark's loading phase caches only 3,141 MiB at 4 GiB, and the cache fills during the measured phases. Probing
+  more pages (c80dfad) changed nothing and was reverted; the cause is unknown.
+- The native protocol probes one check at a time, at about 900 ns each in this workload. Overlapping the probes as RESP
+  does would raise the peak, but not the share.
