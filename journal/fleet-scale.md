@@ -198,6 +198,19 @@ No answer was wrong or stale.
   13,863 GET/s in its measured period, 21,548 in its warm-up and 29,650 just after the loss of the readers.
 - The publishing driver's result for `flat` was lost, because the fleet was stopped before it had finished.
 
+### Republishing without counts, and power loss
+
+The remaining budget bought 200 readers of 1 GiB on 8 machines, 4 shards and 60 segments with the full-size global ones,
+at `cd17ca6`. With 15,000 checks/s and no counts, the store sent 1.10x, 1.10x and 1.12x of a new version of `high-value`
+or `eu-residents`, and 1.16x and 1.40x of `opted-out`. Nothing was throttled, and all 9,000 probes in the measured period
+were fresh. 1.10x is the floor: the pages once, and 200 copies of the directory. So the switch of versions is not what
+reads too much at `full`. The rate was too low for readers to copy `opted-out`, which costs a second read by design.
+
+Then all four shards lost power twice during 60 s of publishes. All 791 acknowledged versions were intact.
+
+The step used 460 core-hours: 10 for the rehearsal, 442 for the large fleet and 8 for this one. About a third of the large
+fleet's time went to runs that were stopped. Starting drivers 15 s before their start time was a needless loss.
+
 ### Equal halves, by reading the code
 
 Clients do not alternate, as step 2 presumed. A client that adopts one half's list contacts only that half, whose replies
