@@ -103,7 +103,7 @@ by the shards' CPU at 43-59 MiB/s each. All readers listed 200 members within ab
 
 ### Hedges kept one shard congested
 
-At `2db2555` the first traffic, only 75,000 checks/s, failed 25% of its checks in every 10 s of 100, with no sign of
+At `d088d93` the first traffic, only 75,000 checks/s, failed 25% of its checks in every 10 s of 100, with no sign of
 recovery. One shard was at 100% CPU with 3,966 connections in `CLOSE-WAIT`: it was serving requests that their senders
 had abandoned. Checks of `eu-residents` hung, so it presumably held that segment's 160 kB directory, which all 200
 readers need at once.
@@ -152,8 +152,8 @@ owner was repeated by the next choice, then by the caller, then by two more read
 
 The threshold was also too eager without an overload. It rose by 20 ms per false positive and fell by 20 ms a second, so
 on a noisy network each event loop settles at one false positive a second. 1% of peer requests failed in every run. With
-18 drivers and a gentler start the fleet stayed up, but one machine with 15% steal time had its readers dropped about
-once a second, and p99 stayed at 310-530 ms.
+18 drivers and a gentler start the fleet stayed up, but member lists changed about once a second, presumably for one
+machine with 15% steal time, and p99 stayed at 310-530 ms.
 
 Two changes, measured only together:
 
