@@ -21,7 +21,8 @@ public final class ConnectionPool implements AutoCloseable {
   private final AtomicInteger createdCount = new AtomicInteger();
 
   public ConnectionPool(EventLoopGroup group, ConnectionOptions options) {
-    group.forEach(executor -> schedulers.add(new ConnectionScheduler((EventLoop) executor)));
+    group.forEach(
+        executor -> schedulers.add(new ConnectionScheduler((EventLoop) executor, endpoints::size)));
     this.options = options;
   }
 

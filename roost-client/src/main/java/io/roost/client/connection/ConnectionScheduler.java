@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 
 /**
  * Runs the connections of one event loop. A batch of calls costs one wake-up and one write per
@@ -25,7 +26,7 @@ final class ConnectionScheduler {
   private static final int MAX_BATCH_SIZE = 1024;
 
   final EventLoop eventLoop;
-  final SilenceThreshold silenceThreshold = new SilenceThreshold(System.nanoTime());
+  final SilenceThreshold silenceThreshold;
 
   private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
@@ -34,8 +35,9 @@ final class ConnectionScheduler {
   private final List<ReaderConnection> monitoredConnections = new ArrayList<>();
   private volatile boolean isClosed;
 
-  ConnectionScheduler(EventLoop eventLoop) {
+  ConnectionScheduler(EventLoop eventLoop, IntSupplier readerCount) {
     this.eventLoop = eventLoop;
+    this.silenceThreshold = new SilenceThreshold(readerCount, System.nanoTime());
   }
 
   void submit(Call<?> call) {
