@@ -164,6 +164,10 @@ At the same point of the warm-up, failed peer requests fell from 692 to 81 a sec
 worse (round trip p99 255 ms, three machines with 24-43% steal time). The cost is that on such a network a dead reader
 is bypassed after up to 1.5 s, and that a slow one is waited for.
 
+The slow decay is wrong for a small fleet, where a false positive costs little: after a cold start the threshold needs 78 s
+to return to 50 ms. With 8 readers on a noisy machine, a pause then delayed checks by 250 and 508 ms, against 244 ms before;
+the noise and the threshold were not separated. Since `2a4ba74` the half-life is 0.1 s per reader, from 2 to 16 s.
+
 ### The measured runs
 
 The build was `43e599b` plus the change of `4c882cb`. 18 drivers. The 200 readers started cold, got 120,000 checks/s for
@@ -203,8 +207,8 @@ No answer was wrong or stale.
 The remaining budget bought 200 readers of 1 GiB on 8 machines, 4 shards and 60 segments with the full-size global ones,
 at `cd17ca6`. With 15,000 checks/s and no counts, the store sent 1.10x, 1.10x and 1.12x of a new version of `high-value`
 or `eu-residents`, and 1.16x and 1.40x of `opted-out`. Nothing was throttled, and all 9,000 probes in the measured period
-were fresh. 1.10x is the floor: the pages once, and 200 copies of the directory. So the switch of versions is not what
-reads too much at `full`. The rate was too low for readers to copy `opted-out`, which costs a second read by design.
+were fresh. 1.10x is the floor: the pages once, and 200 copies of the directory. So the switch of versions is probably not what
+reads too much at `full`. Counts cannot explain `opted-out` there, because none reads it; bypasses of slow owners might. The rate was too low for readers to copy `opted-out`, which costs a second read by design.
 
 Then all four shards lost power twice during 60 s of publishes. All 791 acknowledged versions were intact.
 
