@@ -94,8 +94,9 @@ during which no checks run, so nothing fails over. Those were followed by 0, 8 a
 of zero. In a control run, six such outages were followed by no miss, and six pauses without an outage by 7, 0, 0, 0, 0
 and 0; filling the caches took 3,052. So the limit became 1% of the earlier misses.
 
-**The first rule was right after all.** Both replacements were looser than it, and it had found a real fault. It is back,
-beside the rule on cached bytes, and the readers changed instead:
+**The first rule was right after all.** Both replacements were looser than it, and it had found a real fault. Its limit of
+zero is back, on a [narrower counter](#the-warm-cache-rule-is-still-looser-than-the-first) and beside the rule on cached
+bytes, and the readers changed:
 
 | Change | Outages followed by misses |
 | --- | --- |
@@ -108,3 +109,59 @@ beside the rule on cached bytes, and the readers changed instead:
 
 `bin/roost fault-test --scenario lossy --duration 2m`, with 5% cold checks and 575 publishes: 0 of 657,181 checks
 failed with 5% of responses lost, and 0 of 664,058 with 5% throttled. The Java client retries; HTTP and RESP do not.
+
+## Independent check
+
+A model that wrote none of the code ran these, each once and with a new seed, on a shared 32-core AMD EPYC VM. The first
+had 8 cores and the others 12. [docs/benchmarks.md](../docs/benchmarks.md#fault-run) has more figures for 2a4ba74.
+
+| Commit | `bin/roost fault-test` arguments | Result |
+| --- | --- | --- |
+| cd17ca6 | `--duration 20m --rate 30000 --seed 710811` | Passed: 37,266,839 queries, 2,552 publishes, 1,141 raced bases, visibility within 1,826 ms, peak RSS 508 MiB |
+| 2a4ba74 | `--duration 30m --rate 45000 --seed 733019` | Passed: 84,518,168 queries, 4,316 publishes, 1,967 raced bases, visibility within 1,857 ms, peak RSS 511.7 MiB |
+| 2a4ba74 | `--scenario outage --duration 2m --seed 733127` | Passed: 12 outages, last answer after 1,830 ms, recovery within 274 ms, no miss |
+| 2a4ba74 | `--scenario lossy --duration 2m --seed 733241` | Passed: 0 of 657,911 and 0 of 664,111 checks failed |
+| 2a4ba74, counting copy loads as misses | `--scenario outage --duration 2m --seed 741353` | **Failed** in 5 of 11 outages; see below |
+| The same, with sleeps in place of the 8 outages under load | The same arguments | Passed: no miss and no copy load |
+
+Simulation seeds 7,400,000 to 7,499,999 passed at 2a4ba74, in 261 s.
+
+**The memory margin is gone.** The reader with the full-size cache peaked at 536,514,560 of 536,870,912 bytes, 348 KiB
+under its limit. The three long runs so far peaked at 506, 508 and 511.7 MiB, a spread far wider than that margin, so
+expect some run to violate P9. The cause was not traced and nothing was changed.
+
+**Late answers are cursors.** The long runs report answers received 4.7 and 4.8 s into an outage. All 13 answers later
+than 2 s were paused cursors during an outage of only their first reader. The trace attributes a cursor to that reader,
+although its later pages go to each reader in turn.
+
+### The warm-cache rule is still looser than the first
+
+30472e0, 003def2 and 0f7c61a together restore the limit of zero misses and add idle outages and the rule on cached bytes.
+But 0f7c61a also took the background loads of hot copies out of `roost_cache_misses_total`, which the rule reads. With
+`roost_cache_copy_loads_total` added back in `Observer.recordCacheChange`, the eight outages under load were followed by
+84, 3, 4, 0, 8, 0, 0 and 58 loads, and the three idle ones by none. No check waited and no cached byte was lost. The
+control without those outages had none in eight periods, so the outages appear to cause them.
+
+The present rule therefore shows that no check waits for the store after an outage. It does not show that readers fetch
+nothing, and the first rule would still fail. The change was not approved as equally strict.
+
+c2d789c (the simulation's catalog checks) and the test edits in d088d93 were reviewed and are at least as strict as what
+they replaced.
+
+### Promises outside the harness
+
+A script drove a loopback cluster of three readers and a writer, with TLS and tokens, through the command line, HTTP and
+RESP. All 90 checks passed at cd17ca6 and again at 2a4ba74. They ran without query load.
+
+| Area | Checked |
+| --- | --- |
+| Tokens and TLS | Missing, wrong and swapped tokens; another authority, another host name and plain TCP |
+| Guards and policies | Empty input, `--expect-rows`, invalid ids, dry runs, the limit on publishes, rollbacks, deletes and loads in progress |
+| Load ids | Repeats beyond the short history, with other content, and after `outcome_unknown` |
+| `--from-query` | Exact and fresh results, repeats, a reader killed meanwhile |
+| Cursors and exports | A cursor across a publish, a kill and a restart; exports cut by killing the reader or the store; `export -o` |
+| Operation | SIGTERM with an export or an upload in progress; truncated and stalled uploads; `/healthz` and `/readyz` in an outage |
+| Limits | At and one beyond the limits on ids, names, expressions, batches, bodies, pages, listings and splits |
+
+Neither the script nor the harness covers Amazon S3 or MinIO, power loss, more than three readers, other memory limits,
+CSV and Parquet input, `publish-all`, the writer's memory, per-segment retention, store permissions or the alert rules.
