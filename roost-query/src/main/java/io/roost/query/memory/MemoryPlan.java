@@ -37,7 +37,8 @@ public record MemoryPlan(
           "--cache-limit must be at least %d MiB, but is %d bytes"
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
-    long runtimeBytes = 148 * MIB + limitBytes / 128;
+    // The minimum is the most that a fault run has needed, plus a margin of 14 MiB.
+    long runtimeBytes = Math.max(166 * MIB, 148 * MIB + limitBytes / 128);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
     long overheadBytes = heapBytes + runtimeBytes + networkBytes + fetchBytes;
     if (limitBytes - overheadBytes < MIN_CACHE_BYTES) {
