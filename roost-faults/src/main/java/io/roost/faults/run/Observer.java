@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 final class Observer {
   private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
   private static final String CACHED_BYTES = "roost_cache_used_bytes";
+  private static final String COPY_LOADS = "roost_cache_copy_loads_total";
   private static final String CACHE_MISSES = "roost_cache_misses_total";
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
 
@@ -106,7 +107,7 @@ final class Observer {
   /** Samples the readers' caches while {@code outageAndRecovery} runs. */
   void recordCacheChange(String outageName, TaskGroup.Task outageAndRecovery)
       throws IOException, InterruptedException {
-    long initialMissCount = LongStream.of(readMetric(CACHE_MISSES)).sum();
+    long initialMissCount = countMisses();
     long[] peakBytes = readMetric(CACHED_BYTES);
     var lostBytes = new AtomicLong();
     try (var sampling = new TaskGroup()) {
@@ -122,8 +123,14 @@ final class Observer {
           });
       outageAndRecovery.run();
     }
-    long missCount = LongStream.of(readMetric(CACHE_MISSES)).sum() - initialMissCount;
+    long missCount = countMisses() - initialMissCount;
     testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
+  }
+
+  /** Includes the loads into hot copies, for which no check waits. */
+  private long countMisses() throws IOException, InterruptedException {
+    return LongStream.of(readMetric(CACHE_MISSES)).sum()
+        + LongStream.of(readMetric(COPY_LOADS)).sum();
   }
 
   /** Returns the value of the metric {@code name} at each reader. */

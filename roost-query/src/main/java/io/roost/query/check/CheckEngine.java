@@ -65,7 +65,8 @@ public final class CheckEngine {
       VersionResolver resolver, SegmentCache cache, PeerRouter peers, long heapBytes) {
     this.resolver = resolver;
     this.cache = cache;
-    this.hotCopies = new HotCopies(cache, resolver.getTimeSource());
+    this.hotCopies =
+        new HotCopies(cache, resolver.getTimeSource(), resolver::isRecoveringFromOutage);
     this.peers = peers;
     this.expressions = new ExpressionCache(heapBytes / 2);
     this.maxPendingBytes = heapBytes / 2;

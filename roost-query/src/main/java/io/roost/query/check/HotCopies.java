@@ -7,6 +7,7 @@ import io.roost.storage.TimeSource;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * Caches small segments that this reader probes very often but does not own. Otherwise a segment
@@ -39,11 +40,13 @@ final class HotCopies {
 
   private final SegmentCache cache;
   private final TimeSource time;
+  private final BooleanSupplier isRecoveringFromOutage;
   private final double maxCopyBytes;
   private final Counter[] counters = new Counter[1 << INDEX_BITS];
   private final Semaphore loadPermits = new Semaphore(MAX_LOADS_IN_FLIGHT);
 
-  HotCopies(SegmentCache cache, TimeSource time) {
+  HotCopies(SegmentCache cache, TimeSource time, BooleanSupplier isRecoveringFromOutage) {
+    this.isRecoveringFromOutage = isRecoveringFromOutage;
     this.cache = cache;
     this.time = time;
     this.maxCopyBytes = MAX_CACHE_SHARE * cache.getStatistics().capacityBytes();
@@ -106,7 +109,11 @@ final class HotCopies {
     }
     long nowNanos = time.nanoTime();
     long elapsedNanos = nowNanos - counter.windowStartNanos;
-    if (elapsedNanos >= WINDOW_NANOS) {
+    if (isRecoveringFromOutage.getAsBoolean()) {
+      // Neither the silence of an outage nor the retries after it show the segment's usual rate.
+      counter.probeCount = 0;
+      counter.windowStartNanos = nowNanos;
+    } else if (elapsedNanos >= WINDOW_NANOS) {
       double requiredRate =
           (BASE_PROBE_RATE + PROBE_RATE_PER_BYTE * copyBytes) / (counter.isCopied ? 2 : 1);
       counter.isCopied =

@@ -21,13 +21,22 @@ class HotCopiesTest implements PeerRouter, CacheEnvironment {
   private final SegmentCache cache =
       new SegmentCache(
           CacheSettings.of(64 << 20, 1 << 20), (_, _, _, _, _) -> new CompletableFuture<>(), this);
-  private final HotCopies copies = new HotCopies(cache, clock);
+  private boolean isRecovering;
+  private final HotCopies copies = new HotCopies(cache, clock, () -> isRecovering);
 
   @Test
   void copiesALargeSegmentOnlyInThisReadersColocatedRanges() {
     assertThat(countBackgroundLoads(100 << 20, FOREIGN_ID)).isZero();
     assertThat(countBackgroundLoads(100 << 20, OWN_ID)).isPositive();
     assertThat(countBackgroundLoads(100 << 20, FOREIGN_ID)).isZero();
+  }
+
+  @Test
+  void ignoresTheRetriesThatFollowAnOutage() {
+    isRecovering = true;
+    assertThat(countBackgroundLoads(100 << 20, OWN_ID)).isZero();
+    isRecovering = false;
+    assertThat(countBackgroundLoads(100 << 20, OWN_ID)).isPositive();
   }
 
   @Test
