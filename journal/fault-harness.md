@@ -95,7 +95,7 @@ of zero. In a control run, six such outages were followed by no miss, and six pa
 and 0; filling the caches took 3,052. So the limit became 1% of the earlier misses.
 
 **The first rule was right after all.** Both replacements were looser than it, and it had found a real fault. Its limit of
-zero is back, on a [narrower counter](#the-warm-cache-rule-is-still-looser-than-the-first) and beside the rule on cached
+zero is back, on a [narrower counter](#the-warm-cache-rule-was-still-looser-than-the-first) and beside the rule on cached
 bytes, and the readers changed:
 
 | Change | Outages followed by misses |
@@ -128,13 +128,14 @@ Simulation seeds 7,400,000 to 7,499,999 passed at 2a4ba74, in 261 s.
 
 **The memory margin is gone.** The reader with the full-size cache peaked at 536,514,560 of 536,870,912 bytes, 348 KiB
 under its limit. The three long runs so far peaked at 506, 508 and 511.7 MiB, a spread far wider than that margin, so
-expect some run to violate P9. The cause was not traced and nothing was changed.
+expect some run to violate P9. The cause was not traced. Readers of up to about 2 GiB now reserve 166 MiB for the JVM, which is 14 MiB more at 512 MiB
+and comes out of the cache.
 
 **Late answers are cursors.** The long runs report answers received 4.7 and 4.8 s into an outage. All 13 answers later
 than 2 s were paused cursors during an outage of only their first reader. The trace attributes a cursor to that reader,
 although its later pages go to each reader in turn.
 
-### The warm-cache rule is still looser than the first
+### The warm-cache rule was still looser than the first
 
 30472e0, 003def2 and 0f7c61a together restore the limit of zero misses and add idle outages and the rule on cached bytes.
 But 0f7c61a also took the background loads of hot copies out of `roost_cache_misses_total`, which the rule reads. With
@@ -144,6 +145,10 @@ control without those outages had none in eight periods, so the outages appear t
 
 The present rule therefore shows that no check waits for the store after an outage. It does not show that readers fetch
 nothing, and the first rule would still fail. The change was not approved as equally strict.
+
+a4141d1 then put the copy loads back into the rule, as in the failed run. The guess was that the retries after an outage
+make more segments look hot, so hot copies now ignore the probes of the first second. The seed that had failed then passed
+all 11 outages, with no miss and no copy load, in one run on 20 cores.
 
 c2d789c (the simulation's catalog checks) and the test edits in d088d93 were reviewed and are at least as strict as what
 they replaced.

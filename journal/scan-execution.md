@@ -87,7 +87,7 @@ is not built.
 | Include stored page cardinalities when estimating what a small operand's exact keys save | `large EXCLUDING small` read all 16.8 MB of the test's object | Under 1% |
 | Read a members page in one pass if the operands total at most 1 MiB | One round trip per eightfold growth of the range | One GET per operand |
 | Build `publish --from-query` from whole chunks instead of single ids | 28.2 s for 4.3 billion ids, one run | 3.5-4.1 s, three runs |
-| Encode text one bitmap word at a time, into a byte array | 22.8 s for 1.3 billion ids, one run | 14.7 s, one run; the event loop then spends 7.7 s in the kernel |
+| Encode text one bitmap word at a time, into a byte array | 22.8 s for 1.3 billion ids, one run. On an idle machine, alternating, for 1.5 billion: 26.1, 31.5, 33.1 s at b9f000c | 14.7 s, of which the event loop spends 7.7 s in the kernel. 17.0, 17.1, 24.4 s at fb9c972 |
 | Size the Java iterator's ranges for 512 KiB pages, with 24 in flight | 42 million ids/s | 219-343 million ids/s |
 
 ## Wrong guesses
