@@ -96,5 +96,6 @@ a quarter of the readers' CPU time. An ahead-of-time cache with method profiles 
 
 - One of six pauses had a slowest check of 508 ms, at cd17ca6 on a busy host. The others had 244-270 ms. The suspect is a
   silence threshold that stalls had raised and that then had a half-life of 16 s. 2a4ba74 shortens it in small fleets.
+  Two pauses at a4141d1, on 20 cores beside a fault test, then had 322 and 183 ms.
 - p50 and CPU per check are about what they were in `baseline`, apart from the driver's lag.
 - An HTTP check costs 174 µs of CPU at 40,000 a second, and was not profiled.

@@ -129,7 +129,7 @@ Simulation seeds 7,400,000 to 7,499,999 passed at 2a4ba74, in 261 s.
 **The memory margin is gone.** The reader with the full-size cache peaked at 536,514,560 of 536,870,912 bytes, 348 KiB
 under its limit. The three long runs so far peaked at 506, 508 and 511.7 MiB, a spread far wider than that margin, so
 expect some run to violate P9. The cause was not traced. Readers of up to about 2 GiB now reserve 166 MiB for the JVM, which is 14 MiB more at 512 MiB
-and comes out of the cache.
+and comes out of the cache. A 15-minute run with the same seed then peaked at 496 MiB; the 30-minute run was not repeated.
 
 **Late answers are cursors.** The long runs report answers received 4.7 and 4.8 s into an outage. All 13 answers later
 than 2 s were paused cursors during an outage of only their first reader. The trace attributes a cursor to that reader,
