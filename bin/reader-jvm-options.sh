@@ -40,7 +40,6 @@ reader_jvm_options=(
   '-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture*::*'
   '-XX:CompileCommand=dontinline,io.roost.reader.net.Connection::decodeInput'
   '-XX:CompileCommand=dontinline,io.roost.query.check.PendingCheck::*'
-  '-XX:CompileCommand=dontinline,io.roost.query.check.CheckEngine::runReserved'
   '-XX:CompileCommand=dontinline,io.roost.query.check.ExpressionCache::parseExpression'
   '-XX:CompileCommand=dontinline,io.roost.query.version.CatalogState::resolveExpression'
   -XX:TrimNativeHeapInterval=1000 -XX:+PerfDisableSharedMem

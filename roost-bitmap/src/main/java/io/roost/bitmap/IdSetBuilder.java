@@ -70,8 +70,7 @@ public final class IdSetBuilder {
     updateChunk(key, chunk -> chunk.addValues(values, 0, count));
   }
 
-  /** Returns a thread-safe sink that adds the chunks that it receives, in any key order. */
-  public ChunkSink asSink() {
+  private ChunkSink asSink() {
     return new ChunkSink() {
       @Override
       public void writeWords(int key, long[] words) {

@@ -181,8 +181,7 @@ public final class CheckEngine {
       return new RoostException(ErrorCode.OVERLOADED, "a saturated reader limits cache misses");
     }
     // Owners resume at different instants, and the clients' retries then delay their pings.
-    if (resolver.isRecoveringFromOutage()
-        && !peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id))) {
+    if (resolver.isRecoveringFromOutage() && !ownsPartition(versions, segmentIndex, id)) {
       return new RoostException(
           ErrorCode.STORE_UNAVAILABLE,
           "the reader that caches "
@@ -191,11 +190,15 @@ public final class CheckEngine {
     }
     // Otherwise each read that times out at its owner is repeated by several other readers.
     if (resolver.getTimeSource().nanoTime() - congestionEndNanos < 0
-        && !peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id))) {
+        && !ownsPartition(versions, segmentIndex, id)) {
       return new RoostException(
           ErrorCode.OVERLOADED, "a reader whose store reads fail reads only its own partitions");
     }
     return null;
+  }
+
+  private boolean ownsPartition(ResolvedVersions versions, int segmentIndex, int id) {
+    return peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id));
   }
 
   private RoostException createOverloadError() {
