@@ -51,6 +51,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, String> environment = new HashMap<>();
   private final List<ManagedProcess> processes = new ArrayList<>();
   private final List<ManagedProcess> readers = new ArrayList<>();
+  private List<String> tlsOptions = List.of();
   private @Nullable ManagedProcess store;
   private int writerCount;
   private boolean closed;
@@ -81,6 +82,19 @@ public final class LocalCluster implements AutoCloseable {
   /** Sets an environment variable for the processes that are created from now on. */
   public synchronized void setEnvironment(String name, String value) {
     environment.put(name, value);
+  }
+
+  /**
+   * Makes the services that are started from now on accept only TLS. Readiness probes use this
+   * JVM's default trust store.
+   */
+  public synchronized void enableTls(Path certificateFile, Path keyFile) {
+    tlsOptions =
+        List.of(
+            ManagedProcess.TLS_CERTIFICATE_OPTION,
+            certificateFile.toString(),
+            "--tls-key",
+            keyFile.toString());
   }
 
   /** Starts the test store and waits until it accepts connections. */
@@ -181,6 +195,7 @@ public final class LocalCluster implements AutoCloseable {
     int port = requestedPort == ANY_PORT ? findFreePort() : requestedPort;
     List<String> arguments =
         new ArrayList<>(List.of(subcommand, "--listen", ManagedProcess.HOST + ":" + port));
+    arguments.addAll(tlsOptions);
     arguments.addAll(options);
     Path logFile = logDirectory.resolve(name + ".log");
     var process =

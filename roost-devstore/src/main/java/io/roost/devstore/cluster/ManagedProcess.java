@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManagedProcess {
   static final String HOST = "127.0.0.1";
+  static final String TLS_CERTIFICATE_OPTION = "--tls-certificate";
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(90);
@@ -87,7 +88,8 @@ public final class ManagedProcess {
   }
 
   public URI getUri() {
-    return URI.create("http://" + getAddress());
+    boolean usesTls = command.command().contains(TLS_CERTIFICATE_OPTION);
+    return URI.create((usesTls ? "https://" : "http://") + getAddress());
   }
 
   public long getPid() {
