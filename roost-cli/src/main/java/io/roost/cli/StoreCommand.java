@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code roost store}. */
@@ -31,6 +32,8 @@ final class StoreCommand implements Callable<Integer> {
       description =
           "The secret access key that clients must sign with. Required beyond loopback. Default: ROOST_STORE_TOKEN.")
   private @Nullable String token = System.getenv("ROOST_STORE_TOKEN");
+
+  @Mixin private final ServerTlsOptions tlsOptions = new ServerTlsOptions();
 
   @Option(
       names = "--latency",
@@ -65,7 +68,8 @@ final class StoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Path directory = Objects.requireNonNull(dataDirectory);
-    try (TestStore store = TestStore.start(directory, createSettings(), address, token)) {
+    try (TestStore store =
+        TestStore.start(directory, createSettings(), address, token, tlsOptions.loadContext())) {
       System.err.println("The test store is listening on " + store.getEndpoint());
       // Acknowledged writes are already synced, so termination needs no shutdown hook.
       Thread.currentThread().join();

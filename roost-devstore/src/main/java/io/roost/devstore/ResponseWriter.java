@@ -1,5 +1,6 @@
 package io.roost.devstore;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
@@ -9,6 +10,8 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,7 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one response on the event loop. A file body goes out by sendfile, in paced slices. */
+/**
+ * Sends one response on the event loop. A file body goes out in paced slices, by sendfile unless
+ * the connection uses TLS.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class ResponseWriter {
   private static final int SLICE_LENGTH = 512 << 10;
@@ -149,8 +155,13 @@ final class ResponseWriter {
     response.closeFiles();
   }
 
-  private void writeFileRegion(FileChannel file, long offset, long length) {
-    if (length > 0) {
+  private void writeFileRegion(FileChannel file, long offset, long length) throws IOException {
+    if (length <= 0) {
+      return;
+    }
+    if (channel.pipeline().get(SslHandler.class) != null) {
+      channel.write(readFileRegion(file, offset, (int) length));
+    } else {
       channel.write(
           new DefaultFileRegion(file, offset, length) {
             @Override
@@ -158,6 +169,21 @@ final class ResponseWriter {
               // Later slices share the file, which the response closes.
             }
           });
+    }
+  }
+
+  private ByteBuf readFileRegion(FileChannel file, long offset, int length) throws IOException {
+    ByteBuf buffer = channel.alloc().directBuffer(length, length);
+    try {
+      while (buffer.isWritable()) {
+        if (buffer.writeBytes(file, offset + buffer.writerIndex(), buffer.writableBytes()) < 0) {
+          throw new EOFException("the object's file ends before offset " + (offset + length));
+        }
+      }
+      return buffer;
+    } catch (IOException failure) {
+      buffer.release();
+      throw failure;
     }
   }
 

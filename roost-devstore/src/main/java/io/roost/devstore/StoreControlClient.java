@@ -1,5 +1,7 @@
 package io.roost.devstore;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.roost.client.connection.Transports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -10,6 +12,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +26,28 @@ public final class StoreControlClient implements AutoCloseable {
 
   private final List<URI> endpoints;
   private final @Nullable String token;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final HttpClient httpClient;
 
   public StoreControlClient(URI endpoint) {
     this(List.of(endpoint), null);
   }
 
   public StoreControlClient(List<URI> endpoints, @Nullable String token) {
+    this(endpoints, token, null);
+  }
+
+  /** HTTPS endpoints are verified with the PEM file {@code trustedCertificates}, if given. */
+  public StoreControlClient(
+      List<URI> endpoints, @Nullable String token, @Nullable Path trustedCertificates) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (trustedCertificates != null) {
+      builder.sslContext(
+          ((JdkSslContext) Transports.createClientTlsContext(trustedCertificates)).context());
+    }
+    this.httpClient = builder.build();
     this.endpoints = List.copyOf(endpoints);
     this.token = token;
   }

@@ -9,11 +9,13 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.ssl.SslContext;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
+import io.roost.server.ServerTls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -35,6 +37,9 @@ public final class TestStore implements AutoCloseable {
   /** More than a small machine's cores, because a read that misses the page cache blocks one. */
   private static final int EVENT_LOOP_COUNT = 16;
 
+  private static final HostPort ANY_LOOPBACK_PORT =
+      new HostPort(InetAddress.getLoopbackAddress().getHostAddress(), 0);
+
   private final DirectoryLock directoryLock;
   private final BlobStore blobs;
   private final ExecutorService workers =
@@ -43,6 +48,7 @@ public final class TestStore implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final URI endpoint;
   private final @Nullable String token;
+  private @Nullable Path trustedCertificates;
   private @Nullable StoreControlClient control;
 
   /** Starts a store without added latency on a free loopback port. */
@@ -52,16 +58,38 @@ public final class TestStore implements AutoCloseable {
 
   /** Starts a store on a free loopback port. */
   public static TestStore start(Path dataDirectory, StoreSettings settings) {
-    String host = InetAddress.getLoopbackAddress().getHostAddress();
-    return start(dataDirectory, settings, new HostPort(host, 0), null);
+    return start(dataDirectory, settings, ANY_LOOPBACK_PORT, null);
+  }
+
+  /** Starts a store that serves only HTTPS on a free loopback port. Both files are PEM. */
+  public static TestStore startHttps(
+      Path dataDirectory,
+      StoreSettings settings,
+      @Nullable String token,
+      Path certificateChain,
+      Path privateKey) {
+    SslContext tls = ServerTls.loadContext(certificateChain, privateKey);
+    TestStore store = start(dataDirectory, settings, ANY_LOOPBACK_PORT, token, tls);
+    store.trustedCertificates = certificateChain;
+    return store;
   }
 
   /** Starts a store. An {@code address} beyond loopback requires a {@code token}. */
   public static TestStore start(
       Path dataDirectory, StoreSettings settings, HostPort address, @Nullable String token) {
+    return start(dataDirectory, settings, address, token, null);
+  }
+
+  /** Starts a store that serves HTTPS with {@code tls}, or HTTP if it is null. */
+  public static TestStore start(
+      Path dataDirectory,
+      StoreSettings settings,
+      HostPort address,
+      @Nullable String token,
+      @Nullable SslContext tls) {
     new AccessToken(token).validateListenAddress(address.toSocketAddress());
     try {
-      return new TestStore(dataDirectory, settings, address, token);
+      return new TestStore(dataDirectory, settings, address, token, tls);
     } catch (IOException failure) {
       throw new RoostException(
           ErrorCode.INTERNAL,
@@ -71,7 +99,11 @@ public final class TestStore implements AutoCloseable {
   }
 
   private TestStore(
-      Path dataDirectory, StoreSettings settings, HostPort address, @Nullable String token)
+      Path dataDirectory,
+      StoreSettings settings,
+      HostPort address,
+      @Nullable String token,
+      @Nullable SslContext tls)
       throws IOException {
     this.token = token;
     FaultInjector injector = new FaultInjector(settings);
@@ -98,7 +130,7 @@ public final class TestStore implements AutoCloseable {
             workers);
     eventLoops = Transports.createEventLoopGroup("test-store", EVENT_LOOP_COUNT);
     ChannelFuture binding =
-        createBootstrap(services)
+        createBootstrap(services, tls)
             .group(eventLoops)
             .bind(address.toSocketAddress())
             .awaitUninterruptibly();
@@ -107,16 +139,20 @@ public final class TestStore implements AutoCloseable {
       throw new IOException(binding.cause().getMessage(), binding.cause());
     }
     int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
-    endpoint = URI.create("http://" + new HostPort(address.host(), port));
+    endpoint =
+        URI.create((tls == null ? "http://" : "https://") + new HostPort(address.host(), port));
   }
 
-  private static ServerBootstrap createBootstrap(StoreServices services) {
+  private static ServerBootstrap createBootstrap(StoreServices services, @Nullable SslContext tls) {
     return new ServerBootstrap()
         .channel(Transports.getServerChannelClass())
         .childHandler(
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
+                if (tls != null) {
+                  channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                }
                 HttpDecoderConfig limits =
                     new HttpDecoderConfig()
                         .setMaxInitialLineLength(16 << 10)
@@ -139,7 +175,7 @@ public final class TestStore implements AutoCloseable {
   /** Returns a control client that is closed with this store. */
   public synchronized StoreControlClient getControl() {
     if (control == null) {
-      control = new StoreControlClient(List.of(endpoint), token);
+      control = new StoreControlClient(List.of(endpoint), token, trustedCertificates);
     }
     return control;
   }

@@ -38,12 +38,12 @@ final class RangeClient implements AutoCloseable {
   private final HttpConnectionPool pool;
   private final Duration timeout;
 
-  RangeClient(URI bucketUrl, GetSigner signer, int maxConnections, Duration timeout) {
+  RangeClient(URI bucketUrl, StoreTls tls, GetSigner signer, int maxConnections, Duration timeout) {
     boolean isPlaintext = bucketUrl.getScheme().equals("http");
     int defaultPort = isPlaintext ? 80 : 443;
     this.bucketUrl = bucketUrl;
     this.port = bucketUrl.getPort() < 0 ? defaultPort : bucketUrl.getPort();
-    this.tlsFactory = isPlaintext ? null : (SSLSocketFactory) SSLSocketFactory.getDefault();
+    this.tlsFactory = isPlaintext ? null : tls.createSocketFactory();
     this.signer = signer;
     this.pool = new HttpConnectionPool(maxConnections);
     this.timeout = timeout;

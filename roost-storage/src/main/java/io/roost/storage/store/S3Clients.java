@@ -67,6 +67,7 @@ final class S3Clients {
             .useEnvironmentVariableValues(!isLoopback)
             .useSystemPropertyValues(!isLoopback)
             .build();
+    var tls = new StoreTls(location);
     S3Client client =
         S3Client.builder()
             .httpClientBuilder(
@@ -76,6 +77,7 @@ final class S3Clients {
                     .connectionAcquisitionTimeout(timeout)
                     .socketTimeout(timeout)
                     .expectContinueEnabled(false)
+                    .tlsTrustManagersProvider(tls::getTrustManagers)
                     .proxyConfiguration(proxy))
             .endpointOverride(endpoint)
             .forcePathStyle(endpoint != null)
@@ -95,7 +97,7 @@ final class S3Clients {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
       if (proxy.host() == null || proxy.nonProxyHosts().contains(bucketUrl.getHost())) {
         var signer = new GetSigner(bucketUrl, region, credentials);
-        rangeClient = new RangeClient(bucketUrl, signer, maxConnections, timeout);
+        rangeClient = new RangeClient(bucketUrl, tls, signer, maxConnections, timeout);
       }
     }
     return new S3ObjectStore(client, rangeClient, location, timeout);

@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param prefix empty, or ending in {@code /}
  * @param endpoints none for Amazon S3, one for a compatible store, or the shards of a test store
  * @param credentials static credentials, or null for the standard AWS sources
+ * @param trustedCertificates a PEM file that verifies HTTPS endpoints, or null for the file in
+ *     {@code AWS_CA_BUNDLE}, or else the JDK's trust store
  */
 public record StoreLocation(
-    String bucket, String prefix, List<URI> endpoints, @Nullable Credentials credentials) {
+    String bucket,
+    String prefix,
+    List<URI> endpoints,
+    @Nullable Credentials credentials,
+    @Nullable Path trustedCertificates) {
   private static final int DEFAULT_MAX_CONNECTIONS = 512;
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern STORE_URL =
@@ -36,6 +43,11 @@ public record StoreLocation(
 
   public StoreLocation {
     endpoints = List.copyOf(endpoints);
+  }
+
+  public StoreLocation(
+      String bucket, String prefix, List<URI> endpoints, @Nullable Credentials credentials) {
+    this(bucket, prefix, endpoints, credentials, null);
   }
 
   /**
@@ -66,7 +78,16 @@ public record StoreLocation(
   /** Returns this location with static credentials. */
   public StoreLocation withCredentials(String accessKeyId, String secretAccessKey) {
     return new StoreLocation(
-        bucket, prefix, endpoints, new Credentials(accessKeyId, secretAccessKey));
+        bucket,
+        prefix,
+        endpoints,
+        new Credentials(accessKeyId, secretAccessKey),
+        trustedCertificates);
+  }
+
+  /** Returns this location with the PEM file of the authorities that verify HTTPS endpoints. */
+  public StoreLocation withTrustedCertificates(Path file) {
+    return new StoreLocation(bucket, prefix, endpoints, credentials, file);
   }
 
   /** Opens a client with up to 512 connections and a request timeout of 5 s. */

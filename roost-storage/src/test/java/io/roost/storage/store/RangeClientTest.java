@@ -15,6 +15,8 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -27,6 +29,7 @@ import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,21 +43,23 @@ class RangeClientTest {
   private static final String DISCONNECT = "";
 
   private final AtomicInteger connectionCount = new AtomicInteger();
+  @TempDir Path directory;
   @AutoClose ServerSocket server;
   @AutoClose ObjectStore store;
 
-  private void startServer(String scheme, ServerSocketFactory factory, String... responses)
+  private StoreLocation startServer(String scheme, ServerSocketFactory factory, String... responses)
       throws IOException {
     server = factory.createServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"));
     Thread.ofPlatform().daemon().start(() -> serveScript(new ArrayDeque<>(List.of(responses))));
-    store =
-        StoreLocation.parse("s3://bucket", scheme + "://127.0.0.1:" + server.getLocalPort())
-            .withCredentials("client", "secret")
-            .open(1, Duration.ofSeconds(60));
+    return StoreLocation.parse("s3://bucket", scheme + "://127.0.0.1:" + server.getLocalPort());
+  }
+
+  private void openStore(StoreLocation location) {
+    store = location.withCredentials("client", "secret").open(1, Duration.ofSeconds(60));
   }
 
   private void startPlainServer(String... responses) throws IOException {
-    startServer("http", ServerSocketFactory.getDefault(), responses);
+    openStore(startServer("http", ServerSocketFactory.getDefault(), responses));
   }
 
   private void startTlsServer(String certifiedAddress, boolean isTrusted, String... responses)
@@ -70,13 +75,9 @@ class RangeClientTest {
         certificate.toKeyManagerFactory().getKeyManagers(),
         new TrustManager[] {certificate.toTrustManager()},
         null);
-    SSLContext original = SSLContext.getDefault();
-    SSLContext.setDefault(isTrusted ? context : original);
-    try {
-      startServer("https", context.getServerSocketFactory(), responses);
-    } finally {
-      SSLContext.setDefault(original);
-    }
+    StoreLocation location = startServer("https", context.getServerSocketFactory(), responses);
+    Path file = Files.writeString(directory.resolve("ca.pem"), certificate.getCertificatePEM());
+    openStore(isTrusted ? location.withTrustedCertificates(file) : location);
   }
 
   private void serveScript(Queue<String> responses) {

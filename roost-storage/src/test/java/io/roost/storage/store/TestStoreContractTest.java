@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the contract through the S3 client against a test store that verifies signatures. */
 class TestStoreContractTest extends ObjectStoreContract {
-  private static final String TOKEN = "contract-token";
+  static final String TOKEN = "contract-token";
 
   @TempDir Path directory;
   @AutoClose TestStore server;
@@ -20,10 +20,18 @@ class TestStoreContractTest extends ObjectStoreContract {
 
   @Override
   ObjectStore createStore() {
+    location = startServer();
+    return location.withCredentials("client", TOKEN).open(64, Duration.ofSeconds(60));
+  }
+
+  StoreLocation startServer() {
     server =
         TestStore.start(directory, StoreSettings.UNLIMITED, new HostPort("127.0.0.1", 0), TOKEN);
-    location = StoreLocation.parse("s3://bucket/some/prefix", server.getEndpoint().toString());
-    return location.withCredentials("client", TOKEN).open(64, Duration.ofSeconds(60));
+    return getServerLocation();
+  }
+
+  StoreLocation getServerLocation() {
+    return StoreLocation.parse("s3://bucket/some/prefix", server.getEndpoint().toString());
   }
 
   @Test
