@@ -39,7 +39,14 @@ public final class Expression {
   public record Operation(Operator operator, List<Node> operands) implements Node {}
 
   /** A segment with all constraints on its name merged. A version of 0 means no constraint. */
-  record Segment(String name, long minimumVersion, long pinnedVersion) {}
+  record Segment(String name, long minimumVersion, long pinnedVersion) {
+    String formatReference() {
+      if (pinnedVersion != 0) {
+        return name + "@" + pinnedVersion;
+      }
+      return minimumVersion != 0 ? name + "@>=" + minimumVersion : name;
+    }
+  }
 
   private final String text;
   private final Node root;
@@ -74,7 +81,7 @@ public final class Expression {
     return segments[segmentIndex].name();
   }
 
-  /** Returns the N of {@code name@>=N}, or 0. It is 0 for a segment that is also pinned. */
+  /** Returns the N of {@code name@>=N}, or 0. */
   public long getMinimumVersion(int segmentIndex) {
     return segments[segmentIndex].minimumVersion();
   }

@@ -147,19 +147,16 @@ final class ExpressionParser {
   }
 
   private static Segment mergeConstraints(Segment first, Segment second) {
-    long minimum = Math.max(first.minimumVersion(), second.minimumVersion());
-    long pinned = Math.max(first.pinnedVersion(), second.pinnedVersion());
-    if (pinned == 0) {
-      return new Segment(first.name(), minimum, 0);
-    }
-    long otherPinned = Math.min(first.pinnedVersion(), second.pinnedVersion());
-    if (pinned < minimum || (otherPinned != 0 && otherPinned != pinned)) {
-      String other = otherPinned != 0 ? "@" + otherPinned : "@>=" + minimum;
+    if (first.pinnedVersion() != second.pinnedVersion()) {
       throw createError(
-          "%1$s@%2$s contradicts %1$s%3$s: a query reads one version per segment"
-              .formatted(first.name(), pinned, other));
+          second.formatReference()
+              + " contradicts "
+              + first.formatReference()
+              + ": a query reads one version per segment, so pin every occurrence of "
+              + first.name()
+              + " to the same version, or none");
     }
-    return new Segment(first.name(), 0, pinned);
+    return first.minimumVersion() >= second.minimumVersion() ? first : second;
   }
 
   private boolean acceptOperator(Operator operator) {

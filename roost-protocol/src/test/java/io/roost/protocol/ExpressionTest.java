@@ -55,7 +55,7 @@ class ExpressionTest {
 
   @Test
   void mergesConstraintsOnOneName() {
-    Expression expression = Expression.parse("b@>=2 OR a@7 OR b@>=5 OR a@>=7 OR a OR A");
+    Expression expression = Expression.parse("b@>=2 OR a@7 OR b@>=5 OR a@7 OR b OR A");
     assertThat(expression.getSegmentCount()).isEqualTo(3);
     assertThat(expression.getSegment(0)).isEqualTo("b");
     assertThat(expression.getMinimumVersion(0)).isEqualTo(5);
@@ -83,6 +83,10 @@ class ExpressionTest {
           a@18446744073709551617  | got '18446744073709551617'
           a@1 OR a@2              | a@2 contradicts a@1
           a@>=3 OR a@2            | a@2 contradicts a@>=3
+          a@5 OR a@>=3            | a@>=3 contradicts a@5
+          a@2 OR a                | a contradicts a@2
+          a OR (b AND a@2)        | a@2 contradicts a:
+          b EXCLUDING a@1 EXCLUDING a | a contradicts a@1
           a EXCLUDING b AND c     | '(a EXCLUDING b) AND c' or 'a EXCLUDING (b AND c)'
           (a EXCLUDING b xor c)   | '(a EXCLUDING b) xor c' or 'a EXCLUDING (b xor c)'
           a EXCLUDING b OR c      | ambiguous
