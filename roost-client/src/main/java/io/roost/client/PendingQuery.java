@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * once when a reader is unreachable or cut off from the store. A silent reader keeps its attempt
  * while a hedge goes to the next choice. An overloaded reader is not bypassed, because the next
  * choice would forward to it or repeat its store reads. When a round has failed, the next starts
- * after the retry hint.
+ * after the retry hint. No failure of one reader cancels an attempt on another.
  *
  * <p>Invariant: until the future completes, an attempt is in flight or a round is scheduled. The
- * lock guards the attempt list and is never held while the future completes.
+ * lock guards the mutable fields, also of the attempts, and is never held while the future
+ * completes.
  */
 final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   /** Bounds the extra load of a store outage, which every reader reports. */
@@ -45,10 +46,14 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   private final int slot;
   private final long deadlineNanos;
 
-  /** The newest attempt of the current round. */
+  /** The newest of the current round's attempts and of those that were in flight at its start. */
   private @Nullable Attempt lastAttempt;
 
-  private int activeAttemptCount;
+  private boolean isRoundScheduled;
+
+  /** The first failure that allows no retry. It is the result unless an attempt still succeeds. */
+  private @Nullable RoostException finalFailure;
+
   private int refusalCount;
 
   /** The total retry delay for failures other than overload. */
@@ -69,7 +74,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
     this.deadlineNanos = System.nanoTime() + timeoutNanos;
   }
 
-  void startRound() {
+  void start() {
     startAttempt(dispatcher.router.chooseEndpoint(slot));
   }
 
@@ -88,14 +93,22 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
       }
       attempt = new Attempt(endpoint, lastAttempt);
       lastAttempt = attempt;
-      activeAttemptCount++;
     }
     attempt.start();
   }
 
   /** Returns whether other attempts remain in flight. */
-  private synchronized boolean finishAttempt() {
-    return --activeAttemptCount > 0;
+  private synchronized boolean finishAttempt(Attempt attempt) {
+    attempt.isFinished = true;
+    return skipFinishedAttempts(lastAttempt) != null;
+  }
+
+  private @Nullable Attempt skipFinishedAttempts(@Nullable Attempt newest) {
+    Attempt attempt = newest;
+    while (attempt != null && attempt.isFinished) {
+      attempt = attempt.previous;
+    }
+    return attempt;
   }
 
   private synchronized List<Attempt> listAttempts() {
@@ -117,30 +130,51 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
         : null;
   }
 
-  private void handleReply(Reply<V> reply) {
+  private void handleReply(Attempt attempt, Reply<V> reply) {
     tracked.recordVersions(reply);
     dispatcher.hedgeBudget.recordReply();
     dispatcher.retryPacer.recordReply(System::nanoTime);
     complete(new QueryResult<>(tracked.expression, reply, valueMapper.apply(reply.getValue())));
-    if (finishAttempt()) {
+    if (finishAttempt(attempt)) {
       cancelAttempts();
     }
   }
 
-  private void handleFailure(RoostException failure) {
-    if (!failure.getCode().isRetryable() || dispatcher.isClosed()) {
-      failure.getVersions().forEach(tracked.tracker::recordDeletion);
-      completeExceptionally(failure);
-      cancelAttempts();
+  private void handleFailure(Attempt attempt, RoostException failure) {
+    finishAttempt(attempt);
+    if (dispatcher.isClosed()) {
+      failQuery(failure);
       return;
     }
-    ReaderEndpoint alternative =
-        switch (failure.getCode()) {
-          case READER_UNAVAILABLE -> findAlternative(MAX_ATTEMPTS_PER_ROUND);
-          case STORE_UNAVAILABLE -> findAlternative(MAX_STORE_FAILOVER_ATTEMPTS);
-          default -> null;
-        };
-    finishAttempt();
+    switch (failure.getCode()) {
+      case READER_UNAVAILABLE -> failOver(failure, MAX_ATTEMPTS_PER_ROUND);
+      case STORE_UNAVAILABLE -> failOver(failure, MAX_STORE_FAILOVER_ATTEMPTS);
+      case OVERLOADED -> scheduleRound(failure);
+      case CORRUPT_DATA, INTERNAL, UNAUTHENTICATED -> failAfterLastAttempt(failure);
+      default -> failQuery(failure); // Every reader would report the same error.
+    }
+  }
+
+  private void failQuery(RoostException failure) {
+    failure.getVersions().forEach(tracked.tracker::recordDeletion);
+    completeExceptionally(failure);
+    cancelAttempts();
+  }
+
+  private void failAfterLastAttempt(RoostException failure) {
+    RoostException result;
+    synchronized (this) {
+      result = finalFailure == null ? failure : finalFailure;
+      finalFailure = result;
+      if (skipFinishedAttempts(lastAttempt) != null) {
+        return;
+      }
+    }
+    failQuery(result);
+  }
+
+  private void failOver(RoostException failure, int maxAttemptCount) {
+    ReaderEndpoint alternative = findAlternative(maxAttemptCount);
     if (alternative != null) {
       startAttempt(alternative);
     } else {
@@ -148,39 +182,62 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
     }
   }
 
-  /** Ends the round, including attempts on silent readers, which may never answer. */
+  /** Does not wait for the attempts in flight, because a silent reader may never answer. */
   private void scheduleRound(RoostException failure) {
     long hintNanos =
         TimeUnit.MILLISECONDS.toNanos(
             Math.max(failure.getRetryAfterMillis(), MIN_RETRY_DELAY_MILLIS));
     long delayNanos = hintNanos + ThreadLocalRandom.current().nextLong(hintNanos / 2);
-    cancelAttempts();
     boolean canRetry;
     synchronized (this) {
-      lastAttempt = null;
+      if (isRoundScheduled || isDone()) {
+        return;
+      }
       if (failure.getCode() == ErrorCode.OVERLOADED) {
         delayNanos <<= Math.min(refusalCount++, MAX_BACKOFF_SHIFT);
       } else {
         unavailableNanos += delayNanos;
       }
-      canRetry = unavailableNanos <= dispatcher.checkTimeoutNanos;
+      long nowNanos = System.nanoTime();
+      OptionalLong pacingNanos =
+          unavailableNanos <= dispatcher.checkTimeoutNanos
+              ? dispatcher.retryPacer.reserveDelay(nowNanos, deadlineNanos - nowNanos - delayNanos)
+              : OptionalLong.empty();
+      delayNanos += pacingNanos.orElse(0);
+      canRetry = pacingNanos.isPresent();
+      isRoundScheduled = canRetry;
     }
-    long nowNanos = System.nanoTime();
-    OptionalLong pacingNanos =
-        canRetry
-            ? dispatcher.retryPacer.reserveDelay(nowNanos, deadlineNanos - nowNanos - delayNanos)
-            : OptionalLong.empty();
-    if (pacingNanos.isPresent()) {
-      delayNanos += pacingNanos.getAsLong();
+    if (canRetry) {
       CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(this::startRound);
+          .execute(this::startNextRound);
     } else {
-      completeExceptionally(failure);
+      failAfterLastAttempt(failure);
+    }
+  }
+
+  /** Makes every reader eligible again that has no attempt in flight. */
+  private void startNextRound() {
+    boolean hasAttemptInFlight;
+    synchronized (this) {
+      isRoundScheduled = false;
+      lastAttempt = skipFinishedAttempts(lastAttempt);
+      for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
+        attempt.previous = skipFinishedAttempts(attempt.previous);
+      }
+      hasAttemptInFlight = lastAttempt != null;
+    }
+    ReaderEndpoint endpoint =
+        hasAttemptInFlight
+            ? findAlternative(MAX_ATTEMPTS_PER_ROUND)
+            : dispatcher.router.chooseEndpoint(slot);
+    if (endpoint != null) {
+      startAttempt(endpoint);
     }
   }
 
   private final class Attempt extends Call<Reply<V>> {
-    private final @Nullable Attempt previous;
+    private @Nullable Attempt previous;
+    private boolean isFinished;
 
     Attempt(ReaderEndpoint endpoint, @Nullable Attempt previous) {
       super(endpoint, PendingQuery.this.request, PendingQuery.this.deadlineNanos);
@@ -192,20 +249,17 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
       dispatcher.router.refreshMembers(getEndpoint(), memberListHash);
       int expectedCount = tracked.expression.getSegmentCount();
       if (reply.getSegmentCount() == expectedCount) {
-        handleReply(reply);
+        handleReply(this, reply);
       } else {
         String message =
             "reply has " + reply.getSegmentCount() + " versions, expected " + expectedCount;
-        handleFailure(new RoostException(ErrorCode.INTERNAL, message));
+        handleFailure(this, new RoostException(ErrorCode.INTERNAL, message));
       }
     }
 
     @Override
     protected void onFailure(RoostException failure) {
-      // An attempt of an earlier round can fail before its cancellation takes effect.
-      if (listAttempts().contains(this)) {
-        handleFailure(failure);
-      }
+      handleFailure(this, failure);
     }
 
     @Override

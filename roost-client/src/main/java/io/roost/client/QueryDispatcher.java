@@ -46,7 +46,7 @@ final class QueryDispatcher {
     if (isClosed) {
       throw new IllegalStateException("the client is closed");
     }
-    query.startRound();
+    query.start();
     return query;
   }
 

@@ -10,6 +10,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Reply;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +66,36 @@ class FailoverTest {
         new RoostException(ErrorCode.STORE_UNAVAILABLE, "cut off", 90_000, Map.of(), null));
     nextChoice.version = 2;
     assertThat(client.contains(segment, 0).getVersion(segment)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "INTERNAL", "CORRUPT_DATA"})
+  void keepsTheFirstAttemptWhenItsHedgeFails(ErrorCode code) throws InterruptedException {
+    owner.version = 2;
+    nextChoice.nextErrors.add(new RoostException(code, "hedge failed", 90_000, Map.of(), null));
+    var resumption = new CompletableFuture<Boolean>();
+    owner.pauseUntil(resumption);
+    var result = client.containsAsync(segment, 0);
+    try {
+      nextChoice.checks.take();
+      // This reply follows the hedge's error on the same connection.
+      client.contains(segment, 1);
+    } finally {
+      resumption.complete(true);
+    }
+    assertThat(result.join().getVersion(segment)).isEqualTo(2);
+  }
+
+  @Test
+  void retriesARefusedHedgeWhileTheOwnerStaysPaused() {
+    owner.fault = Fault.PAUSED;
+    nextChoice.version = 2;
+    for (int i = 0; i < 2; i++) {
+      nextChoice.nextErrors.add(
+          new RoostException(ErrorCode.OVERLOADED, "busy", 5, Map.of(), null));
+    }
+    assertThat(client.contains(segment, 0).getVersion(segment)).isEqualTo(2);
+    assertThat(nextChoice.checks).hasSize(3);
   }
 
   @Test
