@@ -134,7 +134,6 @@ final class BatchLoad {
   }
 
   private CompletableFuture<?> answerPages(CachedVersion cached, int firstEntry, int lastEntry) {
-    // A hit can start a read-ahead, which replaces the version's table and renumbers its entries.
     PageTable table = cached.table;
     var pages = new CompletableFuture<?>[lastEntry - firstEntry + 1];
     for (int entry = firstEntry; entry <= lastEntry; entry++) {

@@ -56,6 +56,7 @@ final class CacheController {
   private final CacheSettings settings;
   private final CacheEnvironment environment;
   private final PageStore store;
+  private final Executor cacheThread;
   private List<CachedVersion> sweepVersions = List.of();
   private int sweepIndex;
   private boolean knowsOwnedSlots;
@@ -69,6 +70,7 @@ final class CacheController {
     this.settings = settings;
     this.environment = environment;
     this.store = store;
+    this.cacheThread = cacheThread;
     long directoryBytes = settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR;
     index = new VersionIndex(environment, settings.metadataBytes() - directoryBytes);
     popularity = new Popularity(settings, environment);
@@ -118,14 +120,18 @@ final class CacheController {
     return result;
   }
 
+  /**
+   * Counts a probe, on any thread. A read-ahead runs as a task of its own, because it can replace
+   * the version's table and so invalidate the caller's entry indexes.
+   */
   void recordHit(CachedVersion cached, CachedPage page) {
-    if (cached.recordHit(page, popularity.tick)) {
-      readAhead(cached, page);
+    if (page.cardinality != 0 && cached.recordHit(page, popularity.tick)) {
+      cacheThread.execute(() -> readAhead(cached, page));
     }
   }
 
   /** Hints the pages after {@code page} to their owners. */
-  void readAhead(CachedVersion cached, CachedPage page) {
+  private void readAhead(CachedVersion cached, CachedPage page) {
     if (!settings.isEnabled(Feature.READ_AHEAD)) {
       return;
     }

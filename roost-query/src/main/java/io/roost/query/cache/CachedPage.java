@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
  * the cache thread writes the fields declared here.
  */
 public final class CachedPage extends HitHistory {
-  static final long NO_LOCATION = -1;
+  /**
+   * The default value of {@link #location}. {@link PageTable} publishes records without
+   * synchronization, so every field that is not final must be valid at its default value.
+   */
+  static final long NO_LOCATION = 0;
 
   final char firstKey;
   final char lastKey;
@@ -15,7 +19,7 @@ public final class CachedPage extends HitHistory {
   final int cardinality;
 
   /** Where the {@link PageStore} holds the bytes. A value is never reused for other bytes. */
-  volatile long location = NO_LOCATION;
+  volatile long location;
 
   /** 0 until the page has been read. Below {@link #storedLength} for the Elias-Fano form. */
   char cachedLength;

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class PageArena implements PageStore {
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+
+  /** Set in every location, so that none equals {@link CachedPage#NO_LOCATION}. */
+  private static final long VALID_LOCATION_BIT = Long.MIN_VALUE;
+
   private static final int MIN_REGION_BYTES = 128 << 10;
   private static final int MAX_REGION_BYTES = 8 << 20;
   private static final int TARGET_REGION_COUNT = 128;
@@ -226,7 +230,7 @@ final class PageArena implements PageStore {
 
   /** Publishes the bytes that were just written at {@link #getNextAddress} as the page's. */
   private void commitPage(CachedPage page) {
-    page.location = (openRegion.generation << ADDRESS_BITS) | getNextAddress();
+    page.location = VALID_LOCATION_BIT | (openRegion.generation << ADDRESS_BITS) | getNextAddress();
     page.regionIndex = openRegion.pages.size();
     openRegion.pages.add(page);
     openRegion.usedBytes += page.getCachedLength();

@@ -38,7 +38,6 @@ public final class SegmentCache {
   private final Executor cacheThread;
   private final CacheController controller;
   private final VersionIndex index;
-  private final Popularity popularity;
   private long lastProbeCount;
 
   private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
@@ -78,7 +77,6 @@ public final class SegmentCache {
             });
     controller = new CacheController(settings, store, fetcher, environment, cacheThread);
     index = controller.index;
-    popularity = controller.popularity;
   }
 
   /**
@@ -93,7 +91,7 @@ public final class SegmentCache {
     byte result = page.cardinality == 0 ? ABSENT : store.probe(page, id);
     if (result != NOT_CACHED) {
       hitCount.increment();
-      recordHit(cached, page);
+      controller.recordHit(cached, page);
     }
     return result;
   }
@@ -119,7 +117,7 @@ public final class SegmentCache {
         CachedPage page = pages[i];
         results[i] = page != null && page.cardinality == 0 ? ABSENT : NOT_CACHED;
         if (cached != null && page != null && page.isCached) {
-          recordHit(cached, page);
+          controller.recordHit(cached, page);
         } else {
           pages[i] = null;
         }
@@ -131,12 +129,6 @@ public final class SegmentCache {
       answeredCount += results[i] == NOT_CACHED ? 0 : 1;
     }
     hitCount.add(answeredCount);
-  }
-
-  private void recordHit(CachedVersion cached, CachedPage page) {
-    if (page.cardinality != 0 && cached.recordHit(page, popularity.tick)) {
-      cacheThread.execute(() -> controller.readAhead(cached, page));
-    }
   }
 
   /** Answers a probe that missed. The store read is shared, and no waiter can cancel it. */

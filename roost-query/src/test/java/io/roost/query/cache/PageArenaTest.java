@@ -31,6 +31,18 @@ class PageArenaTest {
     }
   }
 
+  /** A thread that sees a page record before its constructor's writes reads default values. */
+  @Test
+  void defaultLocationValueAddressesNoPage() {
+    var arena = new PageArena(384 << 10);
+    Sample first = Sample.create(30);
+    arena.addPage(first.page, first.bytes, 0);
+    CachedPage uninitialized = Sample.create(31).page;
+    uninitialized.location = 0;
+    assertThat(arena.probe(uninitialized, 30)).isEqualTo(SegmentCache.NOT_CACHED);
+    assertThat(arena.probe(first.page, 30)).isEqualTo(SegmentCache.PRESENT);
+  }
+
   @Test
   void readersNeverUseRecycledMemory() {
     var arena = new PageArena(384 << 10);
