@@ -295,7 +295,7 @@ final class PendingCheck {
     engine.peerRequestCount.increment();
     engine.hotCopies.recordPeerRequest(
         router, versions.getVersion(lookup.segmentIndex), peerIds[0]);
-    awaitReply(
+    registerReplyCallback(
         1,
         peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
         answers -> {
@@ -323,7 +323,7 @@ final class PendingCheck {
     if (!needsLoad(row, segmentIndex) || !admitMiss(row, segmentIndex)) {
       return;
     }
-    awaitReply(
+    registerReplyCallback(
         1,
         engine.cache.load(versions.getVersion(segmentIndex), ids[row]),
         isMember -> setCell(row, segmentIndex, toValue(isMember)),
@@ -358,7 +358,7 @@ final class PendingCheck {
             1,
             Math.min(missCount, MAX_REQUESTS_IN_FLIGHT / 2));
     routedIdCount += rows.length;
-    awaitReply(
+    registerReplyCallback(
         requestCount,
         engine.cache.loadAll(version, sortedIds, requestCount),
         answers -> {
@@ -387,17 +387,21 @@ final class PendingCheck {
     return value == UNKNOWN;
   }
 
-  /** Returns whether a load may start, and otherwise records the refusal. */
+  /**
+   * Returns whether a load may start. A refusal takes effect like a failed request, once the window
+   * is filled, so that the other operands can decide the check whatever their order.
+   */
   private boolean admitMiss(int row, int segmentIndex) {
     RoostException refusal =
         engine.findMissRefusal(versions, segmentIndex, ids[row], reservedBytes);
     if (refusal != null) {
-      failure = refusal;
+      registerReplyCallback(
+          1, CompletableFuture.failedFuture(refusal), _ -> {}, error -> failure = error);
     }
     return refusal == null;
   }
 
-  private <T> void awaitReply(
+  private <T> void registerReplyCallback(
       int requestCount,
       CompletableFuture<T> reply,
       Consumer<T> onSuccess,

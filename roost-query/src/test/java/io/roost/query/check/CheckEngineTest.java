@@ -279,6 +279,21 @@ class CheckEngineTest {
     assertThat(checkIds("b", 1)).containsExactly(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a AND b", "b AND a"})
+  void answersFromAPeerInAnyOperandOrderWhileMissesAreRefused(String text) {
+    storeAvailability = new CompletableFuture<>();
+    for (int i = 0; i < 20_000; i++) {
+      var _ = engine.check(engine.prepare("a"), 1);
+    }
+    assignOwner(
+        "b",
+        (_, ids) -> CompletableFuture.completedFuture(testIds(RoaringBitmap.bitmapOf(2), ids)));
+    assertThat(checkIds(text, 1)).containsExactly(false);
+    assertThat(checkIds(text, new int[1000])).hasSize(1000).containsOnly(false);
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds(text, 2));
+  }
+
   @Test
   void copiesAPeersSmallSegmentOnlyWhileItIsHot() {
     assignOwner("b", (_, _) -> CompletableFuture.completedFuture(new boolean[] {true}));
