@@ -1,14 +1,9 @@
 package io.roost.cli;
 
-import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
-import io.roost.client.connection.ConnectionOptions;
-import io.roost.protocol.HostPort;
-import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.ReaderServer;
-import io.roost.reader.ReaderSettings;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
@@ -32,8 +27,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the query commands against a reader in this process. */
 class QueryCommandTest {
-  private static final long MIB = 1 << 20;
-
   @AutoClose private static Publisher publisher;
   @AutoClose private static ReaderServer reader;
 
@@ -51,17 +44,7 @@ class QueryCommandTest {
     publisher.publishSegment("eu:out.2", IdSet.of(7));
     publisher.publishSegment("deleted", IdSet.of(1));
     publisher.deleteSegment("deleted", LoadOptions.DEFAULT);
-    var settings =
-        new ReaderSettings(
-            new HostPort("127.0.0.1", 0),
-            null,
-            null,
-            MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB),
-            1,
-            new ConnectionOptions("secret", null),
-            null);
-    reader = new ReaderServer(settings, (_, _) -> store);
-    waitUntil(reader::isReady);
+    reader = TestReaders.startReader(store);
   }
 
   @Test
@@ -73,7 +56,13 @@ class QueryCommandTest {
   @Test
   void countAppliesRangeAndPinnedVersion() {
     assertThat(runCommand(0, "count", "vip", "--from=7", "--to=2147483648")).isEqualTo("3");
-    assertThat(runCommand(0, "count", "vip AND vip@1")).isEqualTo("1");
+    assertThat(runCommand(0, "count", "vip@1")).isEqualTo("1");
+  }
+
+  @Test
+  void refusesAPinOnOnlyOneOccurrenceOfAName() {
+    assertThat(runCommand(2, "contains", "eu:out.2 EXCLUDING vip@1 EXCLUDING vip", "7")).isEmpty();
+    assertThat(errors.toString()).contains("vip contradicts vip@1");
   }
 
   @Test
@@ -153,7 +142,8 @@ class QueryCommandTest {
   private String runCommand(int expectedExitCode, String... command) {
     String[] arguments =
         Stream.concat(
-                Stream.of(command), Stream.of("--reader=" + reader.getAddress(), "--token=secret"))
+                Stream.of(command),
+                Stream.of("--reader=" + reader.getAddress(), "--token=" + TestReaders.TOKEN))
             .toArray(String[]::new);
     var output = new StringWriter();
     int exitCode =

@@ -1,0 +1,40 @@
+package io.roost.cli;
+
+import static io.roost.devstore.Polling.waitUntil;
+
+import io.roost.client.RoostClient;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.HostPort;
+import io.roost.query.memory.MemoryPlan;
+import io.roost.reader.ReaderServer;
+import io.roost.reader.ReaderSettings;
+import io.roost.storage.store.ObjectStore;
+
+/** Readers that run in the test's process. */
+final class TestReaders {
+  static final String TOKEN = "secret";
+
+  private static final long MIB = 1 << 20;
+
+  private TestReaders() {}
+
+  /** Returns a reader that is ready. */
+  static ReaderServer startReader(ObjectStore store) throws InterruptedException {
+    var settings =
+        new ReaderSettings(
+            new HostPort("127.0.0.1", 0),
+            null,
+            null,
+            MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB),
+            1,
+            new ConnectionOptions(TOKEN, null),
+            null);
+    var reader = new ReaderServer(settings, (_, _) -> store);
+    waitUntil(reader::isReady);
+    return reader;
+  }
+
+  static RoostClient connectClient(ReaderServer reader) {
+    return RoostClient.builder(reader.getAddress().toString()).setToken(TOKEN).connect();
+  }
+}
