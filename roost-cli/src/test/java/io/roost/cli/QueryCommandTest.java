@@ -135,7 +135,7 @@ class QueryCommandTest {
         .containsSubsequence("READER", "HIT RATIO", reader.getAddress().toString(), "/512");
     JsonNode status = JsonMapper.shared().readTree(runCommand(0, "status", "--json"));
     assertThat(status.get("reader").asString()).isEqualTo(reader.getAddress().toString());
-    assertThat(status.get("memory_limit_bytes").asLong()).isEqualTo(512 * MIB);
+    assertThat(status.get("memory_limit_bytes").asLong()).isEqualTo(512L << 20);
   }
 
   /** Returns standard output. */
