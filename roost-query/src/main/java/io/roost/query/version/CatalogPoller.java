@@ -38,7 +38,7 @@ final class CatalogPoller {
 
   private static final long WARNING_INTERVAL_MILLIS = 10_000;
 
-  /** The answers to one poll. The guard, if the head has one, was read first. */
+  /** The answers to one poll. The guard, if the store has one, was read first. */
   private record PollResponse(@Nullable HeadGuard guard, ConditionalRead head) {}
 
   private record AppliedHead(String etag, @Nullable HeadGuard guard, Timestamp receivedAt) {}
@@ -53,7 +53,6 @@ final class CatalogPoller {
   private final CatalogFollower follower;
   private volatile @Nullable AppliedHead appliedHead;
   private volatile boolean hasSeenPointer;
-  private volatile boolean isHeadGuarded;
   private volatile Timestamp lastWarningAt = Timestamp.NEVER;
 
   CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
@@ -103,6 +102,8 @@ final class CatalogPoller {
               ? new RoostException(
                   ErrorCode.STORE_UNAVAILABLE,
                   "GET "
+                      + HeadGuard.KEY
+                      + " or "
                       + CatalogHead.KEY
                       + " got no answer in "
                       + CatalogState.FRESHNESS_MILLIS
@@ -124,7 +125,7 @@ final class CatalogPoller {
   private PollResponse readHead(@Nullable AppliedHead known, Timestamp sentAt) {
     requestsInFlight.put(Thread.currentThread(), sentAt);
     try {
-      HeadGuard guard = isHeadGuarded ? readGuard() : null;
+      HeadGuard guard = metadata.beginHeadTransaction().readGuard();
       return new PollResponse(
           guard,
           known != null && Objects.equals(guard, known.guard)
@@ -138,10 +139,6 @@ final class CatalogPoller {
     }
   }
 
-  private HeadGuard readGuard() {
-    return metadata.beginHeadTransaction().readGuard();
-  }
-
   /** A missing head proves nothing, but the absence of pointers proves that no segment exists. */
   private boolean isBucketEmpty() {
     if (!hasSeenPointer && !store.listPage(Pointer.PREFIX, "").objects().isEmpty()) {
@@ -150,16 +147,10 @@ final class CatalogPoller {
     return !hasSeenPointer;
   }
 
-  private boolean applyHead(
-      StoredObject object, @Nullable HeadGuard polledGuard, Timestamp sentAt) {
+  private boolean applyHead(StoredObject object, @Nullable HeadGuard guard, Timestamp sentAt) {
     Timestamp receivedAt = Timestamp.read(time);
     CatalogHead head = CatalogHead.decode(object.content());
-    isHeadGuarded = head.isGuarded();
-    HeadGuard guard = null;
-    if (head.isGuarded()) {
-      guard = polledGuard != null ? polledGuard : readGuard();
-      guard.checkHead(head);
-    }
+    HeadGuard.checkHead(guard, head);
     if (head.isRebuilding() || !followerLock.tryLock()) {
       return false;
     }

@@ -118,10 +118,6 @@ class CatalogDamageTest {
   }
 
   private long pollAndResolve(String segment) {
-    fixture.advanceMillis(2000);
-    fixture.resolver.pollCatalog();
-    var version = fixture.resolver.resolveSegment(segment);
-    fixture.runPendingReads();
-    return version.join().version();
+    return fixture.pollAndResolve(segment).version();
   }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.catalog.CatalogWriter;
@@ -15,11 +17,15 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -41,6 +47,7 @@ public final class ResolverFixture implements TimeSource {
   /** Runs once, between the store's next answer and its arrival at the resolver. */
   Runnable responseDelay = () -> {};
 
+  private final Map<String, PreparedExpression> preparedByText = new HashMap<>();
   private final List<String> requestedKeys = new ArrayList<>();
 
   public ResolverFixture() {
@@ -102,6 +109,38 @@ public final class ResolverFixture implements TimeSource {
 
   public void advanceMillis(long elapsedMillis) {
     sleep(Duration.ofMillis(elapsedMillis));
+  }
+
+  /** Returns an action that restores the current state of all keys with {@code prefix}. */
+  Runnable createBackup(String prefix) {
+    Map<String, byte[]> contentByKey = new HashMap<>();
+    for (ObjectSummary object : store.list(prefix)) {
+      contentByKey.put(object.key(), store.get(object.key()).orElseThrow().content());
+    }
+    return () -> {
+      store.list(prefix).forEach(object -> store.delete(object.key()));
+      contentByKey.forEach((key, content) -> store.put(key, content, WriteCondition.NONE));
+    };
+  }
+
+  /** Lets all earlier polls and pointer reads expire, polls, and resolves a single operand. */
+  SegmentVersion pollAndResolve(String operand) {
+    advanceMillis(2000);
+    resolver.pollCatalog();
+    return resolveExpression(operand, RequestedVersions.NONE).getVersion(0);
+  }
+
+  /** Resolves as a check does, reusing the expression's last resolution where that is allowed. */
+  ResolvedVersions resolveExpression(String text, RequestedVersions requested) {
+    PreparedExpression prepared =
+        preparedByText.computeIfAbsent(text, _ -> new PreparedExpression(Expression.parse(text)));
+    ResolvedVersions versions = resolver.tryResolve(prepared, requested);
+    if (versions != null) {
+      return versions;
+    }
+    var request = resolver.resolve(prepared.getExpression(), requested);
+    runPendingReads();
+    return request.getNow(null);
   }
 
   long countRequests(String keyPrefix) {

@@ -16,7 +16,6 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VersionResolverTest {
   private ResolverFixture fixture = new ResolverFixture();
   private VersionResolver resolver = fixture.resolver;
-  private final Map<String, PreparedExpression> preparedByText = new HashMap<>();
 
   @BeforeEach
   void publishFirstVersion() {
@@ -352,14 +350,6 @@ class VersionResolverTest {
   }
 
   private long resolveVersion(String text, RequestedVersions requested) {
-    PreparedExpression prepared =
-        preparedByText.computeIfAbsent(text, _ -> new PreparedExpression(Expression.parse(text)));
-    ResolvedVersions versions = resolver.tryResolve(prepared, requested);
-    if (versions == null) {
-      var request = resolver.resolve(prepared.getExpression(), requested);
-      fixture.runPendingReads();
-      versions = request.getNow(null);
-    }
-    return versions.getVersionNumber(0);
+    return fixture.resolveExpression(text, requested).getVersionNumber(0);
   }
 }

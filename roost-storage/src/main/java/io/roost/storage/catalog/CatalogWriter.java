@@ -113,9 +113,7 @@ public final class CatalogWriter {
    * or empty if one may have.
    */
   public Optional<CatalogHead> confirmHead(CatalogHead head) {
-    return head.isGuarded()
-        ? Optional.of(updater.updateHead(current -> current)).filter(HeadGuard.of(head)::accepts)
-        : Optional.of(head);
+    return Optional.of(updater.updateHead(current -> current)).filter(HeadGuard.of(head)::accepts);
   }
 
   /**

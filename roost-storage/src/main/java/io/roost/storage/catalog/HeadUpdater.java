@@ -8,9 +8,6 @@ import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadTransaction;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
-import io.roost.storage.store.StoreException;
-import io.roost.storage.store.WriteCondition;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,11 +20,6 @@ import org.slf4j.LoggerFactory;
 final class HeadUpdater {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeadUpdater.class);
 
-  private static final String PROBE_PREFIX = "catalog/probes/";
-  private static final WriteCondition PROBE_CONDITION =
-      WriteCondition.ifMatch("\"" + "0".repeat(32) + "\"");
-
-  private final ObjectStore store;
   private final MetadataReader metadata;
   private final StorageEnvironment environment;
 
@@ -35,7 +27,6 @@ final class HeadUpdater {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   HeadUpdater(ObjectStore store, StorageEnvironment environment) {
-    this.store = store;
     this.metadata = new MetadataReader(store);
     this.environment = environment;
   }
@@ -92,30 +83,15 @@ final class HeadUpdater {
       LOGGER.warn("Starting a catalog rebuild: {}", failure.getMessage());
       current = Optional.empty();
     }
-    CatalogHead next = change.apply(current.orElseGet(() -> createIncarnation(transaction)));
+    CatalogHead next =
+        change.apply(
+            current
+                .map(transaction::upgradeHead)
+                .orElseGet(() -> transaction.createIncarnation(environment.random().nextLong())));
     if (!current.equals(Optional.of(next))) {
       transaction.writeHead(next);
     }
     transaction.advanceGuard(next);
     return next;
-  }
-
-  private CatalogHead createIncarnation(HeadTransaction transaction) {
-    long generation = canIfMatchCreateKey() ? transaction.readGuard().generation() + 1 : 0;
-    return CatalogHead.createRebuilding(environment.random().nextLong(), generation);
-  }
-
-  private boolean canIfMatchCreateKey() {
-    String key = PROBE_PREFIX + HexFormat.of().toHexDigits(environment.random().nextLong());
-    try {
-      store.put(key, new byte[0], PROBE_CONDITION);
-    } catch (StoreException failure) {
-      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
-        throw failure;
-      }
-      return false;
-    }
-    store.delete(key);
-    return true;
   }
 }

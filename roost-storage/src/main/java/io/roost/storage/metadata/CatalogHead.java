@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: unless the head is rebuilding, its snapshot and log, merged by highest version,
  * show every acknowledged version or a newer one. Every write has a new incarnation, a new
- * snapshot, a higher epoch or a higher sequence number, so no content ever repeats.
+ * snapshot, or a higher generation, epoch or sequence number, so no content ever repeats.
  *
  * @param snapshot null until the incarnation's rebuild has finished
- * @param generation orders the incarnations of a store that needs a {@link HeadGuard}; 0 elsewhere
+ * @param generation orders the incarnations for the {@link HeadGuard}; 0 in an unguarded head,
+ *     which only release f3adcc0 writes
  */
 public record CatalogHead(
     long incarnation,
@@ -39,7 +40,7 @@ public record CatalogHead(
     return snapshot == null;
   }
 
-  /** Returns whether this head counts only if the {@link HeadGuard} accepts it. */
+  /** Returns whether this head requires a {@link HeadGuard}, which its writers must advance. */
   public boolean isGuarded() {
     return generation > 0;
   }

@@ -1,14 +1,18 @@
 package io.roost.storage.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * A position that the catalog head has reached, kept on stores such as MinIO where {@code If-Match}
- * creates a missing key. There a stalled write can bring back a deleted head with old content.
+ * A position that the catalog head has reached. It exposes a head with old content: a restored
+ * copy, or a stalled write after a deletion on a store where {@code If-Match} creates a missing
+ * key.
  *
  * <p>Invariant: the guard covers every acknowledged announcement. It is never deleted, and moves
  * only by compare-and-swap to a head that it {@linkplain #accepts accepts}. So a head holds
  * everything that was acknowledged before the read of a guard that accepts it. Of the snapshots of
  * earlier epochs it accepts only its own, so the collector may delete the others.
  *
+ * @param generation the head's, which is 0 only while an unguarded head is being upgraded
  * @param snapshotNonce identifies the head's snapshot, or is 0 if the head is rebuilding
  */
 public record HeadGuard(
@@ -16,7 +20,8 @@ public record HeadGuard(
   /** Outside {@code catalog/}, which an operator may delete. */
   public static final String KEY = "guard/catalog-head";
 
-  static final HeadGuard ABSENT = new HeadGuard(0, 0, 0, 0, 0, 0);
+  /** Stands for a guard that fails verification. It accepts only a new incarnation. */
+  static final HeadGuard CORRUPT = new HeadGuard(0, 0, 0, 0, 0, 0);
 
   public static HeadGuard of(CatalogHead head) {
     long sequence = head.log().getSequence();
@@ -36,17 +41,24 @@ public record HeadGuard(
       return head.generation() > generation && head.isRebuilding();
     }
     SnapshotReference snapshot = head.snapshot();
-    return head.log().covers(sequence)
+    return head.generation() >= generation
+        && head.log().covers(sequence)
         && head.log().computeDigest(sequence) == digest
         && head.epoch() >= epoch
         && (snapshot == null || snapshot.epoch() >= epoch || snapshot.nonce() == snapshotNonce);
   }
 
-  /** Throws {@code corrupt_data} unless this guard accepts {@code head}. */
-  public void checkHead(CatalogHead head) {
-    if (!accepts(head)) {
+  /**
+   * Throws {@code corrupt_data} unless {@code guard} accepts {@code head}. Without a guard, the
+   * head must be unguarded or rebuilding.
+   */
+  public static void checkHead(@Nullable HeadGuard guard, CatalogHead head) {
+    if (guard != null && !guard.accepts(head)) {
       throw RecordDecoder.createCorruptionError(
-          CatalogHead.KEY, "it does not continue " + this + " in " + KEY);
+          CatalogHead.KEY, "it does not continue " + guard + " in " + KEY);
+    }
+    if (guard == null && head.isGuarded() && !head.isRebuilding()) {
+      throw RecordDecoder.createCorruptionError(CatalogHead.KEY, KEY + " is missing");
     }
   }
 

@@ -8,7 +8,7 @@ import io.roost.storage.store.WriteCondition;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One read of the head, and optionally one compare-and-swap on it. Not thread-safe. */
+/** One read of the guard and the head, and their compare-and-swaps. Not thread-safe. */
 public final class HeadTransaction {
   private final ObjectStore store;
   private final MetadataReader metadata;
@@ -23,37 +23,52 @@ public final class HeadTransaction {
 
   /** Reads the head. One that its guard does not accept is {@code corrupt_data}. */
   public Optional<CatalogHead> readHead() {
-    // The guard may overtake the first read. It is read once, so it cannot overtake a repetition.
+    // A whole rebuild can fit between the two reads, so a repetition reads both again.
     return metadata.readVerified(() -> {
+      HeadGuard earlierGuard = readGuard();
       Optional<StoredObject> object = store.get(CatalogHead.KEY);
       headCondition = getWriteCondition(object);
       Optional<CatalogHead> head = object.map(StoredObject::content).map(CatalogHead::decode);
-      head.filter(CatalogHead::isGuarded).ifPresent(guarded -> readGuard().checkHead(guarded));
+      head.ifPresent(present -> HeadGuard.checkHead(earlierGuard, present));
       return head;
     });
   }
 
-  /** Reads the guard once. A missing or corrupt one accepts only a rebuilding head. */
-  public HeadGuard readGuard() {
-    if (guard == null) {
-      try {
-        guard =
-            metadata.readVerified(() -> {
-              Optional<StoredObject> object = store.get(HeadGuard.KEY);
-              guardCondition = getWriteCondition(object);
-              return object
-                  .map(StoredObject::content)
-                  .map(HeadGuard::decode)
-                  .orElse(HeadGuard.ABSENT);
-            });
-      } catch (RoostException failure) {
-        if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
-          throw failure;
-        }
-        guard = HeadGuard.ABSENT;
+  /** Reads the guard. Returns null if there is none. */
+  public @Nullable HeadGuard readGuard() {
+    try {
+      guard =
+          metadata
+              .readVerified(() -> {
+                Optional<StoredObject> object = store.get(HeadGuard.KEY);
+                guardCondition = getWriteCondition(object);
+                return object.map(StoredObject::content).map(HeadGuard::decode);
+              })
+              .orElse(null);
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
       }
+      guard = HeadGuard.CORRUPT;
     }
     return guard;
+  }
+
+  /** Returns the first head of an incarnation that the guard, as last read, accepts. */
+  public CatalogHead createIncarnation(long incarnation) {
+    return CatalogHead.createRebuilding(incarnation, guard == null ? 1 : guard.generation() + 1);
+  }
+
+  /**
+   * Returns the guarded form of the {@code head} that this transaction read. A guarded head without
+   * a guard is corrupt, so a missing guard is written first. The catalog stays usable throughout.
+   */
+  public CatalogHead upgradeHead(CatalogHead head) {
+    if (head.isGuarded()) {
+      return head;
+    }
+    advanceGuard(head);
+    return new CatalogHead(head.incarnation(), 1, head.epoch(), head.snapshot(), head.log());
   }
 
   /** Replaces the object that {@link #readHead} saw, even if that was corrupt. */
@@ -61,10 +76,13 @@ public final class HeadTransaction {
     store.put(CatalogHead.KEY, next.encode(), headCondition);
   }
 
-  /** Moves the guard, if there is one, to the {@code head} that this transaction read or wrote. */
+  /** Moves the guard to the {@code head} that this transaction read or wrote. */
   public void advanceGuard(CatalogHead head) {
-    if (head.isGuarded() && !readGuard().equals(HeadGuard.of(head))) {
-      store.put(HeadGuard.KEY, HeadGuard.of(head).encode(), guardCondition);
+    HeadGuard next = HeadGuard.of(head);
+    if (!next.equals(guard)) {
+      guardCondition =
+          WriteCondition.ifMatch(store.put(HeadGuard.KEY, next.encode(), guardCondition));
+      guard = next;
     }
   }
 
