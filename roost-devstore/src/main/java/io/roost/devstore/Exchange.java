@@ -60,7 +60,7 @@ final class Exchange {
   }
 
   private void routeRequest(HttpRequest request) {
-    services.authenticator().authenticate(request);
+    services.authenticator().authenticate(request, services.injector().getStoreTimeMillis());
     if (request.uri().startsWith(ControlApi.PATH_PREFIX)) {
       runOnWorker(() -> sendResponse(services.controlApi().handleRequest(request, body)));
     } else {
@@ -128,6 +128,9 @@ final class Exchange {
   }
 
   private void applyWrite(S3Request request, RequestCounters.Counter counter) throws IOException {
+    if (fault == Fault.CORRUPT_REQUEST) {
+      body.corruptNextRead();
+    }
     WriteHandler.PreparedWrite write = services.writeHandler().prepareWrite(request, body);
     body.close();
     counter.bytesReceived.add(body.getReceivedLength());

@@ -23,5 +23,7 @@ public enum Fault {
   /** Closes the connection at a random offset of an object's body. */
   CUT_BODY,
   /** Inverts a random bit of an object's body. The stored object stays intact. */
-  CORRUPT_BODY
+  CORRUPT_BODY,
+  /** Inverts a bit of a PUT's body after TLS. The write is applied unless its checksum fails. */
+  CORRUPT_REQUEST
 }

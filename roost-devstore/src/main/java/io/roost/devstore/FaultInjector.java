@@ -61,6 +61,7 @@ final class FaultInjector {
       case CONFLICT -> request.getOperation().isWrite() && request.isConditional();
       case LATE_APPLY -> request.getOperation().isWrite();
       case CUT_BODY, CORRUPT_BODY -> request.getOperation() == StoreOperation.GET;
+      case CORRUPT_REQUEST -> request.getMethod().equals("PUT");
       default -> true;
     };
   }

@@ -7,6 +7,10 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.roost.server.AccessToken;
 import java.net.URLEncoder;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requires the token, if one is set: as a bearer token, or as the secret key of an AWS Signature
- * Version 4 with any access key id. The signature's date and the body's hash are not checked.
+ * Version 4 with any access key id. As on S3, its date must be within 15 minutes of the store's
+ * clock.
  */
 final class RequestAuthenticator {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";
@@ -24,6 +29,9 @@ final class RequestAuthenticator {
       Pattern.compile(
           ALGORITHM
               + " Credential=[^/]*/([^,]+), ?SignedHeaders=([^,]+), ?Signature=([0-9a-f]{64})");
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
+  private static final DateTimeFormatter SIGNATURE_DATE =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   private final @Nullable String token;
   private final AccessToken bearerToken;
@@ -33,7 +41,7 @@ final class RequestAuthenticator {
     this.bearerToken = new AccessToken(token);
   }
 
-  void authenticate(HttpRequest request) {
+  void authenticate(HttpRequest request, long storeTimeMillis) {
     if (token == null) {
       return;
     }
@@ -55,6 +63,15 @@ final class RequestAuthenticator {
     if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(authorization.group(3)))) {
       throw new S3Exception(
           403, "SignatureDoesNotMatch", "The secret access key must be the store's token.");
+    }
+    Instant storeTime = Instant.ofEpochMilli(storeTimeMillis);
+    // Dates in this format sort chronologically.
+    if (date.compareTo(SIGNATURE_DATE.format(storeTime.minus(MAX_CLOCK_SKEW))) < 0
+        || date.compareTo(SIGNATURE_DATE.format(storeTime.plus(MAX_CLOCK_SKEW))) > 0) {
+      throw new S3Exception(
+          403,
+          "RequestTimeTooSkewed",
+          "x-amz-date is more than 15 minutes from " + storeTime + ".");
     }
   }
 

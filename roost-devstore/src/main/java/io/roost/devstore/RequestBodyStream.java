@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Passes a request body from the event loop to a blocking reader, with back-pressure. */
 final class RequestBodyStream extends BulkInputStream {
@@ -20,6 +21,7 @@ final class RequestBodyStream extends BulkInputStream {
   private long receivedLength;
   private boolean isComplete;
   private boolean isClosed;
+  private boolean isNextReadCorrupt;
 
   RequestBodyStream(Channel channel) {
     this.channel = channel;
@@ -53,6 +55,11 @@ final class RequestBodyStream extends BulkInputStream {
     var _ = end.thenRun(action);
   }
 
+  /** Inverts a random bit among the next bytes that are read. */
+  synchronized void corruptNextRead() {
+    isNextReadCorrupt = true;
+  }
+
   synchronized long getReceivedLength() {
     return receivedLength;
   }
@@ -76,6 +83,11 @@ final class RequestBodyStream extends BulkInputStream {
     ByteBuf buffer = buffers.element();
     int count = Math.min(length, buffer.readableBytes());
     buffer.readBytes(destination, offset, count);
+    if (isNextReadCorrupt && count > 0) {
+      isNextReadCorrupt = false;
+      int bitIndex = ThreadLocalRandom.current().nextInt(count * Byte.SIZE);
+      destination[offset + bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+    }
     if (!buffer.isReadable()) {
       buffers.remove().release();
     }

@@ -6,8 +6,6 @@ import io.roost.protocol.Arguments;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
-import java.util.Base64;
-import java.util.HexFormat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import javax.xml.stream.XMLInputFactory;
@@ -34,9 +32,7 @@ final class WriteHandler {
   }
 
   PreparedWrite prepareWrite(S3Request request, InputStream body) throws IOException {
-    boolean isChunked =
-        request.getHeaders().get("x-amz-content-sha256", "").startsWith("STREAMING-");
-    InputStream content = isChunked ? new AwsChunkedInputStream(body) : body;
+    InputStream content = VerifyingInputStream.openContent(request.getHeaders(), body);
     String path = request.getPath();
     String uploadId = request.getParameter("uploadId");
     String route = request.getMethod() + " " + getResourceType(request);
@@ -100,15 +96,7 @@ final class WriteHandler {
   private PreparedWrite preparePut(S3Request request, InputStream content) throws IOException {
     Blob staged = blobs.stageContent(request.getPath(), content);
     return () -> {
-      repository.commitObject(
-          staged,
-          current -> {
-            String md5 = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(staged.etag()));
-            if (!request.getHeaders().get("Content-MD5", md5).equals(md5)) {
-              throw new S3Exception(400, "BadDigest", "Content-MD5 does not match the body.");
-            }
-            checkPreconditions(request, current);
-          });
+      repository.commitObject(staged, current -> checkPreconditions(request, current));
       return new S3Response(200).setEtag(staged);
     };
   }

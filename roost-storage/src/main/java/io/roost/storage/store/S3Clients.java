@@ -67,7 +67,7 @@ final class S3Clients {
             .useEnvironmentVariableValues(!isLoopback)
             .useSystemPropertyValues(!isLoopback)
             .build();
-    var tls = new StoreTls(location);
+    var tls = new StoreTls(location, endpoint);
     S3Client client =
         S3Client.builder()
             .httpClientBuilder(

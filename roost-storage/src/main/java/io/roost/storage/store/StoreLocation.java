@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param prefix empty, or ending in {@code /}
  * @param endpoints none for Amazon S3, one for a compatible store, or the shards of a test store
  * @param credentials static credentials, or null for the standard AWS sources
- * @param trustedCertificates a PEM file that verifies HTTPS endpoints, or null for the file in
- *     {@code AWS_CA_BUNDLE}, or else the JDK's trust store
+ * @param trustedCertificates a PEM file of authorities to trust besides the JDK's, or null for the
+ *     file in {@code AWS_CA_BUNDLE}
  */
 public record StoreLocation(
     String bucket,

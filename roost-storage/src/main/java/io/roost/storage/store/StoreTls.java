@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,19 +16,21 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
-/** The certificate authorities that verify a store, for the SDK and for ranged reads. */
+/** The certificate authorities that verify a store: the JDK's, plus those of one PEM file. */
 final class StoreTls {
   private final TrustManager @Nullable [] trustManagers;
 
-  StoreTls(StoreLocation location) {
+  StoreTls(StoreLocation location, @Nullable URI endpoint) {
     Path file = location.trustedCertificates();
     String bundle = System.getenv().getOrDefault("AWS_CA_BUNDLE", "");
     if (file == null && !bundle.isEmpty()) {
       file = Path.of(bundle);
     }
-    trustManagers = file == null ? null : loadTrustManagers(file);
+    boolean isPlaintext = endpoint != null && endpoint.getScheme().equals("http");
+    trustManagers = file == null || isPlaintext ? null : loadTrustManagers(file);
   }
 
   /** Returns null for the JDK's trust store. */
@@ -45,6 +48,13 @@ final class StoreTls {
     }
   }
 
+  private static X509TrustManager createTrustManager(@Nullable KeyStore authorities)
+      throws GeneralSecurityException {
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    return (X509TrustManager) factory.getTrustManagers()[0];
+  }
+
   private static TrustManager[] loadTrustManagers(Path file) {
     try (InputStream input = Files.newInputStream(file)) {
       KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -56,9 +66,10 @@ final class StoreTls {
       if (authorities.size() == 0) {
         throw new CertificateException("the file has no certificate");
       }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(authorities);
-      return factory.getTrustManagers();
+      for (Certificate certificate : createTrustManager(null).getAcceptedIssuers()) {
+        authorities.setCertificateEntry("jdk-" + authorities.size(), certificate);
+      }
+      return new TrustManager[] {createTrustManager(authorities)};
     } catch (IOException | GeneralSecurityException failure) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
