@@ -10,7 +10,7 @@ formatting and refuse anything that needs a guess.
 | An unclosed quote in another column | A random sentinel line is appended and must come back as its own record | Trusting the parser's end of input, where later rows can become one field |
 | A damaged later gzip member | Commons Compress, tested with every truncation of two members | The JDK's stream stops silently |
 | A part replaced during ranged reads | Its ETag, or its size and modification time, is compared afterwards | One GET per part cannot resume and cannot serve Parquet |
-| Only `ROOST_TOKEN` is set for a writer | It is used, with a warning | The first version (0f13979) refused to start, which broke the shared-flag convention |
+| Only `ROOST_TOKEN` is set for a writer | The writer refuses to start, as the first version (0f13979) did | Using it with a warning kept the shared-flag convention, but let every client publish and override policies. Ignoring it would leave a loopback writer open. |
 
 102 generated variants of three samples (encodings, delimiters, title and total rows, number formats) went through
 the writer's dry run: 84 loaded exactly, 18 were refused with the cause, and none was misread. The first attempt

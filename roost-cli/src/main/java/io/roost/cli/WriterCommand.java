@@ -1,5 +1,6 @@
 package io.roost.cli;
 
+import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
 import io.roost.storage.store.StoreLocation;
@@ -31,7 +32,8 @@ final class WriterCommand implements Callable<Integer> {
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      description = "The publishing token. Default: ROOST_PUBLISH_TOKEN, or else ROOST_TOKEN.")
+      description =
+          "The publishing token, which must differ from the readers' token. Default: ROOST_PUBLISH_TOKEN.")
   private String token = System.getenv().getOrDefault("ROOST_PUBLISH_TOKEN", "");
 
   @Option(
@@ -63,15 +65,10 @@ final class WriterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (token.isEmpty() && !System.getenv().getOrDefault("ROOST_TOKEN", "").isEmpty()) {
-      token = System.getenv("ROOST_TOKEN");
-      LOGGER.warn(
-          "Using ROOST_TOKEN as the publishing token. If readers have the same value, every client can publish; set ROOST_PUBLISH_TOKEN.");
-    }
     var settings =
         new WriterSettings(
             listenAddress,
-            new AccessToken(token.isEmpty() ? null : token),
+            createPublishToken(),
             tlsOptions.loadContext(),
             maxLoadCount,
             readTimeout,
@@ -83,6 +80,16 @@ final class WriterCommand implements Callable<Integer> {
     LOGGER.info("Publishing to {} on {}", location, server.getAddress());
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Ignoring a lone {@code ROOST_TOKEN} would let any local process publish without a token. */
+  private AccessToken createPublishToken() {
+    String readToken = System.getenv().getOrDefault("ROOST_TOKEN", "");
+    if (!readToken.isEmpty() && (token.isEmpty() || token.equals(readToken))) {
+      throw Arguments.createError(
+          "ROOST_TOKEN is the read token and cannot publish. Set ROOST_PUBLISH_TOKEN or --token to a different value.");
+    }
+    return new AccessToken(token.isEmpty() ? null : token);
   }
 
   private void stopServer(WriterServer server) {
