@@ -75,7 +75,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   }
 
   void start() {
-    startAttempt(dispatcher.router.chooseEndpoint(slot));
+    startAttempt(dispatcher.router.chooseEndpoint(slot), AttemptListener.Kind.FIRST);
   }
 
   @Override
@@ -85,7 +85,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
     return isCancelled;
   }
 
-  private void startAttempt(ReaderEndpoint endpoint) {
+  private void startAttempt(ReaderEndpoint endpoint, AttemptListener.Kind kind) {
     Attempt attempt;
     synchronized (this) {
       if (isDone()) {
@@ -94,6 +94,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
       attempt = new Attempt(endpoint, lastAttempt);
       lastAttempt = attempt;
     }
+    dispatcher.attemptListener.onAttempt(endpoint.getAddress(), kind);
     attempt.start();
   }
 
@@ -176,7 +177,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
   private void failOver(RoostException failure, int maxAttemptCount) {
     ReaderEndpoint alternative = findAlternative(maxAttemptCount);
     if (alternative != null) {
-      startAttempt(alternative);
+      startAttempt(alternative, AttemptListener.Kind.RETRY);
     } else {
       scheduleRound(failure);
     }
@@ -231,7 +232,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
             ? findAlternative(MAX_ATTEMPTS_PER_ROUND)
             : dispatcher.router.chooseEndpoint(slot);
     if (endpoint != null) {
-      startAttempt(endpoint);
+      startAttempt(endpoint, AttemptListener.Kind.RETRY);
     }
   }
 
@@ -268,7 +269,7 @@ final class PendingQuery<V, T> extends CompletableFuture<QueryResult<T>> {
       if (alternative == null || !dispatcher.hedgeBudget.tryAcquire()) {
         return false;
       }
-      startAttempt(alternative);
+      startAttempt(alternative, AttemptListener.Kind.HEDGE);
       return true;
     }
   }

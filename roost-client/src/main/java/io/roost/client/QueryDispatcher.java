@@ -3,13 +3,13 @@ package io.roost.client;
 import io.roost.protocol.Partitioning;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Starts queries, and holds the routing and retry state that they share. Thread-safe. */
 final class QueryDispatcher {
   final Router router;
+  final AttemptListener attemptListener;
   final HedgeBudget hedgeBudget = new HedgeBudget();
   final RetryPacer retryPacer = new RetryPacer(System.nanoTime());
   final long checkTimeoutNanos;
@@ -17,10 +17,11 @@ final class QueryDispatcher {
   private final long scanTimeoutNanos;
   private volatile boolean isClosed;
 
-  QueryDispatcher(Router router, Duration checkTimeout, Duration scanTimeout) {
+  QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;
-    this.checkTimeoutNanos = checkTimeout.toNanos();
-    this.scanTimeoutNanos = scanTimeout.toNanos();
+    this.attemptListener = settings.attemptListener;
+    this.checkTimeoutNanos = settings.checkTimeout.toNanos();
+    this.scanTimeoutNanos = settings.scanTimeout.toNanos();
   }
 
   /** Sends {@code request} to the reader that owns most operands for {@code id}. */

@@ -52,7 +52,7 @@ public final class RoostClient implements AutoCloseable {
         new ConnectionPool(eventLoops, new ConnectionOptions(settings.token, settings.tlsContext));
     tracker = new SegmentTracker(settings.sendsLastSeenVersions);
     var router = new Router(pool, settings.seedAddresses, settings.routesToOwners);
-    dispatcher = new QueryDispatcher(router, settings.checkTimeout, settings.scanTimeout);
+    dispatcher = new QueryDispatcher(router, settings);
   }
 
   /** Connects with default settings. See {@link #builder(List)}. */

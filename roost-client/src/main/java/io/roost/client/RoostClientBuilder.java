@@ -22,6 +22,7 @@ public final class RoostClientBuilder {
   int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   boolean routesToOwners = true;
   boolean sendsLastSeenVersions = true;
+  AttemptListener attemptListener = (reader, kind) -> {};
 
   private Duration connectTimeout = Duration.ofSeconds(10);
 
@@ -90,6 +91,12 @@ public final class RoostClientBuilder {
    */
   public RoostClientBuilder setLastSeenVersions(boolean enabled) {
     sendsLastSeenVersions = enabled;
+    return this;
+  }
+
+  /** Sets an observer of every request of a query. The default is none. */
+  public RoostClientBuilder setAttemptListener(AttemptListener listener) {
+    attemptListener = listener;
     return this;
   }
 

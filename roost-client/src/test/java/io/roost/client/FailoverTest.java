@@ -11,12 +11,14 @@ import io.roost.protocol.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
@@ -58,6 +60,20 @@ class FailoverTest {
         IntStream.range(0, 100).mapToObj(id -> client.containsAsync(segment, id)).toList();
     assertThat(results)
         .allSatisfy(result -> assertThat(result.join().getVersion(segment)).isEqualTo(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PAUSED,HEDGE", "DISCONNECTS,RETRY"})
+  void reportsEachAttemptToTheListener(Fault fault, AttemptListener.Kind expectedKind) {
+    List<String> attempts = new CopyOnWriteArrayList<>();
+    AttemptListener listener = (reader, kind) -> attempts.add(kind + " " + reader);
+    owner.fault = fault;
+    try (var observed = nextChoice.createClientBuilder().setAttemptListener(listener).connect()) {
+      observed.contains(segment, 0);
+    }
+    assertThat(attempts)
+        .containsExactly(
+            "FIRST " + owner.member.address(), expectedKind + " " + nextChoice.member.address());
   }
 
   @Test

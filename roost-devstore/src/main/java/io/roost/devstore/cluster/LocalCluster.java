@@ -45,13 +45,13 @@ public final class LocalCluster implements AutoCloseable {
   private static final int MAX_PORT = 32_000;
   private static final int PORT_ATTEMPT_COUNT = 100;
 
-  private final Path launcher = findLauncher();
   private final Path logDirectory;
   private final Thread shutdownHook = new Thread(this::killAll, "local-cluster-shutdown");
   private final Map<String, String> environment = new HashMap<>();
   private final List<ManagedProcess> processes = new ArrayList<>();
   private final List<ManagedProcess> readers = new ArrayList<>();
   private List<String> tlsOptions = List.of();
+  private Path launcher = findLauncher();
   private @Nullable ManagedProcess store;
   private int writerCount;
   private boolean closed;
@@ -77,6 +77,11 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     throw new IllegalStateException("No parent directory of " + classPath + " has bin/roost");
+  }
+
+  /** Sets the {@code bin/roost} of the processes that are created from now on. */
+  public synchronized void setLauncher(Path launcher) {
+    this.launcher = launcher;
   }
 
   /** Sets an environment variable for the processes that are created from now on. */

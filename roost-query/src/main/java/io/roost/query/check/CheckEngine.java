@@ -41,6 +41,7 @@ public final class CheckEngine {
   final VersionResolver resolver;
   final SegmentCache cache;
   final HotCopies hotCopies;
+  final LongAdder forwardedCheckCount = new LongAdder();
   final LongAdder peerRequestCount = new LongAdder();
   final LongAdder peerFailureCount = new LongAdder();
 
@@ -123,7 +124,11 @@ public final class CheckEngine {
   }
 
   public CheckStatistics getStatistics() {
-    return new CheckStatistics(peerRequestCount.sum(), peerFailureCount.sum(), pendingBytes.get());
+    return new CheckStatistics(
+        forwardedCheckCount.sum(),
+        peerRequestCount.sum(),
+        peerFailureCount.sum(),
+        pendingBytes.get());
   }
 
   /** Notes a failed load. One that timed out or was refused suggests a congested store. */

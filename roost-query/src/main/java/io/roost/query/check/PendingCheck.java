@@ -100,6 +100,7 @@ final class PendingCheck {
   private int routedIdCount;
   private int requestsInFlight;
   private long reservedBytes;
+  private boolean isForwarded;
   private @Nullable RoostException failure;
 
   /** Creates a check that owns {@code ids} and {@code values}, the cells known so far. */
@@ -293,6 +294,10 @@ final class PendingCheck {
     int[] peerIds = new int[lookup.rowCount];
     Arrays.setAll(peerIds, i -> ids[lookup.rows[i]]);
     engine.peerRequestCount.increment();
+    if (!isForwarded) {
+      isForwarded = true;
+      engine.forwardedCheckCount.increment();
+    }
     engine.hotCopies.recordPeerRequest(
         router, versions.getVersion(lookup.segmentIndex), peerIds[0]);
     registerReplyCallback(

@@ -248,6 +248,16 @@ class CheckEngineTest {
   }
 
   @Test
+  void countsACheckWithTwoPeerRequestsAsForwardedOnce() {
+    for (String segment : List.of("a", "b")) {
+      assignOwner(segment, (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    }
+    checkIds("a OR b", 4);
+    assertThat(engine.getStatistics().peerRequestCount()).isEqualTo(2);
+    assertThat(engine.getStatistics().forwardedCheckCount()).isOne();
+  }
+
+  @Test
   void answersAsSoonAsAPeerDecidesWhileTheStoreIsSlow() {
     storeAvailability = new CompletableFuture<>();
     assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));

@@ -56,6 +56,7 @@ final class MetricsPage {
     addFetchStatistics(statistics.fetches());
 
     CheckStatistics checks = statistics.checks();
+    addCounter("roost_checks_forwarded", "Checks that needed a peer", checks.forwardedCheckCount());
     addCounter("roost_peer_requests", "Checks sent to peers", checks.peerRequestCount());
     addCounter("roost_peer_failures", "Failed checks sent to peers", checks.peerFailureCount());
     addGauge("roost_checks_pending_bytes", "Heap of waiting checks", checks.pendingBytes());
