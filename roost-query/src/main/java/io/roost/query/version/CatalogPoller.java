@@ -162,6 +162,9 @@ final class CatalogPoller {
       if (mayBeOlder && needsSnapshot) {
         return false;
       }
+      if (needsSnapshot) {
+        state.beginReload();
+      }
       Set<String> unknownSegments = new HashSet<>();
       follower.advance(
           head,
@@ -173,7 +176,7 @@ final class CatalogPoller {
             }
           });
       if (needsSnapshot) {
-        state.setUnknownSegments(unknownSegments);
+        state.finishReload(unknownSegments);
       }
       appliedHead = new AppliedHead(object.etag(), guard, receivedAt);
       return true;

@@ -7,18 +7,14 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogEntry;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * What a reader knows about versions, and what that allows it to serve. It performs no I/O.
+ * What a reader may serve of the versions that it knows. It performs no I/O.
  *
  * <p>Invariant: a version is served as current only on proof that no newer one was acknowledged
  * {@link #FRESHNESS_MILLIS} ago. A proof is the send time of a store read:
@@ -26,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>{@code confirmedAt}: the table holds everything that the catalog held at that poll;
  *   <li>a pointer read, for its own segment, while the catalog is unusable, does not know the
- *       segment's version, or has no room for it in the table;
+ *       segment's version, or has no room for it in the table (see {@link KnownVersions});
  *   <li>a {@link Deferral}: the last poll that lacked a hot segment's new version. The old version
  *       is served for a while longer, so that every reader has warmed the new one before the first
  *       reply reveals it and clients demand it everywhere. Further versions do not extend it.
@@ -34,7 +30,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Table versions only rise, and a deferral is removed before a newer version is served, so a
  * segment never moves backward. Every such change raises {@code generation} under the monitor,
- * which invalidates the resolutions that {@link #isReusable} validates without locking.
+ * which invalidates the resolutions that {@link #isReusable} validates without locking. Resolutions
+ * of exact versions outlast publishes: they depend on {@code identityGeneration}, which rises only
+ * when a known number may name another object.
  */
 final class CatalogState {
   /** The promised 2 s, less a margin for clock drift and for sending the reply. */
@@ -45,31 +43,23 @@ final class CatalogState {
   /** Readers notice the start or the end of an outage well within this time of each other. */
   private static final long OUTAGE_SKEW_MILLIS = 1000;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
-  private static final int MAX_RECENT_ENTRY_COUNT = 4096;
+  private static final int MAX_DEFERRAL_COUNT = 4096;
   private static final int RETRY_AFTER_MILLIS = 100;
 
   private record Deferral(SegmentVersion previous, Timestamp since) {}
 
-  private record PointerProof(CatalogEntry entry, Timestamp sentAt) {}
-
   private final TimeSource time;
-  private final long maxTableBytes;
   private final VersionListener listener;
   private final RequestRateSketch requestRates = new RequestRateSketch();
   private final AtomicLong generation = new AtomicLong();
+  private final AtomicLong identityGeneration = new AtomicLong();
 
   /** Orders listener calls without holding the monitor, which event loops need. */
   private final Object listenerLock = new Object();
 
   // Guarded by the monitor.
-  private final SegmentTable table = new SegmentTable();
+  private final KnownVersions known;
   private final Map<String, Deferral> deferrals = new HashMap<>();
-  private final SequencedMap<VersionConstraint, CatalogEntry> earlierVersions =
-      new LinkedHashMap<>();
-  private final SequencedMap<String, PointerProof> pointerProofs = new LinkedHashMap<>();
-  private boolean isTableIncomplete;
-  private Set<String> unknownSegments = Set.of();
 
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
@@ -77,7 +67,7 @@ final class CatalogState {
   private volatile Timestamp storeRegainedAt = Timestamp.NEVER;
 
   CatalogState(TimeSource time, VersionListener listener, long maxTableBytes) {
-    this.maxTableBytes = maxTableBytes;
+    this.known = new KnownVersions(maxTableBytes);
     this.time = time;
     this.listener = listener;
   }
@@ -104,19 +94,34 @@ final class CatalogState {
         null);
   }
 
-  /** Merges an entry from the catalog or a pointer. The highest version wins. */
+  /** Merges an entry from the catalog. The highest version wins. */
   void applyEntry(CatalogEntry entry) {
     synchronized (listenerLock) {
-      if (replaceEntry(entry)) {
+      if (mergeEntry(entry)) {
         listener.onSegmentChange(entry);
       }
     }
   }
 
-  /** Sets the segments whose catalog entries are {@linkplain CatalogEntry#isUnknown unknown}. */
-  synchronized void setUnknownSegments(Set<String> segments) {
-    unknownSegments = segments;
-    generation.incrementAndGet();
+  /** Merges a pointer. With a {@code regression}, its segment is refused until the next read. */
+  void applyPointer(PointerRead read, @Nullable String regression) {
+    synchronized (listenerLock) {
+      if (mergePointer(read, regression)) {
+        listener.onSegmentChange(read.stored().toCatalogEntry());
+      }
+    }
+  }
+
+  /** Precedes the entries of a whole catalog that may not continue the previous one. */
+  synchronized void beginReload() {
+    known.beginReload();
+  }
+
+  /** Follows those entries, and names the {@linkplain CatalogEntry#isUnknown unknown} ones. */
+  synchronized void finishReload(Set<String> unknownSegments) {
+    known.finishReload(unknownSegments);
+    deferrals.clear();
+    invalidateResolutions();
   }
 
   /** Records that the store answered a poll, whatever the state of the head. */
@@ -134,15 +139,15 @@ final class CatalogState {
     }
   }
 
-  /** Records that a pointer, as of a read, has been applied. */
-  synchronized void confirmPointer(CatalogEntry entry, Timestamp sentAt) {
-    putRecent(pointerProofs, entry.segment(), new PointerProof(entry, sentAt));
+  long getIdentityGeneration() {
+    return identityGeneration.get();
   }
 
-  /** Keeps a replaced version for requests that name it. */
-  synchronized void addEarlierVersion(CatalogEntry entry) {
-    putRecent(
-        earlierVersions, new VersionConstraint(entry.segment(), entry.version(), true), entry);
+  /** Keeps a replaced version, unless the store may have been restored since it was read. */
+  synchronized void addEarlierVersion(CatalogEntry entry, long identityGenerationBeforeRead) {
+    if (identityGenerationBeforeRead == identityGeneration.get()) {
+      known.addEarlierVersion(entry);
+    }
   }
 
   /** Returns whether an earlier resolution also answers this request. Lock-free. */
@@ -153,7 +158,7 @@ final class CatalogState {
       return false;
     }
     if (requested.isExact()) {
-      return true;
+      return resolved.identityGeneration == identityGeneration.get();
     }
     // confirmedAt was read first, so this generation includes the changes of that poll.
     Timestamp deferredSince = resolved.deferredSince;
@@ -175,28 +180,29 @@ final class CatalogState {
     Expression expression = prepared.getExpression();
     SegmentVersion[] versions = new SegmentVersion[expression.getSegmentCount()];
     Timestamp deferredSince = null;
-    boolean isProvenByPolls = !requested.isExact();
+    boolean isProvenByPolls = true;
     for (int i = 0; i < versions.length; i++) {
       SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
       if (version == null) {
         return null;
       }
       versions[i] = version;
-      isProvenByPolls &= isCoveredByPolls(version.segment());
+      isProvenByPolls &= known.isProvenByPolls(version.segment());
       Deferral deferral = deferrals.get(version.segment());
       if (deferral != null && (deferredSince == null || deferral.since.isBefore(deferredSince))) {
         deferredSince = deferral.since;
       }
     }
-    long validGeneration = isProvenByPolls ? generation.get() : ResolvedVersions.NO_GENERATION;
     ResolvedVersions resolved = prepared.lastResolution;
-    if (resolved != null && resolved.hasContent(versions, deferredSince)) {
-      // Keeping the object spares the old generation a copy of every resolution at each publish.
-      resolved.generation = validGeneration;
-    } else {
-      resolved = new ResolvedVersions(versions, deferredSince, validGeneration);
+    // Keeping the object spares the old generation a copy of every resolution at each publish.
+    if (resolved == null || !resolved.hasContent(versions, deferredSince)) {
+      resolved = new ResolvedVersions(versions, deferredSince);
       prepared.lastResolution = resolved;
     }
+    resolved.generation =
+        isProvenByPolls && !requested.isExact() ? generation.get() : ResolvedVersions.NO_GENERATION;
+    resolved.identityGeneration =
+        isProvenByPolls ? identityGeneration.get() : ResolvedVersions.NO_GENERATION;
     return resolved;
   }
 
@@ -209,14 +215,20 @@ final class CatalogState {
       VersionConstraint constraint, Timestamp now) {
     checkStoreReachable(now);
     String segment = constraint.segment();
-    CatalogEntry latest = getLatestEntry(segment);
+    if (known.getProvenAt(segment, confirmedAt).getAgeMillis(now) >= FRESHNESS_MILLIS) {
+      return null;
+    }
+    String regression = known.findRegression(segment);
+    if (regression != null) {
+      throw new RoostException(ErrorCode.CORRUPT_DATA, regression);
+    }
+    CatalogEntry latest = known.getLatestEntry(segment);
     if (constraint.isExact()) {
       CatalogEntry entry =
-          latest.version() == constraint.version() ? latest : earlierVersions.get(constraint);
+          latest.version() == constraint.version() ? latest : known.findEarlierVersion(constraint);
       return entry == null ? null : requireData(entry);
     }
-    if (latest.version() < constraint.version()
-        || getProofAgeMillis(segment, now) >= FRESHNESS_MILLIS) {
+    if (latest.version() < constraint.version()) {
       return null;
     }
     requestRates.recordRequest(segment);
@@ -233,9 +245,13 @@ final class CatalogState {
 
   /** Returns the newest known entry, without regard to freshness or deferrals. */
   synchronized CatalogEntry getLatestEntry(String segment) {
-    PointerProof proof = isCoveredByPolls(segment) ? null : pointerProofs.get(segment);
-    CatalogEntry entry = table.getEntry(segment);
-    return proof == null ? entry : CatalogEntry.selectNewer(entry, proof.entry);
+    return known.getLatestEntry(segment);
+  }
+
+  /** Returns whether a recent poll would have delivered a newer version of {@code segment}. */
+  synchronized boolean isCoveredByRecentPoll(String segment) {
+    return known.isCoveredByCatalog(segment)
+        && confirmedAt.isYoungerThan(FRESHNESS_MILLIS, Timestamp.read(time));
   }
 
   /** Lists the newest versions. That ends their deferrals, since the caller has now seen them. */
@@ -245,10 +261,7 @@ final class CatalogState {
           ErrorCode.STORE_UNAVAILABLE,
           "segments cannot be listed while the catalog is unreachable, missing or being rebuilt");
     }
-    if (isTableIncomplete) {
-      throw new RoostException(ErrorCode.INTERNAL, describeFullTable());
-    }
-    List<SegmentVersion> page = table.listSegments(prefix, startAfter, limit);
+    List<SegmentVersion> page = known.listSegments(prefix, startAfter, limit);
     for (SegmentVersion version : page) {
       if (deferrals.remove(version.segment()) != null) {
         generation.incrementAndGet();
@@ -258,7 +271,7 @@ final class CatalogState {
   }
 
   synchronized int getSegmentCount() {
-    return table.getLiveSegmentCount();
+    return known.getSegmentCount();
   }
 
   boolean isStoreReachable(Timestamp now) {
@@ -296,59 +309,63 @@ final class CatalogState {
     return confirmedAt;
   }
 
-  private long getProofAgeMillis(String segment, Timestamp now) {
-    Timestamp polledAt = isCoveredByPolls(segment) ? confirmedAt : Timestamp.NEVER;
-    PointerProof proof = pointerProofs.get(segment);
-    return (proof == null ? polledAt : polledAt.selectLater(proof.sentAt)).getAgeMillis(now);
+  private synchronized boolean mergeEntry(CatalogEntry entry) {
+    boolean wasProven = known.isProvenByPolls(entry.segment());
+    CatalogEntry previous = known.mergeCatalogEntry(entry);
+    if (wasProven && !known.isProvenByPolls(entry.segment())) {
+      invalidateSegment(entry.segment());
+    }
+    return recordReplacement(previous, entry, wasProven);
   }
 
-  private boolean isCoveredByPolls(String segment) {
-    return !unknownSegments.contains(segment)
-        && (!isTableIncomplete || table.getEntry(segment).version() != 0);
+  private synchronized boolean mergePointer(PointerRead read, @Nullable String regression) {
+    CatalogEntry entry = read.stored().toCatalogEntry();
+    CatalogEntry previous = known.getLatestEntry(entry.segment());
+    known.mergePointerRead(read, regression);
+    if (regression != null) {
+      invalidateSegment(entry.segment());
+    }
+    return recordReplacement(previous, entry, read.containsVersion(previous));
   }
 
-  private String describeFullTable() {
-    return "the catalog exceeds its budget of %d bytes after %d segments; raise --memory-limit"
-        .formatted(maxTableBytes, table.getLiveSegmentCount());
-  }
-
-  /** Stores a newer entry. Returns whether it replaced a version that the cache may hold. */
-  private synchronized boolean replaceEntry(CatalogEntry entry) {
+  /**
+   * Returns whether {@code entry} replaced a version that the cache may hold.
+   *
+   * @param isSuccessor whether {@code previous} is known to be in {@code entry}'s history
+   */
+  private boolean recordReplacement(
+      CatalogEntry previous, CatalogEntry entry, boolean isSuccessor) {
+    if (previous.version() == 0 || entry.version() <= previous.version()) {
+      return false;
+    }
     String segment = entry.segment();
-    CatalogEntry previous = table.getEntry(segment);
-    if (entry.version() <= previous.version()) {
-      return false;
-    }
-    if (previous.version() == 0 && (isTableIncomplete || table.getHeapBytes() >= maxTableBytes)) {
-      if (!isTableIncomplete) {
-        LOGGER.error("Further segments need pointer reads: {}", describeFullTable());
-      }
-      isTableIncomplete = true;
-      return false;
-    }
-    table.putEntry(entry);
     SegmentVersion previousData = previous.data();
-    if (previousData == null) {
-      return false;
+    if (!isSuccessor) {
+      invalidateSegment(segment);
+    } else if (previousData != null) {
+      generation.incrementAndGet();
+      known.addEarlierVersion(previous);
+      if (entry.data() == null || !known.isCoveredByCatalog(segment)) {
+        deferrals.remove(segment);
+      } else if (requestRates.isHot(segment) && deferrals.size() < MAX_DEFERRAL_COUNT) {
+        deferrals.putIfAbsent(segment, new Deferral(previousData, confirmedAt));
+      }
     }
+    return previousData != null;
+  }
+
+  private void invalidateSegment(String segment) {
+    known.removeEarlierVersions(segment);
+    deferrals.remove(segment);
+    invalidateResolutions();
+  }
+
+  private void invalidateResolutions() {
     generation.incrementAndGet();
-    addEarlierVersion(previous);
-    if (entry.data() == null || unknownSegments.contains(segment)) {
-      deferrals.remove(segment);
-    } else if (requestRates.isHot(segment) && deferrals.size() < MAX_RECENT_ENTRY_COUNT) {
-      deferrals.putIfAbsent(segment, new Deferral(previousData, confirmedAt));
-    }
-    return true;
+    identityGeneration.incrementAndGet();
   }
 
   private static boolean hasExpired(Deferral deferral, Timestamp now) {
     return !deferral.since.isYoungerThan(MAX_DEFERRAL_MILLIS, now);
-  }
-
-  private static <K, V> void putRecent(SequencedMap<K, V> map, K key, V value) {
-    map.putLast(key, value);
-    if (map.size() > MAX_RECENT_ENTRY_COUNT) {
-      map.pollFirstEntry();
-    }
   }
 }

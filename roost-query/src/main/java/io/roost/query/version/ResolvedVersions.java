@@ -22,12 +22,14 @@ public final class ResolvedVersions implements ReplyVersions {
   final @Nullable Timestamp deferredSince;
 
   /** The {@link CatalogState} generation in which these versions were last found to be current. */
-  volatile long generation;
+  volatile long generation = NO_GENERATION;
 
-  ResolvedVersions(SegmentVersion[] versions, @Nullable Timestamp deferredSince, long generation) {
+ /** The identity generation in which their numbers were last found to name their objects. */
+ volatile long identityGeneration = NO_GENERATION;
+
+  ResolvedVersions(SegmentVersion[] versions, @Nullable Timestamp deferredSince) {
     this.versions = versions;
     this.deferredSince = deferredSince;
-    this.generation = generation;
     this.layouts = new byte[versions.length];
     for (int i = 0; i < versions.length; i++) {
       layouts[i] = (byte) versions[i].getLayout();

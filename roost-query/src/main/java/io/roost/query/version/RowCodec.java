@@ -13,13 +13,14 @@ import java.util.Arrays;
  * The in-memory rows of a {@link SegmentTable} block.
  *
  * <p>A row starts with three lengths of one byte each: the prefix that its name shares with the
- * previous row's, the rest of the name, and the fields. The rest of the name and the fields follow.
- * The only field of a tombstone is its version.
+ * previous row's, the rest of the name, and the fields. One byte of marks, the rest of the name and
+ * the fields follow. The only field of a tombstone is its version.
  */
 final class RowCodec {
   static final int MAX_ROW_LENGTH = 256;
 
-  private static final int HEADER_LENGTH = 3;
+  private static final int MARKS_OFFSET = 3;
+  private static final int HEADER_LENGTH = 4;
 
   private RowCodec() {}
 
@@ -78,6 +79,15 @@ final class RowCodec {
       return hasRow() && Arrays.equals(name, 0, nameLength, target, 0, target.length);
     }
 
+    int getMarks() {
+      return block[startOffset + MARKS_OFFSET];
+    }
+
+    /** Changes the block in place. */
+    void setMarks(int marks) {
+      block[startOffset + MARKS_OFFSET] = (byte) marks;
+    }
+
     int getStartOffset() {
       return startOffset;
     }
@@ -111,10 +121,11 @@ final class RowCodec {
     }
   }
 
-  static void writeRow(ByteBuffer output, CatalogEntry entry, int sharedLength) {
+  static void writeRow(ByteBuffer output, CatalogEntry entry, int marks, int sharedLength) {
     byte[] suffix = entry.segment().substring(sharedLength).getBytes(US_ASCII);
     int startOffset = output.position();
-    output.put((byte) sharedLength).put((byte) suffix.length).put((byte) 0).put(suffix);
+    output.put((byte) sharedLength).put((byte) suffix.length).put((byte) 0);
+    output.put((byte) marks).put(suffix);
     int fieldsOffset = output.position();
     writeVarint(output, entry.version());
     SegmentVersion data = entry.data();

@@ -13,12 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compact sorted map from segment name to catalog entry. Not thread-safe.
  *
  * <p>Rows are packed in name order into blocks of up to {@link #MAX_BLOCK_LENGTH} bytes, so that a
  * segment costs about 35 bytes, the distinct part of its name, and no object of its own.
+ *
+ * <p>A row is confirmed if the catalog, as last followed, holds exactly its entry.
  */
 final class SegmentTable {
   private static final int MAX_BLOCK_LENGTH = 2048;
@@ -26,11 +30,17 @@ final class SegmentTable {
   /** The heap of a block's map entry, key and array header. */
   private static final int BLOCK_OVERHEAD_BYTES = 96;
 
+  private static final int UNCONFIRMED_MARK = 1;
+
+  /** The running reload has not confirmed the row yet. */
+  private static final int RELOAD_MARK = 2;
+
   /** Blocks by the lowest name that they may hold. */
   private final NavigableMap<String, byte[]> blocks = new TreeMap<>(Map.of("", new byte[0]));
 
   private final ByteBuffer output = ByteBuffer.allocate(MAX_BLOCK_LENGTH + RowCodec.MAX_ROW_LENGTH);
   private int liveSegmentCount;
+  private int unconfirmedCount;
   private long heapBytes;
 
   /** Returns the number of segments that are not deleted. */
@@ -44,12 +54,35 @@ final class SegmentTable {
 
   /** Returns the entry of {@code segment}, which has version 0 if the name is unknown. */
   CatalogEntry getEntry(String segment) {
-    byte[] name = segment.getBytes(US_ASCII);
-    var cursor = new RowCodec.Cursor(findBlock(segment).getValue());
-    cursor.seekRow(name);
-    return cursor.hasName(name) ? cursor.readEntry(segment) : new CatalogEntry(segment, 0, null, 0);
+    RowCodec.Cursor row = findRow(segment);
+    return row != null ? row.readEntry(segment) : new CatalogEntry(segment, 0, null, 0);
   }
 
+  /** Returns whether {@code segment} has a row that is not confirmed. */
+  boolean isUnconfirmed(String segment) {
+    RowCodec.Cursor row = unconfirmedCount == 0 ? null : findRow(segment);
+    return row != null && (row.getMarks() & UNCONFIRMED_MARK) != 0;
+  }
+
+  /** Marks the row of {@code segment}, if there is one. */
+  void setConfirmed(String segment, boolean isConfirmed) {
+    RowCodec.Cursor row = findRow(segment);
+    if (row != null) {
+      updateMarks(row, isConfirmed ? 0 : UNCONFIRMED_MARK);
+    }
+  }
+
+  /** Starts a delivery of the whole catalog. Rows keep their state until {@link #finishReload}. */
+  void beginReload() {
+    updateAllMarks(marks -> marks | RELOAD_MARK);
+  }
+
+  /** Leaves only those rows confirmed that were confirmed since {@link #beginReload}. */
+  void finishReload() {
+    updateAllMarks(marks -> marks == 0 ? 0 : UNCONFIRMED_MARK);
+  }
+
+  /** Stores {@code entry} in a confirmed row. */
   void putEntry(CatalogEntry entry) {
     byte[] name = SegmentNames.checkName(entry.segment()).getBytes(US_ASCII);
     Map.Entry<String, byte[]> floor = findBlock(entry.segment());
@@ -57,13 +90,18 @@ final class SegmentTable {
     var cursor = new RowCodec.Cursor(block);
     int sharedLength = cursor.seekRow(name);
     output.clear().put(block, 0, cursor.getStartOffset());
-    RowCodec.writeRow(output, entry, sharedLength);
+    RowCodec.writeRow(output, entry, 0, sharedLength);
     liveSegmentCount += entry.data() == null ? 0 : 1;
     if (cursor.hasName(name)) {
+      unconfirmedCount -= cursor.getMarks() & UNCONFIRMED_MARK;
       liveSegmentCount -= cursor.readEntry().data() == null ? 0 : 1;
     } else if (cursor.hasRow()) {
       CatalogEntry next = cursor.readEntry();
-      RowCodec.writeRow(output, next, Arrays.mismatch(name, next.segment().getBytes(US_ASCII)));
+      RowCodec.writeRow(
+          output,
+          next,
+          cursor.getMarks(),
+          Arrays.mismatch(name, next.segment().getBytes(US_ASCII)));
     }
     putBlock(floor.getKey(), finishBlock(block, cursor.getEndOffset()));
   }
@@ -85,6 +123,26 @@ final class SegmentTable {
       }
     }
     return page;
+  }
+
+  private RowCodec.@Nullable Cursor findRow(String segment) {
+    byte[] name = segment.getBytes(US_ASCII);
+    var cursor = new RowCodec.Cursor(findBlock(segment).getValue());
+    cursor.seekRow(name);
+    return cursor.hasName(name) ? cursor : null;
+  }
+
+  private void updateAllMarks(IntUnaryOperator change) {
+    for (byte[] block : blocks.values()) {
+      for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
+        updateMarks(cursor, change.applyAsInt(cursor.getMarks()));
+      }
+    }
+  }
+
+  private void updateMarks(RowCodec.Cursor row, int marks) {
+    unconfirmedCount += (marks & UNCONFIRMED_MARK) - (row.getMarks() & UNCONFIRMED_MARK);
+    row.setMarks(marks);
   }
 
   private Map.Entry<String, byte[]> findBlock(String segment) {
@@ -111,7 +169,7 @@ final class SegmentTable {
       cursor.advanceRow();
     }
     CatalogEntry middle = cursor.readEntry();
-    RowCodec.writeRow(output.clear(), middle, 0);
+    RowCodec.writeRow(output.clear(), middle, cursor.getMarks(), 0);
     putBlock(middle.segment(), finishBlock(block, cursor.getEndOffset()));
     putBlock(lowestName, Arrays.copyOf(block, cursor.getStartOffset()));
   }

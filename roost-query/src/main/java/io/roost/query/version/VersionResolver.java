@@ -34,9 +34,6 @@ public final class VersionResolver implements AutoCloseable {
   private static final double MAX_CATALOG_HEAP_SHARE = 0.35;
   private static final Duration READ_RETRY_TIMEOUT = Duration.ofMillis(1500);
 
-  /** A pointer, and the position of its read in the order in which reads were sent. */
-  private record PointerRead(StoredPointer stored, long sequence) {}
-
   /** When a request arrived, on the clocks and in the order of pointer reads. */
   private record Arrival(Timestamp time, long lastReadSequence) {}
 
@@ -48,6 +45,7 @@ public final class VersionResolver implements AutoCloseable {
   private final SharedReads<String, PointerRead> pointerReads;
   private final SharedReads<VersionConstraint, CatalogEntry> historyReads;
   private final AtomicLong pointerReadCount = new AtomicLong();
+  private final AtomicLong regressionCount = new AtomicLong();
   private final Timestamp createdAt;
 
   /**
@@ -171,8 +169,7 @@ public final class VersionResolver implements AutoCloseable {
     return CompletableFuture.allOf(versions.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> versions.stream().map(CompletableFuture::join).toArray(SegmentVersion[]::new))
-        .thenApply(
-            resolved -> new ResolvedVersions(resolved, null, ResolvedVersions.NO_GENERATION));
+        .thenApply(resolved -> new ResolvedVersions(resolved, null));
   }
 
   /** Resolves the current version of one segment. */
@@ -203,7 +200,8 @@ public final class VersionResolver implements AutoCloseable {
         state.getSegmentCount(),
         createdAt.selectLater(state.getConfirmedAt()).getAgeMillis(Timestamp.read(time)),
         poller.getFailureCount(),
-        pointerReadCount.get());
+        pointerReadCount.get(),
+        regressionCount.get());
   }
 
   /** Stops polling. The stores stay open. */
@@ -227,7 +225,7 @@ public final class VersionResolver implements AutoCloseable {
   private CompletableFuture<SegmentVersion> resolveFromStore(
       VersionConstraint constraint, Arrival arrival) {
     return pointerReads
-        .joinRead(constraint.segment(), () -> readPointer(constraint.segment()))
+        .joinRead(constraint.segment(), () -> readPointer(constraint))
         .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
   }
 
@@ -237,18 +235,18 @@ public final class VersionResolver implements AutoCloseable {
     if (known != null) {
       return CompletableFuture.completedFuture(known);
     }
-    Pointer pointer = read.stored.pointer();
+    Pointer pointer = read.stored().pointer();
     if (constraint.isExact() && constraint.version() <= pointer.getVersion()) {
       return historyReads
-          .joinRead(constraint, () -> readHistory(pointer, constraint.version()))
+          .joinRead(constraint, () -> readHistory(read, constraint.version()))
           .thenApply(CatalogState::requireData);
     }
-    if (read.sequence <= arrival.lastReadSequence) {
-      // The read was in flight when the request arrived, so it cannot prove a version absent.
+    if (read.sequence() <= arrival.lastReadSequence || !read.isVerified()) {
+      // Only a verified read that was sent after the request arrived proves a version absent.
       return resolveFromStore(constraint, arrival);
     }
     if (pointer.getVersion() == 0) {
-      throw CatalogState.createNotFoundError(read.stored.toCatalogEntry());
+      throw CatalogState.createNotFoundError(read.stored().toCatalogEntry());
     }
     if (pointer.getVersion() >= constraint.version()) {
       throw new RoostException(
@@ -261,19 +259,29 @@ public final class VersionResolver implements AutoCloseable {
             .formatted(pointer.segment(), constraint.version(), pointer.getVersion()));
   }
 
-  private PointerRead readPointer(String segment) {
+  private PointerRead readPointer(VersionConstraint constraint) {
+    String segment = constraint.segment();
     long sequence = pointerReadCount.incrementAndGet();
+    long identityGeneration = state.getIdentityGeneration();
+    CatalogEntry knownBefore = state.getLatestEntry(segment);
     Timestamp sentAt = Timestamp.read(time);
     StoredPointer stored = metadata.readPointer(segment);
-    state.applyEntry(stored.toCatalogEntry());
-    state.confirmPointer(stored.toCatalogEntry(), sentAt);
-    return new PointerRead(stored, sequence);
+    boolean isVerified = true;
+    var read =
+        new PointerRead(stored, knownBefore, identityGeneration, sentAt, sequence, isVerified);
+    String regression = read.describeRegression();
+    state.applyPointer(read, regression);
+    if (regression != null) {
+      regressionCount.incrementAndGet();
+      throw new RoostException(ErrorCode.CORRUPT_DATA, regression);
+    }
+    return read;
   }
 
-  private CatalogEntry readHistory(Pointer pointer, long version) {
-    VersionRecord record = metadata.readRecord(pointer, version);
-    CatalogEntry entry = new CatalogEntry(pointer.segment(), version, record.data(), 0);
-    state.addEarlierVersion(entry);
+  private CatalogEntry readHistory(PointerRead read, long version) {
+    VersionRecord record = metadata.readRecord(read.stored().pointer(), version);
+    CatalogEntry entry = new CatalogEntry(record.segment(), version, record.data(), 0);
+    state.addEarlierVersion(entry, read.identityGeneration());
     return entry;
   }
 }

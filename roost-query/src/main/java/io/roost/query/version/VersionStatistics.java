@@ -8,6 +8,11 @@ package io.roost.query.version;
  *     age if there was none
  * @param pollFailureCount the polls that failed or returned a corrupt head
  * @param pointerReadCount the pointer reads that requests caused
+ * @param regressionCount those that contradicted a version that the reader had seen
  */
 public record VersionStatistics(
-    int segmentCount, long freshnessMillis, long pollFailureCount, long pointerReadCount) {}
+    int segmentCount,
+    long freshnessMillis,
+    long pollFailureCount,
+    long pointerReadCount,
+    long regressionCount) {}

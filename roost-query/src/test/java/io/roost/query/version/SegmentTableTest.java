@@ -6,6 +6,7 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogEntry;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
@@ -40,6 +41,28 @@ class SegmentTableTest {
                       data.segment().startsWith(name) && data.segment().compareTo(startAfter) > 0)
                   .limit(7)
                   .toList());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void keepsConfirmationsAcrossInsertionsAndAReload(long seed) {
+    Random random = new Random(seed);
+    SegmentTable table = new SegmentTable();
+    Map<String, Boolean> isUnconfirmed = new TreeMap<>();
+    for (int round = 0; round < 2; round++) {
+      table.beginReload();
+      isUnconfirmed.replaceAll((_, _) -> true);
+      for (int i = 0; i < 1000; i++) {
+        CatalogEntry entry = createEntry(random);
+        boolean isConfirmed = random.nextBoolean();
+        table.putEntry(entry);
+        table.setConfirmed(entry.segment(), isConfirmed);
+        isUnconfirmed.put(entry.segment(), !isConfirmed);
+      }
+      table.finishReload();
+      isUnconfirmed.forEach(
+          (segment, expected) -> assertThat(table.isUnconfirmed(segment)).isEqualTo(expected));
     }
   }
 

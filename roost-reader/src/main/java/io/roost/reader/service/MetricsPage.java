@@ -53,6 +53,11 @@ final class MetricsPage {
     addCounter("roost_catalog_poll_failures", "Failed polls", versions.pollFailureCount());
     addCounter("roost_pointer_reads", "Pointer reads for requests", versions.pointerReadCount());
 
+    addCounter(
+        "roost_version_regressions",
+        "Pointer reads that contradict a version that the reader has seen",
+        versions.regressionCount());
+
     addFetchStatistics(statistics.fetches());
 
     CheckStatistics checks = statistics.checks();
