@@ -6,6 +6,7 @@ import io.roost.protocol.wire.ReplyVersions;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** An answer and the one version of each segment that it was computed from. */
 public final class QueryResult<T> {
@@ -25,9 +26,32 @@ public final class QueryResult<T> {
 
   /** Returns the version of {@code segment}, which must occur in the expression. */
   public long getVersion(String segment) {
+    return versions.getVersionNumber(getSegmentIndex(segment));
+  }
+
+  /**
+   * Returns the nonce in the key of the object that {@code segment} was read from. Only the result
+   * of {@link RoostClient#iterateMembers} has one, and only if the reader supports it.
+   */
+  public OptionalLong findObjectId(String segment) {
+    int segmentIndex = getSegmentIndex(segment);
+    return versions.hasObjectIds()
+        ? OptionalLong.of(versions.getObjectId(segmentIndex))
+        : OptionalLong.empty();
+  }
+
+  /** Returns this page, or throws {@code corrupt_data} if {@code first} came from other objects. */
+  QueryResult<T> requireSameObjects(QueryResult<?> first) {
+    for (int i = 0; first.versions.hasObjectIds() && i < expression.getSegmentCount(); i++) {
+      versions.checkObjectId(i, expression.getSegment(i), first.versions.getObjectId(i));
+    }
+    return this;
+  }
+
+  private int getSegmentIndex(String segment) {
     for (int i = 0; i < expression.getSegmentCount(); i++) {
       if (expression.getSegment(i).equals(segment)) {
-        return versions.getVersionNumber(i);
+        return i;
       }
     }
     throw Arguments.createError(

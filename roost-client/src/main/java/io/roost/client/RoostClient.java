@@ -158,7 +158,9 @@ public final class RoostClient implements AutoCloseable {
         pageRange ->
             fetchPage(
                 expression, versions, pageRange, Integer.MAX_VALUE, ResultPage.MAX_REQUEST_BYTES);
-    return first.withValue(new ResultIterator(range, first.getValue(), source, this::awaitResult));
+    return first.withValue(
+        new ResultIterator(
+            range, first.getValue(), source, page -> awaitResult(page).requireSameObjects(first)));
   }
 
   /** Fetches one result page from a random reader, on {@code exactVersions} if they are given. */
@@ -169,7 +171,7 @@ public final class RoostClient implements AutoCloseable {
         exactVersions == null
             ? tracked.createQuery()
             : Query.withExactVersions(expression, exactVersions);
-    var request = Requests.createPage(query, range, maxIds, maxBytes);
+    var request = Requests.createPage(query.withObjectIds(), range, maxIds, maxBytes);
     int routingHash = ThreadLocalRandom.current().nextInt();
     return dispatcher.sendScan(tracked, routingHash, request, Function.identity());
   }

@@ -22,6 +22,11 @@ public final class Frames {
 
   static final int EXACT_VERSIONS_FLAG = 1;
   static final int NO_FORWARD_FLAG = 2;
+  static final int OBJECT_IDS_FLAG = 4;
+
+  /** Added to a reply's segment count if its versions include object ids. */
+  static final int OBJECT_IDS_BIT = 0x8000;
+
   static final int RANGE_LENGTH = 2 * Integer.BYTES;
 
   private static final int TYPE_OFFSET = 1;

@@ -30,9 +30,15 @@ public final class Query {
     return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG);
   }
 
-  /** Returns a query with exact versions that its receiver must not forward. */
+  /** Returns a query with exact versions that is not forwarded, and returns object ids. */
   public static Query forPeer(String expression, long... versions) {
-    return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG | Frames.NO_FORWARD_FLAG);
+    return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG | Frames.NO_FORWARD_FLAG)
+        .withObjectIds();
+  }
+
+  /** Returns this query with a request for {@link ReplyVersions#getObjectId}. */
+  public Query withObjectIds() {
+    return new Query(expression, versions, flags | Frames.OBJECT_IDS_FLAG);
   }
 
   int getFlags() {

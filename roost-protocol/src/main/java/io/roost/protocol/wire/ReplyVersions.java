@@ -1,5 +1,8 @@
 package io.roost.protocol.wire;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+
 /** The version that a query read of each segment, by the expression's segment index. */
 public interface ReplyVersions {
   int getSegmentCount();
@@ -8,6 +11,23 @@ public interface ReplyVersions {
 
   /** Returns the version's {@link io.roost.protocol.Partitioning} layout. */
   int getLayout(int segmentIndex);
+
+  /** Returns false if the request did not ask for object ids, or the reader predates them. */
+  boolean hasObjectIds();
+
+  /** Returns the nonce of the version's object. A restored store can reuse a version number. */
+  long getObjectId(int segmentIndex);
+
+  /** Throws {@code corrupt_data} if {@code segment} was read from another object. */
+  default void checkObjectId(int segmentIndex, String segment, long expectedId) {
+    if (hasObjectIds() && getObjectId(segmentIndex) != expectedId) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "version %d of segment %s names two objects: the query began on %016x, but a reader has %016x"
+              .formatted(
+                  getVersionNumber(segmentIndex), segment, expectedId, getObjectId(segmentIndex)));
+    }
+  }
 
   /** Returns the version numbers in a new array. */
   default long[] toVersionNumbers() {

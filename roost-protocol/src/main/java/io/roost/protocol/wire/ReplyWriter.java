@@ -11,10 +11,21 @@ import java.util.function.IntSupplier;
 /** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
 public final class ReplyWriter {
   private final IntSupplier memberListHash;
+  private final boolean writesObjectIds;
 
   /** Creates a writer whose frames carry the current value of {@code memberListHash}. */
   public ReplyWriter(IntSupplier memberListHash) {
+    this(memberListHash, false);
+  }
+
+  private ReplyWriter(IntSupplier memberListHash, boolean writesObjectIds) {
     this.memberListHash = memberListHash;
+    this.writesObjectIds = writesObjectIds;
+  }
+
+  /** Returns the writer for frames that {@linkplain RequestFrame#requestsObjectIds ask for} ids. */
+  public ReplyWriter withObjectIds() {
+    return new ReplyWriter(memberListHash, true);
   }
 
   /** Answers HELLO or PING. */
@@ -113,9 +124,12 @@ public final class ReplyWriter {
 
   private int beginQueryReply(ByteBuf output, int requestId, ReplyVersions versions) {
     int frameOffset = beginReply(output, requestId);
-    output.writeShortLE(versions.getSegmentCount());
+    output.writeShortLE(versions.getSegmentCount() | (writesObjectIds ? Frames.OBJECT_IDS_BIT : 0));
     for (int i = 0; i < versions.getSegmentCount(); i++) {
       output.writeLongLE(versions.getVersionNumber(i)).writeByte(versions.getLayout(i));
+      if (writesObjectIds) {
+        output.writeLongLE(versions.getObjectId(i));
+      }
     }
     return frameOffset;
   }

@@ -123,6 +123,10 @@ public final class RequestFrame {
     return (Frames.getFlags(buffer, frameOffset) & Frames.EXACT_VERSIONS_FLAG) != 0;
   }
 
+  public boolean requestsObjectIds() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.OBJECT_IDS_FLAG) != 0;
+  }
+
   public boolean isForwardingAllowed() {
     return (Frames.getFlags(buffer, frameOffset) & Frames.NO_FORWARD_FLAG) == 0;
   }

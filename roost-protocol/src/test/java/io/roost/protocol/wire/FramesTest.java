@@ -59,6 +59,22 @@ class FramesTest {
   }
 
   @Test
+  void comparesObjectIdsOnlyInRepliesThatHaveThem() {
+    var request = transferRequest(Requests.createContains(QUERY, 42));
+    assertThat(frame.requestsObjectIds()).isTrue();
+    var versions = new Reply<>(new long[] {12}, new byte[1], new long[] {-7}, true);
+    writer.withObjectIds().writeContains(buffer, 1, versions, true);
+    Reply<boolean[]> reply = readReply(request);
+    assertThat(reply.getValue()).containsExactly(true);
+    reply.checkObjectId(0, "vip", -7);
+    assertThatThrownBy(() -> reply.checkObjectId(0, "vip", 7))
+        .hasMessageContaining("version 12 of segment vip names two objects");
+
+    writer.writeContains(buffer, 1, versions, true);
+    readReply(request).checkObjectId(0, "vip", 7);
+  }
+
+  @Test
   void rejectsOverlappingRanges() {
     transferRequest(Requests.createCount(QUERY, List.of(new IdRange(0, 5), new IdRange(5, 6))));
     assertThatThrownBy(frame::getRanges).hasMessageContaining("from must be an integer from 6");

@@ -24,8 +24,8 @@ public final class ResolvedVersions implements ReplyVersions {
   /** The {@link CatalogState} generation in which these versions were last found to be current. */
   volatile long generation = NO_GENERATION;
 
- /** The identity generation in which their numbers were last found to name their objects. */
- volatile long identityGeneration = NO_GENERATION;
+  /** The identity generation in which their numbers were last found to name their objects. */
+  volatile long identityGeneration = NO_GENERATION;
 
   ResolvedVersions(SegmentVersion[] versions, @Nullable Timestamp deferredSince) {
     this.versions = versions;
@@ -53,6 +53,16 @@ public final class ResolvedVersions implements ReplyVersions {
   @Override
   public int getLayout(int segmentIndex) {
     return layouts[segmentIndex];
+  }
+
+  @Override
+  public boolean hasObjectIds() {
+    return true;
+  }
+
+  @Override
+  public long getObjectId(int segmentIndex) {
+    return versions[segmentIndex].nonce();
   }
 
   /** Returns the placement slot of the unsigned {@code id} in the segment. */

@@ -12,20 +12,24 @@ import io.roost.protocol.Ids;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.RoostException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class ResultCursorTest {
   private static final Expression EXPRESSION = Expression.parse("a EXCLUDING b");
   private static final IdRange REMAINING_RANGE = new IdRange(3_000_000_000L, Ids.MAX_ID);
 
-  @Test
-  void holdsVersionsAndRemainingRange() {
-    assertThat(ResultCursor.decode(encodeCursor(REMAINING_RANGE.from()), EXPRESSION))
-        .isEqualTo(new ResultCursor(List.of(1L, 2L), REMAINING_RANGE));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsVersionsAndRemainingRange(boolean hasDigest) {
+    var cursor = ResultCursor.decode(encodeCursor(REMAINING_RANGE.from(), hasDigest), EXPRESSION);
+    assertThat(cursor.versions()).containsExactly(1L, 2L);
+    assertThat(cursor.range()).isEqualTo(REMAINING_RANGE);
+    assertThat(cursor.objectDigest().isPresent()).isEqualTo(hasDigest);
     assertThat(encodeCursor(ResultPage.NO_NEXT_ID)).isNull();
   }
 
@@ -53,10 +57,15 @@ class ResultCursorTest {
   }
 
   private static String encodeCursor(long nextId) {
+    return encodeCursor(nextId, true);
+  }
+
+  private static String encodeCursor(long nextId, boolean hasDigest) {
     var storage = new FakeStorage();
     storage.addSegment("a", RoaringBitmap.bitmapOf(1));
     storage.addSegment("b", RoaringBitmap.bitmapOf(2));
     var page = new ResultPage(ByteBuffer.allocate(0), nextId);
-    return ResultCursor.encodeNext(storage.createQuery(EXPRESSION.getText()), IdRange.ALL, page);
+    return ResultCursor.encodeNext(
+        storage.createQuery(EXPRESSION.getText()), IdRange.ALL, page, hasDigest);
   }
 }

@@ -42,6 +42,9 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
 
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
+  /** Set in the incarnation of a reader that compares object ids. Release f3adcc0 never sets it. */
+  private static final long OBJECT_IDS_FEATURE_BIT = 1L << 63;
+
   private interface InterruptibleTask {
     void run() throws InterruptedException;
   }
@@ -63,7 +66,8 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
    */
   public Cluster(Member self, ObjectStore store, ConnectionPool pool) {
     this.self =
-        new Member(self.id(), self.address(), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+        new Member(
+            self.id(), self.address(), new SecureRandom().nextLong() | OBJECT_IDS_FEATURE_BIT);
     this.membership = new Membership(this.self, pool, this::onViewChange);
     this.registry = new MemberRegistry(store, membership.getRegistration(), System::nanoTime);
     this.discovery = new Discovery(membership, registry);
@@ -86,6 +90,12 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
   /** Returns the current owners. The list is never empty. */
   public Placement getPlacement() {
     return membership.getView().getPlacement();
+  }
+
+  /** Returns whether every member compares object ids, which is false during an upgrade. */
+  public boolean supportsObjectIds() {
+    return getPlacement().getMembers().stream()
+        .allMatch(member -> (member.incarnation() & OBJECT_IDS_FEATURE_BIT) != 0);
   }
 
   /** Returns whether this reader has taken over its slots and has not begun to drain. */

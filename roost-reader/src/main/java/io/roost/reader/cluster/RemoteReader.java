@@ -2,7 +2,6 @@ package io.roost.reader.cluster;
 
 import io.roost.client.connection.ReaderEndpoint;
 import io.roost.protocol.wire.Query;
-import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Requests;
 import io.roost.query.check.PeerRouter;
 import io.roost.storage.SegmentVersion;
@@ -14,6 +13,9 @@ record RemoteReader(ReaderEndpoint endpoint) implements PeerRouter.Peer {
   public CompletableFuture<boolean[]> checkIds(SegmentVersion version, int[] ids) {
     return endpoint
         .send(Requests.createContains(Query.forPeer(version.segment(), version.version()), ids))
-        .thenApply(Reply::getValue);
+        .thenApply(reply -> {
+          reply.checkObjectId(0, version.segment(), version.nonce());
+          return reply.getValue();
+        });
   }
 }

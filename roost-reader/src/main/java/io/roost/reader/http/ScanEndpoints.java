@@ -100,12 +100,21 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                expression, versions, (scans, query) -> scans.readMembers(query, range, limit));
+                expression,
+                versions,
+                (scans, query) -> {
+                  if (cursor != null) {
+                    cursor.checkObjects(query);
+                  }
+                  return scans.readMembers(query, range, limit);
+                });
     exchange.awaitResult(
         Operation.SCAN,
         page,
         result -> {
-          String nextCursor = ResultCursor.encodeNext(result.query(), range, result.value());
+          String nextCursor =
+              ResultCursor.encodeNext(
+                  result.query(), range, result.value(), services.cluster().supportsObjectIds());
           exchange.sendChunks(
               head,
               new MemberPageEncoder(

@@ -10,6 +10,7 @@ import io.roost.protocol.wire.Requests;
 import io.roost.query.scan.ScanFleet;
 import io.roost.query.scan.ScanQuery;
 import io.roost.reader.cluster.Cluster;
+import io.roost.storage.SegmentVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,8 +35,17 @@ public record ClusterScanFleet(Cluster cluster, ConnectionPool pool) implements 
   public CompletableFuture<long[]> countRanges(Member peer, ScanQuery query, List<IdRange> ranges) {
     var peerQuery = Query.forPeer(query.expression().getText(), query.getVersionNumbers());
     var reply = pool.getEndpoint(peer).send(Requests.createCount(peerQuery, ranges));
-    CompletableFuture<long[]> counts = reply.thenApply(Reply::getValue);
+    CompletableFuture<long[]> counts =
+        reply.thenApply(received -> getVerifiedCounts(received, query));
     var _ = counts.whenComplete((_, _) -> reply.cancel(false));
     return counts;
+  }
+
+  private static long[] getVerifiedCounts(Reply<long[]> reply, ScanQuery query) {
+    for (int index = 0; index < query.versions().size(); index++) {
+      SegmentVersion version = query.versions().get(index);
+      reply.checkObjectId(index, version.segment(), version.nonce());
+    }
+    return reply.getValue();
   }
 }

@@ -20,6 +20,7 @@ public final class NativeFrontEnd {
   final ReaderServices services;
   final Checker checker;
   final ReplyWriter replies;
+  final ReplyWriter repliesWithObjectIds;
   final RequestFrame frame = new RequestFrame();
   final int[] singleId = new int[1];
 
@@ -35,6 +36,7 @@ public final class NativeFrontEnd {
     this.services = services;
     this.checker = checker;
     this.replies = new ReplyWriter(() -> services.cluster().getPlacement().getMemberListHash());
+    this.repliesWithObjectIds = replies.withObjectIds();
   }
 
   public Session createSession(Connection connection) {

@@ -118,8 +118,13 @@ final class NativeSession implements Session {
     }
   }
 
+  private ReplyWriter selectWriter(RequestFrame frame) {
+    return frame.requestsObjectIds() ? frontEnd.repliesWithObjectIds : replies;
+  }
+
   private void checkIds(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
     int[] ids = frontEnd.singleId;
     if (frame.getIdCount() == 1) {
       ids[0] = frame.getId(0);
@@ -140,15 +145,15 @@ final class NativeSession implements Session {
           Operation.CHECK,
           pending,
           (output, result) ->
-              replies.writeContains(output, requestId, result.versions(), result.members()));
+              writer.writeContains(output, requestId, result.versions(), result.members()));
       return;
     }
     hitCount++;
     if (ids.length == 1) {
-      replies.writeContains(
+      writer.writeContains(
           connection.getOutput(), requestId, checker.getVersions(), checker.getMembers()[0]);
     } else {
-      replies.writeContains(
+      writer.writeContains(
           connection.getOutput(),
           requestId,
           checker.getVersions(),
@@ -158,17 +163,19 @@ final class NativeSession implements Session {
 
   private void explainId(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
     replyLater(
         requestId,
         Operation.OTHER,
         services.checks().explain(prepared, frontEnd.readVersions(prepared), frame.getId(0)),
         (output, result) ->
-            replies.writeExplain(
+            writer.writeExplain(
                 output, requestId, result.versions(), result.member(), result.segmentMembers()));
   }
 
   private void countRanges(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
     List<IdRange> ranges = frame.getRanges();
     boolean mayForward = frame.isForwardingAllowed();
     startScan(
@@ -176,11 +183,12 @@ final class NativeSession implements Session {
         prepared,
         (scans, query) -> scans.countRanges(query, ranges, mayForward),
         (output, result) ->
-            replies.writeCount(output, requestId, result.versions(), result.value()));
+            writer.writeCount(output, requestId, result.versions(), result.value()));
   }
 
   private void readPage(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
     IdRange range = frame.getRange();
     int maxIds = frame.getLimit();
     int maxBytes = Math.min(frame.getMaxBytes(), MAX_PAGE_BYTES);
@@ -188,12 +196,12 @@ final class NativeSession implements Session {
         requestId,
         prepared,
         (scans, query) -> scans.readPage(query, range, maxIds, maxBytes),
-        (output, result) ->
-            replies.writePage(output, requestId, result.versions(), result.value()));
+        (output, result) -> writer.writePage(output, requestId, result.versions(), result.value()));
   }
 
   private void splitRange(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
     IdRange range = frame.getRange();
     int partCount = frame.getLimit();
     startScan(
@@ -201,7 +209,7 @@ final class NativeSession implements Session {
         prepared,
         (scans, query) -> scans.split(query, range, partCount),
         (output, result) ->
-            replies.writeSplit(output, requestId, result.versions(), result.value()));
+            writer.writeSplit(output, requestId, result.versions(), result.value()));
   }
 
   private <T> void startScan(
