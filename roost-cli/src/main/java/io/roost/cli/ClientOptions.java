@@ -1,12 +1,16 @@
 package io.roost.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.client.RoostClient;
 import io.roost.client.RoostClientBuilder;
 import io.roost.protocol.HostPort;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of the commands that query readers. */
 final class ClientOptions {
@@ -41,11 +45,14 @@ final class ClientOptions {
       description = "Connect with TLS and trust these PEM certificates. Default: ROOST_TLS_CA.")
   @Nullable Path trustedCertificates;
 
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
   List<HostPort> getReaders() {
     if (readers != null && !readers.isEmpty()) {
       return readers;
     }
-    return DevCluster.findRunning()
+    return DevCluster.findDefault(requireNonNull(command), "--reader")
         .map(DevCluster::readers)
         .orElse(List.of(new HostPort("127.0.0.1", DEFAULT_READER_PORT)));
   }

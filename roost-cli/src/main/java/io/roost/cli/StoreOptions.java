@@ -1,12 +1,16 @@
 package io.roost.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The mixin that selects the object store. */
 final class StoreOptions {
@@ -24,12 +28,14 @@ final class StoreOptions {
               + " Default: ROOST_ENDPOINT, or Amazon S3.")
   private @Nullable String endpointList = System.getenv("ROOST_ENDPOINT");
 
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
   StoreLocation getLocation() {
     if (storeUrl != null) {
       return StoreLocation.parse(storeUrl, endpointList);
     }
-    return DevCluster.findRunning()
-        .filter(_ -> endpointList == null)
+    return DevCluster.findDefault(requireNonNull(command), "--store")
         .map(cluster -> locateLocalStore(cluster.endpoint()))
         .orElseThrow(() ->
             new RoostException(

@@ -2,6 +2,7 @@ package io.roost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.devstore.TestStore;
 import io.roost.devstore.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +72,39 @@ class DevProcessTest {
     Result result = runScript(script);
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(result.output()).contains("source_versions=all@1 out@1");
+  }
+
+  @Test
+  void neverCombinesTheDevClusterWithAnotherStoreOrReader() throws Exception {
+    startDev();
+    try (TestStore otherStore = TestStore.start(directory.resolve("other"))) {
+      String storeVariables =
+          "export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test ROOST_STORE=s3://other ROOST_ENDPOINT="
+              + otherStore.getEndpoint()
+              + "; ";
+      String otherAddress = otherStore.getEndpoint().getAuthority();
+      assertThat(
+              runScript(
+                      "seq 5 | roost publish vip -; "
+                          + storeVariables
+                          + "seq 9 | roost publish vip -")
+                  .exitCode())
+          .isZero();
+
+      for (String script :
+          List.of(
+              storeVariables + "roost publish copy --from-query vip",
+              storeVariables + "roost count vip",
+              "roost publish copy --from-query vip --reader " + otherAddress,
+              "seq 3 | ROOST_READER=" + otherAddress + " roost publish vip -")) {
+        Result result = runScript(script);
+        assertThat(result.exitCode()).as("%s: %s", script, result).isEqualTo(2);
+        assertThat(result.errors()).contains("not part of the running `roost dev`");
+      }
+    }
+    String devReader = "localhost:$(grep -m 1 ^reader dev.out | grep -oE ':[0-9]+' | tr -d :)";
+    assertThat(runScript("roost publish copy --from-query vip --reader " + devReader).output())
+        .endsWith("copy\t1\t5");
   }
 
   @Test

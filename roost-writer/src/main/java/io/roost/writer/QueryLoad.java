@@ -6,9 +6,11 @@ import io.roost.bitmap.IdSet;
 import io.roost.client.QueryResult;
 import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
+import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -69,6 +71,10 @@ public final class QueryLoad {
     } else {
       QueryResult<ResultIterator> result =
           client.iterateMembers(requireCurrentVersions(metadata, expression));
+      StorageEnvironment.SYSTEM.forEachInParallel(
+          result.getVersions().keySet(),
+          POINTER_READ_PARALLELISM,
+          operand -> checkSourceObject(metadata, result, operand));
       change =
           new SegmentChange.Replace(
               listener -> InputReader.readResult(result.getValue(), listener));
@@ -80,6 +86,30 @@ public final class QueryLoad {
                   .collect(Collectors.joining(" ")));
     }
     return new LoadRequest(segment, change, annotated, expectedRowCount);
+  }
+
+  /** Throws {@code invalid_argument} unless the store has the object that the reader used. */
+  private static void checkSourceObject(
+      MetadataReader metadata, QueryResult<?> result, String operand) {
+    long objectId =
+        result
+            .findObjectId(operand)
+            .orElseThrow(() ->
+                Arguments.createError(
+                    "the reader does not report which objects it read; upgrade the readers before using --from-query"));
+    long version = result.getVersion(operand);
+    Pointer pointer = metadata.readPointer(operand).pointer();
+    SegmentVersion stored =
+        version > pointer.getVersion() ? null : metadata.readRecord(pointer, version).data();
+    if (stored == null || stored.nonce() != objectId) {
+      throw Arguments.createError(
+          "the reader serves another store: it read %s@%d from object %016x, but this store has %s; pass a --reader of this store"
+              .formatted(
+                  operand,
+                  version,
+                  objectId,
+                  stored == null ? "no such object" : stored.getObjectKey()));
+    }
   }
 
   /**
