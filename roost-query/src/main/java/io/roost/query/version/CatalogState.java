@@ -60,6 +60,7 @@ final class CatalogState {
   // Guarded by the monitor.
   private final KnownVersions known;
   private final Map<String, Deferral> deferrals = new HashMap<>();
+  private long reloadCount;
 
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
@@ -120,6 +121,7 @@ final class CatalogState {
   /** Follows those entries, and names the {@linkplain CatalogEntry#isUnknown unknown} ones. */
   synchronized void finishReload(Set<String> unknownSegments) {
     known.finishReload(unknownSegments);
+    reloadCount++;
     deferrals.clear();
     invalidateResolutions();
   }
@@ -139,13 +141,13 @@ final class CatalogState {
     }
   }
 
-  long getIdentityGeneration() {
-    return identityGeneration.get();
+  synchronized long getReloadCount() {
+    return reloadCount;
   }
 
   /** Keeps a replaced version, unless the store may have been restored since it was read. */
-  synchronized void addEarlierVersion(CatalogEntry entry, long identityGenerationBeforeRead) {
-    if (identityGenerationBeforeRead == identityGeneration.get()) {
+  synchronized void addEarlierVersion(CatalogEntry entry, long reloadCountBeforeRead) {
+    if (reloadCountBeforeRead == reloadCount) {
       known.addEarlierVersion(entry);
     }
   }

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param knownBefore the newest entry that the reader had seen when it sent the read. Only that is
  *     evidence against the pointer: a publish may overtake the response.
- * @param identityGeneration the {@link CatalogState}'s at that time
+ * @param reloadCount the number of catalog reloads before the read
  * @param sequence the position of the read in the order in which reads were sent
  * @param isVerified whether the history proves that no newer version was acknowledged
  */
 record PointerRead(
     StoredPointer stored,
     CatalogEntry knownBefore,
-    long identityGeneration,
+    long reloadCount,
     Timestamp sentAt,
     long sequence,
     boolean isVerified) {

@@ -262,13 +262,12 @@ public final class VersionResolver implements AutoCloseable {
   private PointerRead readPointer(VersionConstraint constraint) {
     String segment = constraint.segment();
     long sequence = pointerReadCount.incrementAndGet();
-    long identityGeneration = state.getIdentityGeneration();
+    long reloadCount = state.getReloadCount();
     CatalogEntry knownBefore = state.getLatestEntry(segment);
     Timestamp sentAt = Timestamp.read(time);
     StoredPointer stored = metadata.readPointer(segment);
     boolean isVerified = true;
-    var read =
-        new PointerRead(stored, knownBefore, identityGeneration, sentAt, sequence, isVerified);
+    var read = new PointerRead(stored, knownBefore, reloadCount, sentAt, sequence, isVerified);
     String regression = read.describeRegression();
     state.applyPointer(read, regression);
     if (regression != null) {
@@ -281,7 +280,7 @@ public final class VersionResolver implements AutoCloseable {
   private CatalogEntry readHistory(PointerRead read, long version) {
     VersionRecord record = metadata.readRecord(read.stored().pointer(), version);
     CatalogEntry entry = new CatalogEntry(record.segment(), version, record.data(), 0);
-    state.addEarlierVersion(entry, read.identityGeneration());
+    state.addEarlierVersion(entry, read.reloadCount());
     return entry;
   }
 }
