@@ -50,7 +50,7 @@ class ScanFailoverTest {
         assertThat(client.count("wide AND wide").getValue()).isEqualTo(idCount);
         fleet.publish("wide", 1);
         assertThat(client.count("wide@>=2").getValue()).isEqualTo(1);
-        var count = client.countAsync("wide@1 AND wide");
+        var count = client.countAsync("wide@1 AND wide@1");
         stopped.close();
 
         long matchCount = 0;
