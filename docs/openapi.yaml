@@ -250,6 +250,22 @@ paths:
           in: query
           description: The id column's name or, in CSV and TSV, its index from 1.
           schema: {type: string}
+        - name: header
+          in: query
+          description: Whether the first row is a header. By default it is inferred, and an ambiguous row is refused.
+          schema: {type: boolean}
+        - name: delimiter
+          in: query
+          description: The field delimiter, as one ASCII character, `tab` or a code such as `\x01`.
+          schema: {type: string}
+        - name: quoting
+          in: query
+          description: How fields are escaped. By default any convention is read, unless they disagree on the ids.
+          schema: {enum: [standard, backslash, none, escaped]}
+        - name: skip_lines
+          in: query
+          description: The number of lines to discard at the start of a text, CSV or TSV body.
+          schema: {type: integer, format: int32, minimum: 0, default: 0}
         - name: base
           in: query
           description: The version to replace, or 0 for a new or deleted segment. Default is the current one.

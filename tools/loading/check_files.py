@@ -59,6 +59,10 @@ def create_valid_files() -> dict[str, tuple[bytes, list[int]]]:
         "decimal9": (pa.decimal128(9, 0), SMALL_IDS),
         "decimal10": (pa.decimal128(10, 0), IDS),
         "decimal38": (pa.decimal128(38, 0), IDS),
+        "decimal9-scale2": (pa.decimal128(9, 2), [0, 7, 9_999_999]),
+        "decimal18-scale3": (pa.decimal128(18, 3), IDS[:100]),
+        "float": (pa.float32(), [0, 7, 2**24 - 1]),
+        "double": (pa.float64(), IDS[:100]),
     }
     layouts: dict[str, dict[str, Any]] = {
         "default": {},
@@ -156,8 +160,12 @@ class InputFilesTest(unittest.TestCase):
             ([-1], pa.decimal128(9, 0), "row 1: .*'-1'"),
             ([2**64 + 1], pa.decimal128(38, 0), "row 1: .*18446744073709551617"),
             (["1", "u2"], pa.string(), "row 2: .*'u2'"),
-            ([Decimal("1.5")], pa.decimal128(9, 1), "DECIMAL.9, 1"),
-            ([1.0], pa.float64(), "DOUBLE"),
+            ([Decimal("1.5")], pa.decimal128(9, 1), "row 1: .*'1.5'"),
+            ([1.0, 1.5], pa.float64(), "row 2: .*'1.5'"),
+            ([1.0, float("nan")], pa.float64(), "row 2: .*'NaN'"),
+            ([1.0, None], pa.float64(), "row 2: the id is null"),
+            ([2.0**32], pa.float64(), "row 1: .*'4.294967296E9'"),
+            ([2.0**24], pa.float32(), "row 1: .* may have been rounded"),
             ([1], pa.date32(), "DATE"),
             ([1], pa.timestamp("ms"), "TIMESTAMP"),
             ([[1, 2]], None, "list of"),
@@ -181,8 +189,8 @@ class InputFilesTest(unittest.TestCase):
         damaged[len(damaged) // 4] ^= 1
         self.assert_refused("parquet", bytes(damaged), "CRC")
         self.assert_refused("parquet", content[:-100], "Parquet")
-        self.assert_refused("parquet", encode_parquet(IDS, compression="brotli"), "BROTLI")
-        self.assert_refused("csv", content, "line 1")
+        self.assert_refused("parquet", encode_parquet(IDS, compression="brotli"), "Brotli")
+        self.assert_refused("csv", content, "Parquet; pass format=parquet")
         self.assert_refused("roaring", BitMap(IDS).serialize()[:-1], "Roaring")
         self.assert_refused("roaring", BitMap64(IDS).serialize(), "Roaring")
 

@@ -1,6 +1,7 @@
 package io.roost.cli;
 
 import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.TextOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,6 +19,32 @@ final class InputFlags {
       description = "The id column, if there are several. In CSV and TSV also an index from 1.")
   private @Nullable String column;
 
+  @Option(
+      names = "--header",
+      negatable = true,
+      description =
+          "Whether the first row of every part is a header. Default: inferred, unless ambiguous.")
+  private @Nullable Boolean hasHeader;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHARACTER",
+      description = "The field delimiter: a character, 'tab' or a code such as '\\x01'.")
+  private @Nullable String delimiter;
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "QUOTING",
+      description =
+          "standard (RFC 4180), backslash, none or escaped. Default: any, unless they disagree.")
+  private @Nullable String quoting;
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "Discard the first N lines of every text, CSV or TSV part.")
+  private long skipLineCount;
+
   @Option(names = "--allow-empty", description = "Accept an input or a result without ids.")
   boolean allowEmpty;
 
@@ -27,6 +54,7 @@ final class InputFlags {
   boolean isDryRun;
 
   InputOptions getInputOptions() {
-    return InputOptions.parse(format, column);
+    return InputOptions.parse(format, column)
+        .withText(TextOptions.parse(hasHeader, delimiter, quoting, skipLineCount));
   }
 }

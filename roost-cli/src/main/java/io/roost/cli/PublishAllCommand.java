@@ -134,18 +134,29 @@ final class PublishAllCommand extends LoadCommand {
         throw Arguments.createError(
             "%s and %s both name the segment %s".formatted(duplicate, path, segment));
       }
-      Input input = InputResolver.resolvePath(path);
-      input.parts().forEach(inputOptions::getFormat);
       var options =
           new LoadOptions(
               null, loadId, path.toString(), Map.of(), inputFlags.allowEmpty, overridePolicy);
       requests.add(
           new LoadRequest(
-              segment,
-              new SegmentChange.Replace(IdSource.of(List.of(input), inputOptions)),
-              options,
-              null));
+              segment, new SegmentChange.Replace(createSource(path, inputOptions)), options, null));
     }
     return requests;
+  }
+
+  /**
+   * An export that is refused as a whole, such as an unfinished one, fails only its own segment.
+   */
+  private static IdSource createSource(Path path, InputOptions options) {
+    Input input;
+    try {
+      input = InputResolver.resolvePath(path);
+    } catch (RoostException error) {
+      return _ -> {
+        throw error;
+      };
+    }
+    input.parts().forEach(options::getFormat);
+    return IdSource.of(List.of(input), options);
   }
 }

@@ -83,6 +83,16 @@ class PublishCommandTest {
         .contains("a.v2\t1\t1", "b\t1\t2", "c\t1\t1");
   }
 
+  @Test
+  void anUnfinishedExportFailsOnlyItsOwnSegment() throws IOException {
+    writeFile("a.txt", "1");
+    writeFile("b/part-0.csv", "1");
+    writeFile("b/_temporary/0/part-1.csv", "2");
+    assertThat(runCommand(2, "publish-all", directory))
+        .contains("unfinished job", "1 of 2 segments failed, 1 succeeded");
+    assertThat(runCommand(2, "publish-all", directory.resolve("b"))).contains("unfinished job");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a.csv", "or.txt", "two words.txt", "notes.md"})
   void publishAllValidatesEveryNameFirst(String fileName) throws IOException {

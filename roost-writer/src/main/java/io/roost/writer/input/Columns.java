@@ -10,7 +10,26 @@ import org.jspecify.annotations.Nullable;
 final class Columns {
   private static final Pattern INDEX = Pattern.compile("[0-9]+");
 
+  private static final Pattern PANDAS_INDEX_NAME =
+      Pattern.compile("|Unnamed: 0|__index_level_\\d+__");
+
   private Columns() {}
+
+  /** Returns whether pandas or R writes {@code name} for the row labels of a data frame. */
+  static boolean isIndexName(String name) {
+    return PANDAS_INDEX_NAME.matcher(name).matches();
+  }
+
+  /**
+   * Returns the position of the only column beside a data frame's index, or -1. Its name must
+   * denote an id, because the ids may also be the index, beside a column such as {@code score}.
+   */
+  static int findBesideIndex(List<String> names) {
+    List<String> others = names.stream().filter(name -> !isIndexName(name)).toList();
+    return others.size() == 1 && Fields.isIdName(others.getFirst())
+        ? names.indexOf(others.getFirst())
+        : -1;
+  }
 
   static boolean isIndex(String column) {
     return INDEX.matcher(column).matches();
@@ -19,10 +38,11 @@ final class Columns {
   /** Returns the index of {@code column}. Letter case is ignored unless a name matches exactly. */
   static int findColumn(List<String> names, @Nullable String column) {
     if (column == null) {
-      if (names.size() != 1) {
+      int index = names.size() == 1 ? 0 : findBesideIndex(names);
+      if (index < 0) {
         throw Arguments.createError(describeAmbiguous(names));
       }
-      return 0;
+      return index;
     }
     boolean hasExactMatch = names.contains(column);
     int[] matches =
@@ -43,8 +63,11 @@ final class Columns {
   }
 
   static String describeAmbiguous(List<String> fields) {
-    return "there are %d columns (%s); select the id column with --column"
-        .formatted(fields.size(), quoteFields(fields));
+    return "there are %d columns (%s); select the id column with --column%s"
+        .formatted(
+            fields.size(),
+            quoteFields(fields),
+            fields.stream().allMatch(Fields::isId) ? ", or write one id per line" : "");
   }
 
   static String describeMissing(List<String> names, String column) {

@@ -10,8 +10,7 @@ import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 
 /** Decompresses gzip and zstd, whose signatures cannot start a valid uncompressed input. */
 final class Compression {
-  private static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|zstd?)$");
-  private static final int SIGNATURE_LENGTH = 4;
+  private static final Pattern EXTENSION = Pattern.compile("(?i)\\.(gz|gzip|zstd?)$");
 
   private Compression() {}
 
@@ -21,9 +20,7 @@ final class Compression {
 
   /** Returns the decompressed content, or {@code input} itself if it is not compressed. */
   static InputStream decompress(String fileName, BufferedInputStream input) throws IOException {
-    input.mark(SIGNATURE_LENGTH);
-    byte[] signature = input.readNBytes(SIGNATURE_LENGTH);
-    input.reset();
+    byte[] signature = Signature.peekBytes(input);
     if (GzipCompressorInputStream.matches(signature, signature.length)) {
       // The JDK's GZIPInputStream reports a damaged header of a later member as the end of input.
       return GzipCompressorInputStream.builder()
@@ -34,7 +31,8 @@ final class Compression {
     if (ZstdUtils.matches(signature, signature.length)) {
       return new ZstdInputStreamNoFinalizer(input);
     }
-    if (EXTENSION.matcher(fileName).find()) {
+    // The extension of a Parquet file may name the codec of its pages.
+    if (EXTENSION.matcher(fileName).find() && !Signature.PARQUET.matches(signature)) {
       throw new IOException("the content has no gzip or zstd signature");
     }
     return input;

@@ -6,6 +6,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.Objects;
 
 /** A regular file, with the attributes that it had when it was listed. */
@@ -22,6 +23,11 @@ record FilePart(Path path, BasicFileAttributes attributes) implements SeekablePa
   @Override
   public long getLength() {
     return attributes.size();
+  }
+
+  @Override
+  public Instant getLastModified() {
+    return attributes.lastModifiedTime().toInstant();
   }
 
   @Override

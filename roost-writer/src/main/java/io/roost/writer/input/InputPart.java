@@ -14,7 +14,5 @@ public interface InputPart {
   /** Throws unless the bytes read so far belong to one complete version of the part. */
   void verifyComplete() throws IOException;
 
-  default InputFormat getDefaultFormat() {
-    return InputFormat.fromFileName(getName());
-  }
+  InputFormat getDefaultFormat();
 }

@@ -52,7 +52,7 @@ public final class InputReader {
         MAX_OPEN_PARTS,
         part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
     for (Input input : inputs) {
-      FirstRow.checkHeaders(
+      FirstRow.checkParts(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
     }
     return collector.build();
@@ -77,17 +77,19 @@ public final class InputReader {
     String name = part.getName();
     openContent(
         part,
+        format,
         (content, isCompressed) -> {
           switch (format) {
             case TEXT, CSV, TSV ->
-                TextReader.readIds(name, content, format, options.column(), collector)
-                    .ifPresent(firstRowConsumer);
+                TextReader.readIds(part, content, options, collector, firstRowConsumer);
             case ROARING -> RoaringDecoder.decode(content, collector);
             case PARQUET -> {
-              if (!isCompressed && part instanceof SeekablePart seekable) {
-                ParquetReader.readFile(name, seekable, options.column(), collector);
-              } else {
-                ParquetReader.readStream(name, content, options.column(), collector);
+              String columnName =
+                  !isCompressed && part instanceof SeekablePart seekable
+                      ? ParquetReader.readFile(name, seekable, options.column(), collector)
+                      : ParquetReader.readStream(name, content, options.column(), collector);
+              if (options.column() == null) {
+                firstRowConsumer.accept(new FirstRow(name, FirstRow.Kind.SCHEMA, columnName));
               }
             }
           }
@@ -97,7 +99,9 @@ public final class InputReader {
   private static InputIds openRoaringFile(FilePart file, ReadListener listener) {
     var cardinality = new AtomicLong();
     openContent(
-        file, (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality()));
+        file,
+        InputFormat.ROARING,
+        (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality()));
     listener.addRows(cardinality.get());
     var ids =
         new IdSet() {
@@ -108,16 +112,20 @@ public final class InputReader {
 
           @Override
           public void writeTo(ChunkSink sink) {
-            openContent(file, (content, _) -> RoaringDecoder.decode(content, sink));
+            openContent(
+                file, InputFormat.ROARING, (content, _) -> RoaringDecoder.decode(content, sink));
           }
         };
     return new InputIds(ids, cardinality.get());
   }
 
-  private static void openContent(InputPart part, ContentReader reader) {
+  private static void openContent(InputPart part, InputFormat format, ContentReader reader) {
     try (var stored = new BufferedInputStream(part.openStream());
         InputStream content = Compression.decompress(part.getName(), stored)) {
-      reader.readContent(content, !content.equals(stored));
+      boolean isCompressed = !content.equals(stored);
+      BufferedInputStream buffered = isCompressed ? new BufferedInputStream(content) : stored;
+      Signature.checkFormat(part.getName(), Signature.peekBytes(buffered), format);
+      reader.readContent(buffered, isCompressed);
       part.verifyComplete();
     } catch (IOException | RuntimeException failure) {
       throw InputErrors.describeFailure(part.getName(), failure);

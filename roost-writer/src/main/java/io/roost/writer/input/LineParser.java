@@ -2,10 +2,12 @@ package io.roost.writer.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 
 /** Parses blocks of whole lines with one id each. Not thread-safe. */
 final class LineParser {
@@ -16,18 +18,20 @@ final class LineParser {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] POWERS_OF_TEN = {1, 10, 100, 1000};
 
+  private final List<String> header;
   private final IdCollector collector;
   private int[] ids = new int[0];
   private int idCount;
-  private int blankLineCount;
+  private int skippedLineCount;
 
-  LineParser(IdCollector collector) {
+  LineParser(List<String> header, IdCollector collector) {
+    this.header = header;
     this.collector = collector;
   }
 
   /** Returns the number of lines of the last block, or of those before its invalid line. */
   int getLineCount() {
-    return idCount + blankLineCount;
+    return idCount + skippedLineCount;
   }
 
   /** Parses {@code length} bytes, the last of which is a line feed. */
@@ -36,7 +40,7 @@ final class LineParser {
       ids = new int[Math.min(length, block.length / 2)];
     }
     idCount = 0;
-    blankLineCount = 0;
+    skippedLineCount = 0;
     int offset = parsePlainLines(block, 0, length);
     while (offset < length) {
       offset = parsePlainLines(block, parseAnyLine(block, offset), length);
@@ -85,11 +89,14 @@ final class LineParser {
       end++;
     }
     String line = Fields.trimSpaces(new String(block, start, end - start, UTF_8));
-    if (line.isEmpty()) {
-      blankLineCount++;
+    String value = Fields.unquote(line);
+    long id = Fields.findId(value);
+    if (id != Fields.NO_ID) {
+      ids[idCount++] = (int) id;
+    } else if (line.isEmpty() || header.contains(value)) {
+      skippedLineCount++;
     } else {
-      int id = Fields.parseId(Fields.unquote(line));
-      ids[idCount++] = id;
+      throw Arguments.createError(Fields.describeInvalidLine(value));
     }
     return end + (block[end] == '\r' && block[end + 1] == '\n' ? 2 : 1);
   }

@@ -37,15 +37,15 @@ final class LineReader {
     this.input = input;
   }
 
-  /** Reads {@code input}, which starts at line {@code firstLineNumber} of the part {@code name}. */
-  static void readIds(String name, InputStream input, long firstLineNumber, IdCollector collector) {
-    var reader = new LineReader(input);
-    BlockWorkers.processAll(() -> reader.new LineWorker(collector));
-    long lineNumber = firstLineNumber;
+  /** Reads the remainder of {@code rows}, and skips the lines whose value is in {@code header}. */
+  static void readIds(RowBuffer rows, List<String> header, IdCollector collector) {
+    long lineNumber = rows.getLineNumber(0);
+    var reader = new LineReader(rows.getRemainingInput());
+    BlockWorkers.processAll(() -> reader.new LineWorker(new LineParser(header, collector)));
     for (Block block : reader.blocks) {
       lineNumber += block.lineCount;
       if (block.error != null) {
-        throw InputErrors.createLineError(name, lineNumber, block.error.getMessage());
+        throw InputErrors.createLineError(rows.getName(), lineNumber, block.error.getMessage());
       }
     }
   }
@@ -66,7 +66,7 @@ final class LineReader {
     int lastIndex = length < capacity ? length : findLastLineBreak(buffer, length);
     if (length - lastIndex > MAX_LINE_LENGTH) {
       // The parser reports this line as an invalid id, with its number.
-      buffer[length - 2] = '.';
+      buffer[length - 2] = '?';
       lastIndex = length - 1;
     } else if (length == capacity) {
       partialLine = Arrays.copyOfRange(buffer, lastIndex + 1, length);
@@ -89,8 +89,8 @@ final class LineReader {
     private final LineParser parser;
     private byte[] buffer = new byte[0];
 
-    LineWorker(IdCollector collector) {
-      parser = new LineParser(collector);
+    LineWorker(LineParser parser) {
+      this.parser = parser;
     }
 
     byte[] getBuffer(int length) {

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.time.Instant;
 import java.util.Optional;
 
 /** An object in a store. It is read in ranges, so that a failed request repeats only its range. */
@@ -31,6 +32,11 @@ record ObjectPart(ObjectStore store, String bucket, ObjectSummary summary) imple
   @Override
   public long getLength() {
     return summary.length();
+  }
+
+  @Override
+  public Instant getLastModified() {
+    return summary.lastModified();
   }
 
   @Override

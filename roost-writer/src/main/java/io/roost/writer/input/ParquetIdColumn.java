@@ -8,6 +8,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Objects;
 
@@ -19,13 +20,20 @@ final class ParquetIdColumn {
     INT64,
     UINT64,
     BIG_ENDIAN,
+    SCALED_DECIMAL,
+    FLOAT,
+    DOUBLE,
     STRING
   }
 
+  /** From this value on, a FLOAT may be a neighbouring id that was rounded. */
+  private static final int MIN_INEXACT_FLOAT = 1 << 24;
+
   private final ColumnSchema schema;
   private final Encoding encoding;
+  private final int scale;
 
-  /** Throws {@code invalid_argument} unless the column's type represents integers exactly. */
+  /** Throws {@code invalid_argument} unless the column's type can hold ids. */
   ParquetIdColumn(ColumnSchema schema) {
     this.schema = schema;
     Encoding signed =
@@ -34,24 +42,31 @@ final class ParquetIdColumn {
             : schema.type() == PhysicalType.INT64 ? Encoding.INT64 : null;
     Encoding selected =
         switch (schema.logicalType()) {
-          case null -> signed;
+          case null ->
+              switch (schema.type()) {
+                case FLOAT -> Encoding.FLOAT;
+                case DOUBLE -> Encoding.DOUBLE;
+                default -> signed;
+              };
           case LogicalType.IntType type when type.isSigned() -> signed;
           case LogicalType.IntType _ ->
               signed == Encoding.INT32 ? Encoding.UINT32 : Encoding.UINT64;
           case LogicalType.DecimalType type when type.scale() == 0 ->
               signed == null ? Encoding.BIG_ENDIAN : signed;
+          case LogicalType.DecimalType _ -> Encoding.SCALED_DECIMAL;
           case LogicalType.StringType _ -> Encoding.STRING;
           default -> null;
         };
     if (selected == null || schema.maxRepetitionLevel() > 0) {
       throw Arguments.createError(
-          "column %s has the type %s%s; ids must be integers, decimals with scale 0 or strings of digits"
+          "column %s has the type %s%s; ids must be whole numbers or strings of digits"
               .formatted(
                   Arguments.quoteValue(schema.fieldPath().toString()),
                   schema.maxRepetitionLevel() > 0 ? "list of " : "",
                   Objects.requireNonNullElse(schema.logicalType(), schema.type())));
     }
     encoding = selected;
+    scale = schema.logicalType() instanceof LogicalType.DecimalType type ? type.scale() : 0;
   }
 
   ColumnSchema getSchema() {
@@ -63,6 +78,9 @@ final class ParquetIdColumn {
    * #convertValue}.
    */
   boolean copyValidIntegers(Page page, int start, int[] ids, int offset, int count) {
+    if (encoding == Encoding.SCALED_DECIMAL) {
+      return false;
+    }
     long combinedBits = 0;
     switch (page) {
       case Page.IntPage integers -> {
@@ -107,10 +125,43 @@ final class ParquetIdColumn {
       case INT64 -> Ids.checkId("the id", ((Page.LongPage) page).get(index));
       case UINT64 -> Fields.parseId(Long.toUnsignedString(((Page.LongPage) page).get(index)));
       case BIG_ENDIAN -> convertDecimal(((Page.ByteArrayPage) page).get(index));
+      case SCALED_DECIMAL -> convertScaledDecimal(page, index);
+      case FLOAT -> convertFloat(((Page.FloatPage) page).get(index));
+      case DOUBLE -> convertDouble(((Page.DoublePage) page).get(index));
       case STRING ->
           Fields.parseId(
               Fields.trimSpaces(new String(((Page.ByteArrayPage) page).get(index), UTF_8)));
     };
+  }
+
+  private int convertScaledDecimal(Page page, int index) {
+    BigDecimal number =
+        switch (page) {
+          case Page.IntPage integers -> BigDecimal.valueOf(integers.get(index), scale);
+          case Page.LongPage longs -> BigDecimal.valueOf(longs.get(index), scale);
+          default -> new BigDecimal(new BigInteger(((Page.ByteArrayPage) page).get(index)), scale);
+        };
+    long id = Fields.findId(number);
+    if (id == Fields.NO_ID) {
+      throw Arguments.createError(Fields.describeInvalidNumber(number.toString()));
+    }
+    return (int) id;
+  }
+
+  private static int convertFloat(float value) {
+    if (value >= MIN_INEXACT_FLOAT) {
+      throw Arguments.createError(
+          "the FLOAT %s may have been rounded, since it is not below %d; export an integer column"
+              .formatted(value, MIN_INEXACT_FLOAT));
+    }
+    return convertDouble(value);
+  }
+
+  private static int convertDouble(double value) {
+    if (value >= 0 && value <= (double) Ids.MAX_ID && value == Math.rint(value)) {
+      return (int) (long) value;
+    }
+    throw Arguments.createError(Fields.describeInvalidNumber(Double.toString(value)));
   }
 
   /** Converts a big-endian two's complement integer. */

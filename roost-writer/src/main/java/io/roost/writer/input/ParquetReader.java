@@ -7,6 +7,7 @@ import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.reader.PageInfo;
 import dev.hardwood.internal.reader.SequentialFetchPlan;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -72,7 +73,7 @@ final class ParquetReader {
     this.collector = collector;
   }
 
-  static void readStream(
+  static String readStream(
       String name, InputStream input, @Nullable String column, IdCollector collector)
       throws IOException {
     Path copy = Files.createTempFile("roost-input-", ".parquet");
@@ -84,13 +85,14 @@ final class ParquetReader {
               "a Parquet stream may have at most " + MAX_STREAM_LENGTH + " bytes");
         }
       }
-      readFile(name, FilePart.of(copy), column, collector);
+      return readFile(name, FilePart.of(copy), column, collector);
     } finally {
       Files.delete(copy);
     }
   }
 
-  static void readFile(
+  /** Returns the name of the column that was read. */
+  static String readFile(
       String name, SeekablePart part, @Nullable String column, IdCollector collector)
       throws IOException {
     var input = new PartFile(name, part);
@@ -101,6 +103,7 @@ final class ParquetReader {
       // The decoders hold column chunks and their decoded pages.
       collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
       new ParquetReader(context, idColumn, collector).readRowGroups(input, metadata);
+      return idColumn.getSchema().fieldPath().toString();
     }
   }
 
@@ -136,6 +139,10 @@ final class ParquetReader {
     for (RowGroup group : metadata.rowGroups()) {
       ColumnChunk chunk = group.columns().get(schema.columnIndex());
       if (group.numRows() != 0 || chunk.metaData().numValues() != 0) {
+        if (chunk.metaData().codec() == CompressionCodec.BROTLI) {
+          throw new IOException(
+              "the Parquet codec Brotli is not supported; export with snappy, zstd or gzip");
+        }
         // The zeros are a row group index for log messages, and no limit on rows.
         chunks.add(
             new ParquetPages.Chunk(
@@ -148,7 +155,7 @@ final class ParquetReader {
     }
     if (rowCount != metadata.numRows()) {
       throw new IOException(
-          "the row groups have %d rows, but the footer gives %d"
+          "the row groups have %d rows, but the footer gives %d; the file is damaged, so export it again"
               .formatted(rowCount, metadata.numRows()));
     }
     return chunks;

@@ -1,80 +1,68 @@
 package io.roost.writer.input;
 
 import io.roost.protocol.Ids;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the ids of plain CSV rows without creating strings. Not thread-safe.
  *
- * <p>A plain row is one line that ends in LF or CRLF, and uses quotes as RFC 4180 requires. Its id
- * has only digits. Invariant: the scanner consumes whole plain rows only, and reports no errors.
- * From the first other row on, {@link TableReader}'s general parser takes the input.
+ * <p>A plain row is one line that ends in LF or CRLF, uses quotes as RFC 4180 requires and has no
+ * backslash before a quote or the line break. Its id has only digits. Invariant: the scanner
+ * consumes whole plain rows only, and reports no errors. {@link TableReader} reads every other row.
  */
 final class PlainRowScanner {
-  /** A row of up to half this length is always buffered whole. */
-  private static final int BUFFER_LENGTH = 64 << 10;
-
   private static final int MAX_DIGIT_COUNT = 10;
 
-  private final InputStream input;
   private final byte delimiter;
+  private final int columnIndex;
+  private final int columnCount;
 
   /** Has a line feed at {@link #limit}, which ends every scan. */
-  private final byte[] buffer = new byte[BUFFER_LENGTH + 1];
+  private byte[] buffer = new byte[0];
 
   private int position;
   private int limit;
-  private boolean isAtEnd;
   private int fieldCount;
 
   /** The last scanned row's id, or -1 if it is not plain. */
   private long id;
 
-  PlainRowScanner(InputStream input, char delimiter) {
-    this.input = input;
-    this.delimiter = (byte) delimiter;
+  PlainRowScanner(TableLayout layout) {
+    delimiter = (byte) layout.delimiter();
+    columnIndex = layout.columnIndex();
+    columnCount = layout.columnCount();
   }
 
-  /** Consumes and returns the next row, or returns null if it is not plain. */
-  @Nullable InputStream readRow() throws IOException {
-    int end = scanRow(-1);
-    if (end < 0) {
-      return null;
-    }
-    var row = new ByteArrayInputStream(Arrays.copyOfRange(buffer, position, end));
-    position = end;
-    return row;
+  /** Selects the bytes to scan, and overwrites the one at {@code limit}. */
+  void wrapBytes(byte[] buffer, int position, int limit) {
+    this.buffer = buffer;
+    this.position = position;
+    this.limit = limit;
+    buffer[limit] = '\n';
   }
 
-  /** Returns the number of ids read, which is below {@code ids.length} if no plain row follows. */
-  int readIds(int[] ids, int columnIndex, int columnCount) throws IOException {
-    for (int count = 0; count < ids.length; count++) {
-      int end = scanRow(columnIndex);
+  /**
+   * Fills {@code ids} from {@code startIndex} while plain rows follow, and returns their number.
+   */
+  int readIds(int[] ids, int startIndex) {
+    int index = startIndex;
+    while (index < ids.length) {
+      int end = scanRow();
       if (end < 0 || fieldCount != columnCount || id < 0) {
-        return count;
+        break;
       }
-      ids[count] = (int) id;
+      ids[index++] = (int) id;
       position = end;
     }
-    return ids.length;
+    return index - startIndex;
   }
 
-  /** Returns the input that was not consumed. */
-  InputStream getRemainingInput() {
-    return new SequenceInputStream(
-        new ByteArrayInputStream(buffer, position, limit - position), input);
+  /** Returns the offset of the first row that was not read. */
+  int getPosition() {
+    return position;
   }
 
   /** Sets {@link #fieldCount} and {@link #id}, and returns the next row's offset or -1. */
-  private int scanRow(int columnIndex) throws IOException {
-    if (limit - position < BUFFER_LENGTH / 2 && !isAtEnd) {
-      fillBuffer();
-    }
+  private int scanRow() {
     int end = position - 1;
     int count = 0;
     do {
@@ -89,20 +77,24 @@ final class PlainRowScanner {
       }
     } while (buffer[end] == delimiter);
     fieldCount = count;
+    if (end > position && buffer[end - 1] == '\\') {
+      return -1;
+    }
     if (buffer[end] == '\r') {
       end++;
     }
     return end < limit && buffer[end] == '\n' ? end + 1 : -1;
   }
 
-  /** Returns the offset after the closing quote, or -1 if the line ends first. */
+  /** Returns the offset after the closing quote, or -1 if the field is not plain. */
   private int skipQuotedField(int start) {
     int end = start;
     while (buffer[end] == '"') {
       end = skipText(end + 1, (byte) '"');
-      if (buffer[end++] != '"') {
+      if (buffer[end] != '"' || buffer[end - 1] == '\\') {
         return -1;
       }
+      end++;
     }
     return end;
   }
@@ -128,14 +120,5 @@ final class PlainRowScanner {
       value = 10 * value + digit;
     }
     return start == end || end - start > MAX_DIGIT_COUNT || value > Ids.MAX_ID ? -1 : value;
-  }
-
-  private void fillBuffer() throws IOException {
-    limit -= position;
-    System.arraycopy(buffer, position, buffer, 0, limit);
-    position = 0;
-    limit += input.readNBytes(buffer, limit, BUFFER_LENGTH - limit);
-    isAtEnd = limit < BUFFER_LENGTH;
-    buffer[limit] = '\n';
   }
 }

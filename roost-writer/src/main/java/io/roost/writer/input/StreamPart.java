@@ -5,7 +5,7 @@ import java.io.InputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** Standard input, a pipe or a request body. Its creator closes {@code stream}. */
-record StreamPart(String name, InputStream stream) implements InputPart {
+record StreamPart(String name, InputStream stream, boolean isFormData) implements InputPart {
   @Override
   public String getName() {
     return name;

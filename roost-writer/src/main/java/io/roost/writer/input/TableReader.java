@@ -1,174 +1,132 @@
 package io.roost.writer.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import io.roost.bitmap.IdSetBuilder;
-import io.roost.protocol.Arguments;
-import io.roost.protocol.RoostException;
-import java.io.ByteArrayInputStream;
+import io.roost.writer.input.RowBuffer.Row;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the id column of one CSV or TSV part that has several columns. */
+/**
+ * Reads the id column from the rows below the header of a part that has several columns.
+ *
+ * <p>Invariant: unless an option fixes the {@link Quoting}, a row is accepted only if every
+ * convention that reads it as a valid row finds the same id, and none of them joins lines that are
+ * rows by themselves. So the choice of convention never changes the set.
+ */
 final class TableReader {
-  private static final int MAX_FIELD_LENGTH = 1 << 20;
+  private static final String QUOTING_HINT = "pass --quoting standard, backslash, none or escaped";
 
-  /**
-   * Appended to the input as a last line. FastCSV accepts a quote that is never closed, and returns
-   * all later rows as one field. The sentinel is then not a record of its own.
-   */
-  private static final String SENTINEL = UUID.randomUUID().toString();
+  private static final Pattern ESCAPE_CHARACTER = Pattern.compile("[\\\\\"\r\n]");
 
-  private final String name;
-  private final @Nullable String column;
+  private final TableLayout layout;
+  private final List<Quoting> quotings;
   private final IdCollector collector;
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
 
-  /** The line at which the general parser starts. */
-  private long firstLineNumber;
-
-  private int idCount;
-  private int columnIndex;
-  private int columnCount;
-  private long lineNumber;
-  private @Nullable FirstRow firstRow;
-
-  TableReader(String name, long firstLineNumber, @Nullable String column, IdCollector collector) {
-    this.name = name;
-    this.firstLineNumber = firstLineNumber;
-    this.column = column;
+  TableReader(TableLayout layout, List<Quoting> quotings, IdCollector collector) {
+    this.layout = layout;
+    this.quotings = quotings;
     this.collector = collector;
   }
 
-  Optional<FirstRow> readRows(InputStream input, char delimiter) throws IOException {
-    var scanner = new PlainRowScanner(input, delimiter);
-    if (column != null) {
-      scanPlainRows(scanner, delimiter);
-    }
-    parseRows(scanner.getRemainingInput(), delimiter);
-    return Optional.ofNullable(firstRow);
-  }
-
-  private void scanPlainRows(PlainRowScanner scanner, char delimiter) throws IOException {
-    InputStream row = scanner.readRow();
-    if (row == null) {
-      return;
-    }
-    parseRows(row, delimiter);
-    firstLineNumber++;
-    for (int count = ids.length; count == ids.length; firstLineNumber += count) {
-      count = scanner.readIds(ids, columnIndex, columnCount);
-      collector.addIds(ids, count);
-    }
-  }
-
-  private void parseRows(InputStream input, char delimiter) throws IOException {
-    var terminated =
-        new SequenceInputStream(
-            input, new ByteArrayInputStream(("\n" + SENTINEL + "\n").getBytes(UTF_8)));
-    CsvRecord previous = null;
-    try (CsvReader<CsvRecord> records =
-        CsvReader.builder()
-            .fieldSeparator(delimiter)
-            .trimWhitespacesAroundQuotes(true)
-            .skipEmptyLines(false)
-            .allowExtraFields(true)
-            .allowMissingFields(true)
-            .maxBufferSize(MAX_FIELD_LENGTH)
-            .ofCsvRecord(terminated, UTF_8)) {
-      for (CsvRecord record : records) {
-        previous = record;
-        lineNumber = firstLineNumber - 1 + record.getStartingLineNumber();
-        try {
-          readRow(record.getFields());
-        } catch (RoostException error) {
-          throw InputErrors.createLineError(name, lineNumber, error.getMessage());
-        }
-        if (idCount == ids.length) {
-          collector.addIds(ids, idCount);
-          idCount = 0;
-        }
+  void readRows(RowBuffer rows) throws IOException {
+    var scanner = new PlainRowScanner(layout);
+    boolean canScan =
+        quotings.contains(Quoting.STANDARD) && layout.maxValueCount() == layout.columnCount();
+    int idCount = 0;
+    while (rows.hasByte(0)) {
+      long id = readRow(rows);
+      if (id != Fields.NO_ID) {
+        ids[idCount++] = (int) id;
       }
-    } catch (CsvParseException failure) {
-      throw InputErrors.createLineError(
-          name,
-          previous == null
-              ? firstLineNumber
-              : lineNumber + (String.join(",", previous.getFields()) + ",").lines().count(),
-          "the row has a misplaced quote or an oversized field (%s)"
-              .formatted(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
-    }
-    if (previous == null || !isSentinel(previous.getFields())) {
-      throw InputErrors.createLineError(
-          name, lineNumber, "a quote in or after this row is never closed");
+      if (canScan) {
+        idCount += rows.consumePlainRows(scanner, ids, idCount);
+      }
+      if (idCount == ids.length) {
+        collector.addIds(ids, idCount);
+        idCount = 0;
+      }
     }
     collector.addIds(ids, idCount);
-    idCount = 0;
   }
 
-  private void readRow(List<String> fields) {
-    if (isSentinel(fields)) {
-      return;
+  /** Consumes a row. Returns {@link Fields#NO_ID} for a blank row or a repeated header. */
+  private long readRow(RowBuffer rows) throws IOException {
+    Row row = rows.peekRow(0, layout.delimiter(), quotings.getFirst(), Integer.MAX_VALUE);
+    long id = findId(row);
+    if (row != null
+        && id == Fields.NO_ID
+        && (row.countValues() == 0 || row.fields().equals(layout.header()))) {
+      rows.consumeLines(row.end());
+      return id;
     }
-    if (fields.getLast().contains(SENTINEL)) {
-      throw Arguments.createError("a quote is never closed");
+    if (quotings.size() > 1
+        && (row == null || id == Fields.NO_ID || rows.hasBackslashOrLineBreak(row.end()))) {
+      row = compareQuotings(rows, row);
+      id = findId(row);
+    } else if (row == null || id == Fields.NO_ID) {
+      throw rows.createError(0, describeInvalidRow(row));
     }
-    int valueCount = countValues(fields);
-    if (valueCount == 0 || (columnCount == 0 && readHeader(fields))) {
-      return;
+    if (row.countValues() > layout.maxValueCount()) {
+      throw rows.createError(0, Columns.describeAmbiguous(row.fields()));
     }
-    if (fields.size() != columnCount) {
-      throw Arguments.createError(
-          "the row has %d fields, but the first row has %d".formatted(fields.size(), columnCount));
-    }
-    if (column == null && valueCount > 1) {
-      throw Arguments.createError(Columns.describeAmbiguous(fields));
-    }
-    int id = Fields.parseId(Fields.trimSpaces(fields.get(columnIndex)));
-    ids[idCount++] = id;
+    rows.consumeLines(row.end());
+    return id;
   }
 
-  /** Selects the id column from the first row, and returns whether that row is a header. */
-  private boolean readHeader(List<String> fields) {
-    List<String> names = fields.stream().map(Fields::trimSpaces).toList();
-    columnCount = names.size();
-    if (column == null && countValues(names) == 1) {
-      // A spreadsheet also saves the empty columns beside the data.
-      while (names.get(columnIndex).isEmpty()) {
-        columnIndex++;
+  /** Returns the first valid reading of a row, which the first convention read as {@code first}. */
+  private Row compareQuotings(RowBuffer rows, @Nullable Row first) throws IOException {
+    Row selected = null;
+    for (Quoting quoting : quotings) {
+      Row row =
+          quoting == quotings.getFirst()
+              ? first
+              : rows.peekRow(0, layout.delimiter(), quoting, layout.columnCount() + 1);
+      long id = findId(row);
+      if (row == null || id == Fields.NO_ID) {
+        continue;
       }
-    } else if (column != null && Columns.isIndex(column)) {
-      columnIndex = (int) Arguments.parseDecimal("a numeric column", column, 1, columnCount) - 1;
-    } else {
-      columnIndex = Columns.findColumn(names, column);
-      return true;
+      layout.checkSpannedLines(rows, row.end(), id);
+      if (selected == null) {
+        if (!quoting.hasQuotes()
+            && !rows.hasByte(row.end())
+            && Fields.hasOpenQuote(rows.peekLine(0))) {
+          throw rows.createError(
+              0, "the input ends in a quoted field; if it is not truncated, pass --quoting none");
+        }
+        selected = row;
+      } else if (id != findId(selected)) {
+        throw rows.createError(
+            0, "the id could be %d or %d; %s".formatted(findId(selected), id, QUOTING_HINT));
+      }
     }
-    String value = names.get(columnIndex);
-    boolean isHeader =
-        !value.isEmpty()
-            && names.stream().allMatch(field -> field.isEmpty() || Fields.isColumnName(field));
-    firstRow = new FirstRow(name, lineNumber, isHeader ? value : null);
-    return isHeader;
+    if (selected == null) {
+      throw rows.createError(0, describeInvalidRow(first));
+    }
+    return selected;
   }
 
-  private static boolean isSentinel(List<String> fields) {
-    return fields.size() == 1 && fields.getFirst().equals(SENTINEL);
+  private long findId(@Nullable Row row) {
+    return row == null || row.fields().size() != layout.columnCount()
+        ? Fields.NO_ID
+        : Fields.findId(row.fields().get(layout.columnIndex()));
   }
 
-  private static int countValues(List<String> fields) {
-    int valueCount = 0;
-    for (String field : fields) {
-      valueCount += Fields.trimSpaces(field).isEmpty() ? 0 : 1;
+  private String describeInvalidRow(@Nullable Row row) {
+    String hint =
+        quotings.size() == 1
+            ? ""
+            : "; if backslashes are escapes, pass --quoting backslash or, for unquoted fields, --quoting escaped";
+    if (row == null) {
+      return RowBuffer.MALFORMED_ROW + hint;
     }
-    return valueCount;
+    if (row.fields().size() != layout.columnCount()) {
+      return "the row has %d fields, but the first row has %d%s"
+          .formatted(row.fields().size(), layout.columnCount(), hint);
+    }
+    boolean hasEscapes = ESCAPE_CHARACTER.matcher(String.join("", row.fields())).find();
+    return Fields.describeInvalidId(row.fields().get(layout.columnIndex()))
+        + (hasEscapes ? hint : "");
   }
 }

@@ -2,157 +2,48 @@ package io.roost.writer.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.roost.protocol.Arguments;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
-import org.jspecify.annotations.Nullable;
 
-/** Reads text, CSV and TSV. The first line selects {@link LineReader} or {@link TableReader}. */
+/**
+ * Reads text, CSV and TSV. The number of columns selects {@link LineReader} or {@link TableReader}.
+ */
 final class TextReader {
-  private static final String CSV_DELIMITERS = ",;\t|";
-  private static final Pattern EXCEL_DELIMITER_LINE = Pattern.compile("sep=[,;\t|]");
+  private TextReader() {}
 
-  private final String name;
-  private final BufferedInputStream input;
-  private long lineNumber;
-
-  private TextReader(String name, InputStream input) throws IOException {
-    this.name = name;
-    this.input = new BufferedInputStream(convertToUtf8(input));
-  }
-
-  static Optional<FirstRow> readIds(
-      String name,
-      InputStream input,
-      InputFormat format,
-      @Nullable String column,
-      IdCollector collector)
+  static void readIds(
+      InputPart part,
+      InputStream content,
+      InputOptions options,
+      IdCollector collector,
+      Consumer<FirstRow> firstRowConsumer)
       throws IOException {
-    return new TextReader(name, input).readRows(format, column, collector);
-  }
-
-  private Optional<FirstRow> readRows(
-      InputFormat format, @Nullable String column, IdCollector collector) throws IOException {
-    String line = readNonBlankLine();
-    String candidates =
-        format == InputFormat.TSV ? "\t" : format == InputFormat.CSV ? CSV_DELIMITERS : "";
-    if (format != InputFormat.TEXT
-        && line != null
-        && EXCEL_DELIMITER_LINE.matcher(line).matches()) {
-      candidates = line.substring(line.length() - 1);
-      line = readNonBlankLine();
+    var rows = new RowBuffer(part.getName(), convertToUtf8(content));
+    if (part instanceof StreamPart stream
+        && stream.isFormData()
+        && rows.hasByte(0)
+        && !rows.hasByte(rows.findLineEnd(0))) {
+      throw rows.createError(
+          0,
+          "the body is form data without a line break, as `curl -d` sends after joining all lines;"
+              + " use `curl -T FILE`, end the line with a line break, or send Content-Type: text/plain");
     }
-    if (line == null) {
-      return Optional.empty();
+    TableLayout layout =
+        new HeaderReader(rows, options.getFormat(part), options, firstRowConsumer).readLayout();
+    if (layout == null) {
+      return;
     }
-    // A quoted field that continues on the next line hides the delimiters that follow it.
-    boolean hasOpenQuote = line.chars().filter(character -> character == '"').count() % 2 == 1;
-    String delimiters = findDelimiters(line, candidates);
-    if (!delimiters.isEmpty() || (hasOpenQuote && !candidates.isEmpty())) {
-      input.reset();
-      char delimiter =
-          chooseDelimiter(line, delimiters.isEmpty() ? candidates : delimiters, column);
-      return new TableReader(name, lineNumber, column, collector).readRows(input, delimiter);
+    if (layout.columnCount() == 1) {
+      LineReader.readIds(rows, layout.header(), collector);
+    } else {
+      new TableReader(layout, options.text().listQuotings(), collector).readRows(rows);
     }
-
-    String value = Fields.unquote(line);
-    boolean isName = Fields.isColumnName(value) && findDelimiters(line, CSV_DELIMITERS).isEmpty();
-    boolean isIndex = column != null && Columns.isIndex(column);
-    boolean isNamedHeader = !isIndex && value.equalsIgnoreCase(column);
-    if (column != null && !isNamedHeader && (isIndex ? !column.equals("1") : isName)) {
-      throw InputErrors.createLineError(
-          name, lineNumber, Columns.describeMissing(List.of(value), column));
-    }
-    if (format == InputFormat.TEXT && isName && !isNamedHeader) {
-      throw InputErrors.createLineError(
-          name,
-          lineNumber,
-          Arguments.quoteValue(value) + " is not an id; if it is a header, pass --format csv");
-    }
-    boolean hasHeader = isName || isNamedHeader;
-    if (!hasHeader) {
-      input.reset();
-    }
-    LineReader.readIds(name, input, hasHeader ? lineNumber + 1 : lineNumber, collector);
-    return isNamedHeader || format == InputFormat.TEXT
-        ? Optional.empty()
-        : Optional.of(new FirstRow(name, lineNumber, hasHeader ? value : null));
-  }
-
-  /**
-   * Returns null at the end of input. Afterwards {@code input.reset()} returns to the line's start.
-   */
-  private @Nullable String readNonBlankLine() throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    int next = 0;
-    while (next >= 0) {
-      lineNumber++;
-      bytes.reset();
-      input.mark(LineReader.MAX_LINE_LENGTH + 3);
-      while ((next = input.read()) >= 0 && next != '\n' && next != '\r') {
-        if (bytes.size() == LineReader.MAX_LINE_LENGTH) {
-          throw InputErrors.createLineError(
-              name,
-              lineNumber,
-              "the line is longer than %d bytes, but must hold one id or row: %s"
-                  .formatted(bytes.size(), Arguments.quoteValue(bytes.toString(UTF_8))));
-        }
-        bytes.write(next);
-      }
-      if (next == '\r' && input.read() != '\n') {
-        input.reset();
-        input.skipNBytes(bytes.size() + 1L);
-      }
-      String line = bytes.toString(UTF_8);
-      if (!Fields.trimSpaces(line).isEmpty()) {
-        return line;
-      }
-    }
-    return null;
-  }
-
-  /** Returns those of {@code candidates} that occur outside quotes. */
-  private static String findDelimiters(String line, String candidates) {
-    String unquoted = line.replaceAll("\"[^\"]*(\"|$)", "");
-    return candidates
-        .chars()
-        .filter(candidate -> unquoted.indexOf(candidate) >= 0)
-        .mapToObj(Character::toString)
-        .collect(Collectors.joining());
-  }
-
-  /** Prefers the delimiter that makes {@code column} a field of the header. */
-  private char chooseDelimiter(String line, String delimiters, @Nullable String column) {
-    if (column != null
-        && Columns.isIndex(column)
-        && findDelimiters(line, delimiters).length() > 1) {
-      throw InputErrors.createLineError(
-          name,
-          lineNumber,
-          "the delimiter could be any of "
-              + Arguments.quoteValue(delimiters)
-              + "; select the column by name, or start the file with a line such as 'sep=;'");
-    }
-    return (char)
-        delimiters
-            .chars()
-            .filter(delimiter ->
-                Arrays.stream(line.split(Pattern.quote(Character.toString(delimiter)), -1))
-                    .anyMatch(field -> Fields.unquote(field).equalsIgnoreCase(column)))
-            .findFirst()
-            .orElse(delimiters.charAt(0));
   }
 
   private static InputStream convertToUtf8(InputStream input) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -24,6 +25,7 @@ import io.roost.writer.SegmentChange;
 import io.roost.writer.SegmentLoader;
 import io.roost.writer.input.Input;
 import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.TextOptions;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,10 @@ final class WriterApi {
       List.of(
           "format",
           "column",
+          "header",
+          "delimiter",
+          "quoting",
+          "skip_lines",
           "base",
           "load_id",
           "mode",
@@ -53,19 +59,18 @@ final class WriterApi {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
   private static final String SEGMENT_PATH_PREFIX = "/v1/segments/";
   private static final Map<String, String> PARAMETERS_BY_OPTION =
-      Map.of(
-          "--allow-empty",
-          "allow_empty=true",
-          "--override-policy",
-          "override_policy=true",
-          "--expect-rows",
-          "expect_rows",
-          "--column",
-          "column=NAME",
-          "--base 0",
-          "base=0",
-          "--format csv",
-          "format=csv");
+      Map.ofEntries(
+          Map.entry("--allow-empty", "allow_empty=true"),
+          Map.entry("--override-policy", "override_policy=true"),
+          Map.entry("--expect-rows", "expect_rows"),
+          Map.entry("--column", "column=NAME"),
+          Map.entry("--header", "header=true"),
+          Map.entry("--no-header", "header=false"),
+          Map.entry("--delimiter", "delimiter=CHARACTER"),
+          Map.entry("--quoting ", "quoting="),
+          Map.entry("--skip-lines ", "skip_lines="),
+          Map.entry("--base 0", "base=0"),
+          Map.entry("--format ", "format="));
   private static final Pattern OPTION =
       Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
@@ -102,7 +107,7 @@ final class WriterApi {
       if (request.method().equals(HttpMethod.PUT)
           && parameters.getPath().startsWith(SEGMENT_PATH_PREFIX)) {
         checkFraming(request);
-        LoadRequest load = parseLoad(parameters, body);
+        LoadRequest load = parseLoad(parameters, createInput(request, body));
         boolean isDryRun = parseFlag(parameters, "dry_run");
         admission.admitLoad();
         isAdmitted = true;
@@ -208,12 +213,27 @@ final class WriterApi {
     }
   }
 
-  private static LoadRequest parseLoad(QueryParameters parameters, InputStream body) {
+  private static Input createInput(HttpRequest request, InputStream body) {
+    String name = "request body";
+    return HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
+            HttpUtil.getMimeType(request))
+        ? Input.ofFormData(name, body)
+        : Input.ofStream(name, body);
+  }
+
+  private static InputOptions parseInputOptions(QueryParameters parameters) {
+    return InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
+        .withText(
+            TextOptions.parse(
+                parameters.getOptional("header") == null ? null : parseFlag(parameters, "header"),
+                parameters.getOptional("delimiter"),
+                parameters.getOptional("quoting"),
+                Objects.requireNonNullElse(parseCount(parameters, "skip_lines"), 0L)));
+  }
+
+  private static LoadRequest parseLoad(QueryParameters parameters, Input input) {
     parameters.allowOnly(PUBLISH_PARAMETERS);
-    IdSource source =
-        IdSource.of(
-            List.of(Input.ofStream("request body", body)),
-            InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column")));
+    IdSource source = IdSource.of(List.of(input), parseInputOptions(parameters));
     String mode = Objects.requireNonNullElse(parameters.getOptional("mode"), "replace");
     SegmentChange change =
         switch (mode) {

@@ -11,6 +11,7 @@ import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,9 +23,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class InputFuzzTest {
-  private static final String SPACES = "[\\t\\uFEFF\\p{Z}]*+";
+  private static final String SPACES = "[\\t\\x1A\\uFEFF\\p{Z}]*+";
+  private static final String NUMBER =
+      "(?![1-9]\\d{0,2}\\.\\d{3}(?![\\dEe]))(?<number>\\d{1,40}(\\.\\d{1,40})?([Ee][+-]?\\d{1,3})?|\\d+)";
+  private static final String FORMULA = "=(?<quotes>\"\"?)(?<digits>\\d+)\\k<quotes>";
   private static final Pattern LINE =
-      Pattern.compile(String.join(SPACES, "", "(?:(\"?)", "0*([0-9]{1,10})", "\\1", ")?"));
+      Pattern.compile(
+          String.join(SPACES, "", "(?:(\"?)", "(" + NUMBER + "|" + FORMULA + ")", "\\1", ")?"));
 
   /** Text must agree with a regular expression. The other formats must load or be refused. */
   @MethodSource("listSeeds")
@@ -49,10 +54,7 @@ class InputFuzzTest {
     List<String> lines = new String(text, UTF_8).lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       Matcher matcher = LINE.matcher(lines.get(index));
-      long id =
-          matcher.matches()
-              ? Long.parseLong(Objects.requireNonNullElse(matcher.group(2), "0"))
-              : -1;
+      long id = matcher.matches() ? convertNumber(matcher) : -1;
       if (id < 0 || id > Ids.MAX_ID) {
         assertInvalid(() -> readIds(text, "text", null), "line " + (index + 1) + ": ");
         return;
@@ -63,9 +65,23 @@ class InputFuzzTest {
         .containsExactly(expected.stream().mapToLong(id -> id).sorted().distinct().toArray());
   }
 
+  private static long convertNumber(Matcher line) {
+    String digits = Objects.requireNonNullElse(line.group("digits"), "0");
+    var number = new BigDecimal(Objects.requireNonNullElse(line.group("number"), digits));
+    try {
+      return number.scale() < 0 ? -1 : number.longValueExact();
+    } catch (ArithmeticException _) {
+      return -1;
+    }
+  }
+
   static Stream<byte[]> listSeeds() {
     return Stream.of(
-            "1\r\n4294967295\n \"12345678\"\r", "4294967296", "n,id\n\"a\n\",1\n", "sep=;\nid;\n1;")
+            "1\r\n4294967295\n \"12345678\"\r",
+            "4294967296",
+            "1.0\n1.1e+01\n=\"07\"\n1.000",
+            "n,id\n\"a\n\",1\n",
+            "sep=;\nid;\n1;")
         .map(text -> text.getBytes(UTF_8));
   }
 }

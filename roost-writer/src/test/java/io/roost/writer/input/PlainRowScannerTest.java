@@ -33,17 +33,20 @@ class PlainRowScannerTest {
           "0",
           "6",
           "-",
+          "\\",
           "18446744073709551617");
 
   @Test
   void stopsBeforeTheFirstRowThatIsNotPlain() throws IOException {
     String remainingRows = "\"a\nb\",3,\na,4,b\n";
     byte[] content = (PLAIN_ROWS + remainingRows).getBytes(UTF_8);
-    var scanner = new PlainRowScanner(new ByteArrayInputStream(content), ',');
+    var rows = new RowBuffer("input", new ByteArrayInputStream(content));
+    var scanner = new PlainRowScanner(new TableLayout(',', 1, 3, List.of(), 3));
+    assertThat(rows.hasByte(0)).isTrue();
     int[] ids = new int[5];
-    assertThat(scanner.readIds(ids, 1, 3)).isEqualTo(3);
+    assertThat(rows.consumePlainRows(scanner, ids, 0)).isEqualTo(3);
     assertThat(ids).startsWith(1, 2, -1);
-    assertThat(scanner.getRemainingInput()).hasBinaryContent(remainingRows.getBytes(UTF_8));
+    assertThat(rows.getRemainingInput()).hasBinaryContent(remainingRows.getBytes(UTF_8));
   }
 
   @Test
@@ -69,10 +72,12 @@ class PlainRowScannerTest {
         rows.replace(
             offset, offset + random.nextInt(2), INSERTIONS.get(random.nextInt(INSERTIONS.size())));
       }
-      // The space before the first id passes all rows to the general parser.
+      // Rows that end in CR are not plain.
       assertThat(describeResult("a,id,b\na,9,b\n" + rows, delimiter))
           .as("rows %s", rows)
-          .isEqualTo(describeResult("a,id,b\na, 9,b\n" + rows, delimiter));
+          .isEqualTo(
+              describeResult(
+                  "a,id,b\na,9,b\n" + rows.toString().replaceAll("\r?\n", "\r"), delimiter));
     }
   }
 
@@ -81,7 +86,7 @@ class PlainRowScannerTest {
       byte[] content = table.replace(',', delimiter).getBytes(UTF_8);
       return Arrays.toString(TestInputs.readIds(content, "csv", "id"));
     } catch (RoostException error) {
-      return error.getMessage();
+      return error.getMessage().replaceAll("(\\\\u000[ad])+", " ");
     }
   }
 }

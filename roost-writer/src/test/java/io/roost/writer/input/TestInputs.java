@@ -10,6 +10,7 @@ import io.roost.protocol.RoostException;
 import io.roost.writer.IdSource;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,15 @@ public final class TestInputs {
 
   static long[] readIds(byte[] content, String format, String column) throws IOException {
     return listIds(createSource(content, format, column).readIds(_ -> {}).ids());
+  }
+
+  static long[] readTable(String table, String column, TextOptions options) throws IOException {
+    var input =
+        Input.ofStream("input", new ByteArrayInputStream(table.getBytes(StandardCharsets.UTF_8)));
+    return listIds(
+        InputReader.readInputs(
+                List.of(input), new InputOptions(InputFormat.CSV, column, options), _ -> {})
+            .ids());
   }
 
   public static long[] listIds(IdSet ids) throws IOException {

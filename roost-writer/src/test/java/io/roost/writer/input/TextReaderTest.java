@@ -25,9 +25,10 @@ class TextReaderTest {
   @ValueSource(
       strings = {
         "7\n0\n4294967295",
-        "\uFEFF0\r\n7\r\n7\r\n4294967295\r\n",
-        "0\r7\r4294967295\r",
-        "\n \n \"0\" \n\t007\u00A0\n\n\" 4294967295\"\n\n"
+        "\uFEFF7\r\n0\r\n7\r\n4294967295\r\n",
+        "7\r0\r4294967295\r",
+        "7.0\n0.000\n4.294967295E9\n\u001a",
+        "\n \n \"7\" \n\t000\u00A0\n\n\" 4294967295\"\n\n"
       })
   void formattingChangesNothing(String text) throws IOException {
     for (String format : List.of("text", "csv", "tsv")) {
@@ -57,6 +58,10 @@ class TextReaderTest {
         "n, \"id\"\n5\" disk, \"1\" \n\n \nb, 2",
         "id|n\n1|\n2|\"\"\"\"",
         "\"two\nlines\",id\na,1\nb,2",
+        "id,n\n1,\"a\n2,b\n",
+        "id,n\n1,\"a\n2,\"b\"\n",
+        "n,id\n\"a\\\",b\",1\n\"C:\\\",2\n",
+        "# Export, 2027\n\nid;n\n1;a\n\uFEFF\"id\";n\n2;b",
         "1\n2"
       })
   void selectsTheNamedColumn(String text) throws IOException {
@@ -78,8 +83,11 @@ class TextReaderTest {
         "42949672950",
         "18446744073709551617",
         "1.5",
-        "1.0",
+        "1.000",
         "1E+09",
+        "1.23457E+09",
+        "4294967296.0",
+        "1e-999",
         "1 2",
         "12a",
         "O12",
@@ -112,7 +120,7 @@ class TextReaderTest {
   static Stream<Arguments> listInvalidTables() {
     return Stream.of(
         Arguments.of("id,n\n1,2", null, "line 1: there are 2 columns"),
-        Arguments.of(",id\n0,5", null, "line 2: there are 2 columns"),
+        Arguments.of(",score\n0,5", null, "line 2: there are 2 columns"),
         Arguments.of("id\n1,234", null, "line 2: the id must be"),
         Arguments.of("a,b\n1,2", "id", "line 1: there is no column 'id'"),
         Arguments.of("account\n1", "id", "line 1: there is no column 'id'"),
@@ -120,9 +128,16 @@ class TextReaderTest {
         Arguments.of("n,id\n1,000,5", "id", "line 2: the row has 3 fields"),
         Arguments.of("id,n\n1,a\n2", "id", "line 3: the row has 1 fields"),
         Arguments.of("id,n\n,a", "id", "line 2: the id is null"),
-        Arguments.of("id,n\n1,\"a\n2,b\n3,c\n", "id", "line 2: a quote is never closed"),
-        Arguments.of("id,n\n1,\"a\n2,\"b\"\n3,c\n", "id", "line 2: "),
-        Arguments.of("oops,5\n1,6", "1", "line 1: the id must be"),
+        Arguments.of("id,n\n1,a\n2,\"trunc", "id", "line 3: the input ends in a quoted field"),
+        Arguments.of("id,\"n\n1,a\n2,b\"\n3,c\n", "id", "line 1: a field includes line 2"),
+        Arguments.of("n,id\n\"a,1\nb\",2\n", "id", "line 2: a field includes line 2"),
+        Arguments.of("1,a\nid,n\n2,b", "id", "line 1: the line is above the header but has an id"),
+        Arguments.of("id,n\n1,2\nn,id\n3,4", "id", "line 3: the id must be"),
+        Arguments.of("oops\n1\noops\n", null, "line 3: the id must be"),
+        Arguments.of("unknown\n1\n", null, "line 1: the id must be"),
+        Arguments.of("oops,DE\n1,DE", "1", "line 1: 'oops' is not an id"),
+        Arguments.of("oops,5\n1,6", "1", "line 1: 'oops' is not an id"),
+        Arguments.of("id,a,b\n1,,\n3,a\\,\\\n7,a\\,\n", "id", "line 3: a field includes line 4"),
         Arguments.of("1,5;7\n", "1", "the delimiter could be"));
   }
 

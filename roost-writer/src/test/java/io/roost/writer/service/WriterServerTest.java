@@ -72,12 +72,27 @@ class WriterServerTest {
     "a?base=,1,400",
     "a?format=xml,1,400",
     "a?dry_run=yes,1,400",
+    "a?header=yes,1,400",
+    "a?header=false&column=id,1,400",
+    "a?delimiter=1,1,400",
+    "a?delimiter=ab,1,400",
+    "a?quoting=x,1,400",
+    "a?skip_lines=-1,1,400",
     "a/b,1,400",
     "a?format=parquet,1,400"
   })
   void refusesAnInvalidRequest(String target, String body, int status) throws IOException {
     assertThat(putSegment(target, body)).startsWith("HTTP/1.1 " + status);
     assertThat(readVersion()).isZero();
+  }
+
+  @Test
+  void formDataNeedsALineBreak() throws IOException {
+    String head =
+        formatHead("a", "Content-Type: application/x-www-form-urlencoded\r\nContent-Length: 4\r\n");
+    assertThat(sendRequest(head + "1122")).startsWith("HTTP/1.1 400").contains("curl -T");
+    assertThat(readVersion()).isZero();
+    assertThat(sendRequest(head + "1\n22")).contains("\"cardinality\":2");
   }
 
   @Test

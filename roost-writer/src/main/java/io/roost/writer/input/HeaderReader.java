@@ -1,0 +1,314 @@
+package io.roost.writer.input;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.RoostException;
+import io.roost.writer.input.RowBuffer.Row;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Consumes the lines above the first id of a text part, and derives the part's layout. */
+final class HeaderReader {
+  private static final int MAX_TITLE_LINE_COUNT = 50;
+  private static final Pattern EXCEL_DELIMITER_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"?");
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*(\"|$)");
+
+  private final RowBuffer rows;
+  private final InputFormat format;
+  private final @Nullable String column;
+  private final TextOptions options;
+  private final Consumer<FirstRow> firstRowConsumer;
+
+  /** Set by an option or by a line such as {@code sep=;}. */
+  private @Nullable Character declaredDelimiter;
+
+  HeaderReader(
+      RowBuffer rows,
+      InputFormat format,
+      InputOptions options,
+      Consumer<FirstRow> firstRowConsumer) {
+    this.rows = rows;
+    this.format = format;
+    this.column = options.column();
+    this.options = options.text();
+    this.firstRowConsumer = firstRowConsumer;
+    declaredDelimiter = options.text().delimiter();
+  }
+
+  /** Returns null if the part has no rows. */
+  @Nullable TableLayout readLayout() throws IOException {
+    for (long count = 0; count < options.skipLineCount() && rows.hasByte(0); count++) {
+      rows.consumeLines(0);
+    }
+    for (; rows.hasByte(0); rows.consumeLines(0)) {
+      String line = rows.peekLine(0);
+      if (rows.findLineEnd(0) > LineReader.MAX_LINE_LENGTH) {
+        throw rows.createError(
+            0,
+            "the line is longer than %d bytes, but must hold one id or row: %s"
+                .formatted(LineReader.MAX_LINE_LENGTH, Arguments.quoteValue(line)));
+      }
+      Matcher declaration = EXCEL_DELIMITER_LINE.matcher(line);
+      if (declaration.matches()) {
+        if (declaredDelimiter == null) {
+          declaredDelimiter = line.charAt(declaration.start(1));
+        }
+      } else if (!Fields.trimSpaces(line).isEmpty()) {
+        String delimiters = findDelimiters(line);
+        Row row = peekRow(0, delimiters);
+        if (row.fields().size() == 1 || row.countValues() > 0) {
+          TableLayout named =
+              column == null || Columns.isIndex(column) ? null : findNamedHeader(column);
+          return named == null ? readFirstRow(row, delimiters) : named;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Searches the first lines for a field {@code name}, which also identifies the delimiter. */
+  private @Nullable TableLayout findNamedHeader(String name) throws IOException {
+    String candidates =
+        declaredDelimiter != null
+            ? declaredDelimiter.toString()
+            : (format == InputFormat.CSV ? "" : "\t") + Fields.DELIMITERS;
+    int offset = 0;
+    for (int count = 0; count <= MAX_TITLE_LINE_COUNT && rows.hasByte(offset); count++) {
+      for (Quoting quoting : options.listQuotings()) {
+        for (int index = 0; index < candidates.length(); index++) {
+          Row row = rows.peekRow(offset, candidates.charAt(index), quoting, Integer.MAX_VALUE);
+          if (row != null && row.fields().size() > 1 && hasName(row, name)) {
+            return readNamedHeader(offset, row, candidates.charAt(index));
+          }
+        }
+      }
+      Row line = peekRow(offset, "");
+      if (hasName(line, name)) {
+        return readNamedHeader(offset, line, candidates.charAt(0));
+      }
+      offset = rows.findNextLine(offset);
+    }
+    return null;
+  }
+
+  private TableLayout readNamedHeader(int offset, Row header, char delimiter) throws IOException {
+    int columnCount = header.fields().size();
+    var layout =
+        new TableLayout(
+            delimiter,
+            findColumn(offset, decodeNames(header)),
+            columnCount,
+            header.fields(),
+            columnCount);
+    int rowOffset = layout.findOtherRow(rows, offset, Fields.NO_ID);
+    if (rowOffset >= 0) {
+      throw rows.createError(
+          rowOffset,
+          "the line is above the header but has an id; if it is a title, pass --skip-lines "
+              + (rows.getLineNumber(offset) - 1));
+    }
+    consumeHeader(header, layout);
+    return layout;
+  }
+
+  /** Handles a first row that no column name identifies as a header. */
+  private TableLayout readFirstRow(Row row, String delimiters) throws IOException {
+    if (delimiters.length() > 1 && column != null && Columns.isIndex(column)) {
+      throw rows.createError(
+          0,
+          "the delimiter could be any of %s; select it with --delimiter"
+              .formatted(Arguments.quoteValue(delimiters)));
+    }
+    List<String> fields = row.fields();
+    int columnIndex = selectColumn(row);
+    String value = fields.get(columnIndex);
+    int nextOffset = findNextRow(row, delimiters);
+    if (!Fields.isId(value) && !Fields.isIdName(value)) {
+      checkSecondRow(nextOffset, delimiters, columnIndex);
+    }
+    Boolean declaredHeader = options.hasHeader();
+    boolean isHeader = declaredHeader == null ? inferHeader(row, value) : declaredHeader;
+    boolean isConfirmed = isHeader && (declaredHeader != null || Fields.isIdName(value));
+    boolean hasIndexColumn = isHeader && fields.size() == 2 && Columns.findBesideIndex(fields) == 1;
+    var layout =
+        new TableLayout(
+            delimiters.isEmpty() ? ',' : delimiters.charAt(0),
+            columnIndex,
+            fields.size(),
+            isConfirmed ? fields : List.of(),
+            column != null || hasIndexColumn ? fields.size() : 1);
+
+    boolean isIdList =
+        declaredHeader == null
+            && !rows.hasByte(nextOffset)
+            && row.countValues() > 1
+            && fields.stream().allMatch(field -> field.isEmpty() || Fields.isId(field));
+    firstRowConsumer.accept(
+        new FirstRow(
+            rows.getName() + ", line " + rows.getLineNumber(0),
+            isHeader ? FirstRow.Kind.HEADER : isIdList ? FirstRow.Kind.ID_LIST : FirstRow.Kind.DATA,
+            value));
+    if (isHeader) {
+      consumeHeader(row, layout);
+    }
+    return layout;
+  }
+
+  private int selectColumn(Row row) {
+    List<String> fields = row.fields();
+    if (column == null && row.countValues() == 1) {
+      // A spreadsheet also saves the empty columns beside the data.
+      return (int) fields.stream().takeWhile(String::isEmpty).count();
+    }
+    if (column != null && Columns.isIndex(column)) {
+      long number = Fields.findId(column);
+      if (number < 1 || number > fields.size()) {
+        throw rows.createError(
+            0,
+            "%s; a number is an index from 1 to %d, and a header of numbers needs --header"
+                .formatted(Columns.describeMissing(fields, column), fields.size()));
+      }
+      return (int) number - 1;
+    }
+    // A part with one column needs no header, even if the column is named.
+    return fields.size() == 1 && !Fields.isColumnName(fields.getFirst())
+        ? 0
+        : findColumn(0, fields);
+  }
+
+  private int findColumn(int offset, List<String> names) {
+    try {
+      return Columns.findColumn(names, column);
+    } catch (RoostException error) {
+      throw rows.createError(offset, error.getMessage());
+    }
+  }
+
+  /** Decides whether {@code row}, with {@code value} in the id column, is a header, or throws. */
+  private boolean inferHeader(Row row, String value) throws IOException {
+    boolean isPlainText = format == InputFormat.TEXT && row.fields().size() == 1;
+    if (!isPlainText && hasDefaultPandasNames(row.fields())) {
+      throw rows.createError(
+          0,
+          "%s could be data or pandas' default header; pass --no-header or --header%s"
+              .formatted(
+                  Arguments.quoteValue(rows.peekLine(0)),
+                  row.fields().size() > 1 ? ", and give --column an index from 1" : ""));
+    }
+    // By itself, ID is also the code of a country and of a language.
+    Optional<String> idName =
+        row.fields().stream()
+            .filter(field -> Fields.isIdName(field) && field.length() > 2)
+            .findFirst();
+    if (Fields.isId(value) && idName.isPresent()) {
+      throw rows.createError(
+          0,
+          "%s suggests a header, but %s could be an id; pass --header or --no-header"
+              .formatted(Arguments.quoteValue(idName.get()), Arguments.quoteValue(value)));
+    }
+    if (!Fields.isColumnName(value)
+        || (row.fields().size() == 1
+            && !filterUnquoted(rows.peekLine(0), Fields.DELIMITERS).isEmpty())) {
+      return false;
+    }
+    if (isPlainText || (row.countValues() > 1 && !Fields.isIdName(value))) {
+      throw rows.createError(
+          0, Arguments.quoteValue(value) + " is not an id; if it is a header, pass --header");
+    }
+    return true;
+  }
+
+  /** Reports a title above a header as such, and not as an invalid id. */
+  private void checkSecondRow(int offset, String delimiters, int columnIndex) throws IOException {
+    List<String> fields = peekRow(offset, delimiters).fields();
+    if (columnIndex < fields.size() && Fields.isColumnName(fields.get(columnIndex))) {
+      throw rows.createError(
+          offset,
+          "%s is not an id; if it is a header below the title %s, name the id column with --column"
+              .formatted(
+                  Arguments.quoteValue(fields.get(columnIndex)),
+                  Arguments.quoteValue(rows.peekLine(0))));
+    }
+  }
+
+  private void consumeHeader(Row header, TableLayout layout) throws IOException {
+    if (options.quoting() == null) {
+      layout.checkSpannedLines(rows, header.end(), Fields.NO_ID);
+    }
+    rows.consumeLines(header.end());
+  }
+
+  /** Returns the offset of the next row with a value, or of the end of input. */
+  private int findNextRow(Row row, String delimiters) throws IOException {
+    int offset = rows.findNextLine(row.end());
+    while (rows.hasByte(offset) && peekRow(offset, delimiters).countValues() == 0) {
+      offset = rows.findNextLine(offset);
+    }
+    return offset;
+  }
+
+  /** Splits at the first of {@code delimiters}. Without one, the line is a single field. */
+  private Row peekRow(int offset, String delimiters) throws IOException {
+    if (delimiters.isEmpty()) {
+      return new Row(List.of(Fields.unquote(rows.peekLine(offset))), rows.findLineEnd(offset));
+    }
+    for (Quoting quoting : options.listQuotings()) {
+      Row row = rows.peekRow(offset, delimiters.charAt(0), quoting, Integer.MAX_VALUE);
+      if (row != null) {
+        return row;
+      }
+    }
+    throw rows.createError(offset, RowBuffer.MALFORMED_ROW);
+  }
+
+  /** Returns the delimiters that the format allows and the first row, {@code line}, contains. */
+  private String findDelimiters(String line) throws IOException {
+    String candidates =
+        declaredDelimiter != null
+            ? declaredDelimiter.toString()
+            : format == InputFormat.CSV ? Fields.DELIMITERS : "\t";
+    boolean isPlainText = format == InputFormat.TEXT && declaredDelimiter == null;
+    String unquoted = filterUnquoted(isPlainText ? Fields.trimSpaces(line) : line, candidates);
+    if (!unquoted.isEmpty()
+        || (!Fields.hasOpenQuote(line) && options.listQuotings().getFirst().hasQuotes())) {
+      return unquoted;
+    }
+    // A literal quote, or a field that continues on the next line, hides the delimiters after it.
+    var delimiters = new StringBuilder();
+    for (int index = 0; index < candidates.length(); index++) {
+      for (Quoting quoting : options.listQuotings()) {
+        Row row = rows.peekRow(0, candidates.charAt(index), quoting, 2);
+        if (row != null && row.fields().size() > 1) {
+          delimiters.append(candidates.charAt(index));
+          break;
+        }
+      }
+    }
+    return delimiters.toString();
+  }
+
+  /** Returns those of {@code candidates} that occur outside quotes. */
+  private static String filterUnquoted(String line, String candidates) {
+    return Fields.filterContained(QUOTED_TEXT.matcher(line).replaceAll(""), candidates);
+  }
+
+  private static boolean hasName(Row row, String name) {
+    return decodeNames(row).stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  private static List<String> decodeNames(Row header) {
+    return header.fields().stream().map(field -> field.replace("\"\"", "\"")).toList();
+  }
+
+  /** pandas numbers unnamed columns from 0, after an empty name for its index. */
+  private static boolean hasDefaultPandasNames(List<String> fields) {
+    List<String> names = fields.stream().filter(name -> !Columns.isIndexName(name)).toList();
+    return !names.isEmpty()
+        && names.equals(IntStream.range(0, names.size()).mapToObj(Integer::toString).toList());
+  }
+}

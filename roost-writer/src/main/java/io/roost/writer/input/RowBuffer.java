@@ -1,0 +1,232 @@
+package io.roost.writer.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.RoostException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits UTF-8 text into lines and rows without consuming it, so that the same bytes can be read
+ * with several delimiters and {@link Quoting} conventions. Offsets count from the first unconsumed
+ * byte. Not thread-safe.
+ */
+final class RowBuffer {
+  /** Also the limit of all offsets. */
+  static final int MAX_ROW_LENGTH = 4 << 20;
+
+  static final String MALFORMED_ROW =
+      "a quote is misplaced or never closed, or the row is longer than "
+          + MAX_ROW_LENGTH
+          + " bytes";
+
+  private static final int END_OF_INPUT = -1;
+  private static final int OVER_LIMIT = -2;
+
+  /**
+   * One reading of a row.
+   *
+   * @param fields the values without surrounding quotes and spaces; escapes are not decoded
+   * @param end the offset of the line break that ends the row
+   */
+  record Row(List<String> fields, int end) {
+    int countValues() {
+      int valueCount = 0;
+      for (String field : fields) {
+        valueCount += field.isEmpty() ? 0 : 1;
+      }
+      return valueCount;
+    }
+  }
+
+  private final String name;
+  private final InputStream input;
+
+  /** The last byte is reserved for {@link PlainRowScanner}. */
+  private byte[] buffer = new byte[64 << 10];
+
+  private int position;
+  private int limit;
+  private boolean isAtEnd;
+  private long lineNumber = 1;
+
+  RowBuffer(String name, InputStream input) {
+    this.name = name;
+    this.input = input;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Returns the number of the line that starts at {@code offset}, which was already scanned. */
+  long getLineNumber(int offset) {
+    long number = lineNumber;
+    byte previous = 0;
+    for (int index = position; index < position + offset; index++) {
+      byte value = buffer[index];
+      number += value == '\r' || (value == '\n' && previous != '\r') ? 1 : 0;
+      previous = value;
+    }
+    return number;
+  }
+
+  RoostException createError(int offset, String problem) {
+    return InputErrors.createLineError(name, getLineNumber(offset), problem);
+  }
+
+  boolean hasByte(int offset) throws IOException {
+    return peekByte(offset) >= 0;
+  }
+
+  String peekLine(int offset) throws IOException {
+    return decodeText(offset, findLineEnd(offset));
+  }
+
+  /** Returns the offset of the first line break from {@code offset}, or of the end of input. */
+  int findLineEnd(int offset) throws IOException {
+    int end = offset;
+    while (!isFieldEnd(peekByte(end), '\n')) {
+      end++;
+    }
+    return end;
+  }
+
+  int findNextLine(int offset) throws IOException {
+    int end = findLineEnd(offset);
+    int lineBreak = peekByte(end);
+    return lineBreak < 0 ? end : end + (lineBreak == '\r' && peekByte(end + 1) == '\n' ? 2 : 1);
+  }
+
+  /**
+   * Returns whether a backslash or a line break precedes {@code end}, which was already scanned.
+   */
+  boolean hasBackslashOrLineBreak(int end) {
+    for (int index = position; index < position + end; index++) {
+      if (buffer[index] == '\\' || buffer[index] == '\n' || buffer[index] == '\r') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Consumes all lines up to and including the one that contains {@code offset}. */
+  void consumeLines(int offset) throws IOException {
+    int length = findNextLine(offset);
+    if (length >= MAX_ROW_LENGTH) {
+      throw createError(0, "the row is longer than " + MAX_ROW_LENGTH + " bytes");
+    }
+    lineNumber = getLineNumber(length);
+    position += length;
+  }
+
+  /** Consumes the plain rows that are next and already buffered, and returns their number. */
+  int consumePlainRows(PlainRowScanner scanner, int[] ids, int startIndex) {
+    scanner.wrapBytes(buffer, position, limit);
+    int rowCount = scanner.readIds(ids, startIndex);
+    position = scanner.getPosition();
+    lineNumber += rowCount;
+    return rowCount;
+  }
+
+  /** Returns the unconsumed input. This buffer must not be read afterwards. */
+  InputStream getRemainingInput() {
+    return new SequenceInputStream(
+        new ByteArrayInputStream(buffer, position, limit - position), input);
+  }
+
+  /**
+   * Splits the row at {@code offset}, but stops after {@code maxFieldCount} fields. Returns null if
+   * a quote is never closed, text follows a closing quote, or the row is too long.
+   */
+  @Nullable Row peekRow(int offset, char delimiter, Quoting quoting, int maxFieldCount)
+      throws IOException {
+    List<String> fields = new ArrayList<>();
+    int end = offset - 1;
+    do {
+      int start = end + 1;
+      end = findFieldEnd(start, delimiter, quoting);
+      if (end < 0 || peekByte(end) == OVER_LIMIT) {
+        return null;
+      }
+      fields.add(Fields.unquote(decodeText(start, end)));
+    } while (peekByte(end) == delimiter && fields.size() < maxFieldCount);
+    return new Row(fields, end);
+  }
+
+  /** Returns -1 if the field is malformed. */
+  private int findFieldEnd(int start, char delimiter, Quoting quoting) throws IOException {
+    int offset = skipSpaces(start, delimiter);
+    if (!quoting.hasQuotes() || peekByte(offset) != '"') {
+      while (!isFieldEnd(peekByte(offset), delimiter)) {
+        offset = skipCharacter(offset, quoting);
+      }
+      return offset;
+    }
+    for (offset++; hasByte(offset); offset = skipCharacter(offset, quoting)) {
+      if (peekByte(offset) == '"') {
+        offset++;
+        if (quoting != Quoting.STANDARD || peekByte(offset) != '"') {
+          int end = skipSpaces(offset, delimiter);
+          return isFieldEnd(peekByte(end), delimiter) ? end : -1;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private int skipCharacter(int offset, Quoting quoting) throws IOException {
+    boolean isEscape = quoting.hasEscapes() && peekByte(offset) == '\\' && hasByte(offset + 1);
+    return offset + (isEscape ? 2 : 1);
+  }
+
+  private int skipSpaces(int start, char delimiter) throws IOException {
+    for (int offset = start; ; offset++) {
+      int value = peekByte(offset);
+      if (value == delimiter || (value != ' ' && value != '\t')) {
+        return offset;
+      }
+    }
+  }
+
+  private static boolean isFieldEnd(int value, char delimiter) {
+    return value == delimiter || value == '\n' || value == '\r' || value < 0;
+  }
+
+  private String decodeText(int start, int end) {
+    return new String(buffer, position + start, end - start, UTF_8);
+  }
+
+  private int peekByte(int offset) throws IOException {
+    return position + offset < limit ? buffer[position + offset] & 0xFF : fillBuffer(offset);
+  }
+
+  /** Reads up to the byte at {@code offset}, and returns it. */
+  private int fillBuffer(int offset) throws IOException {
+    while (position + offset >= limit) {
+      if (offset >= MAX_ROW_LENGTH) {
+        return OVER_LIMIT;
+      }
+      if (isAtEnd) {
+        return END_OF_INPUT;
+      }
+      if (limit == buffer.length - 1) {
+        limit -= position;
+        byte[] target = 2 * limit > buffer.length ? new byte[2 * limit] : buffer;
+        System.arraycopy(buffer, position, target, 0, limit);
+        buffer = target;
+        position = 0;
+      }
+      int count =
+          input.read(buffer, limit, Math.min(buffer.length - 1, position + MAX_ROW_LENGTH) - limit);
+      isAtEnd = count < 0;
+      limit += Math.max(count, 0);
+    }
+    return buffer[position + offset] & 0xFF;
+  }
+}

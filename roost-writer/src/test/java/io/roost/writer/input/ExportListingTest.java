@@ -1,0 +1,150 @@
+package io.roost.writer.input;
+
+import static io.roost.writer.input.TestInputs.assertInvalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes each file to a directory and to a store, which must be treated alike. */
+class ExportListingTest {
+  private final ObjectStore store = new InMemoryObjectStore();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, day=1/part-0.parquet, a Delta table",
+    ".hoodie/hoodie.properties, 2027/01/08/a.parquet, a Hudi table",
+    "metadata/00001-a.gz.metadata.json, data/0101/day=1/a.parquet, an Iceberg table",
+    "_spark_metadata/0, day=1/part-0.csv, a Spark streaming table",
+    "_temporary/0/part-1.csv, day=1/hour=2/part-0.csv, the output of an unfinished job",
+    ".spark-staging-7/part-1.csv, a.csv, the output of an unfinished job"
+  })
+  void refusesAMarkedDirectoryFromAboveAndFromWithin(String marker, String part, String description)
+      throws IOException {
+    writeFile("exports/table/" + marker, "");
+    Path input = Path.of("exports/table", part);
+    writeFile(input.toString(), "");
+    for (input = part.contains("/") ? input : input.getParent();
+        input != null;
+        input = input.getParent()) {
+      assertRefused(input.toString(), "exports/table/ is " + description);
+    }
+  }
+
+  @Test
+  void acceptsAnExportBesideATable() throws IOException {
+    writeFile("table/_delta_log/0.json", "");
+    writeFile("metadata/notes.json", "");
+    writeFile("data/part-0.parquet", "");
+    assertPartCount("data", 1);
+  }
+
+  @Test
+  void aSuccessMarkerCoversOnlyTheEarlierParts() throws IOException {
+    writeFile("export/_temporary/0/part-1.csv", "");
+    writeFile("export/part-0.csv", "");
+    Path marker = writeFile("export/_SUCCESS", "");
+    assertPartCount("export", 1);
+
+    Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
+    assertInvalid(() -> InputResolver.resolvePath(directory), "an unfinished job");
+  }
+
+  @Test
+  void refusesAnUncommittedDatabricksPart() throws IOException {
+    writeFile("export/_started_7", "");
+    writeFile("export/part-0-tid-7-a.csv", "");
+    assertRefused("export", "its Databricks transaction is unfinished");
+
+    writeFile(
+        "export/_committed_7",
+        "{\"added\":[\"part-0-tid-7-a.csv\"],\"removed\":[\"vacuumed.csv\"]}");
+    assertPartCount("export", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_SUCCESS, '{\"filenames\":[\"/out/day=1/a.csv\",\"/out/day=2/a.csv\"]}'",
+    "users_manifest, '{\"entries\":[{\"url\":\"s3://b/day=1/a.csv\"},{\"url\":\"s3://b/day=2/a.csv\"}]}'",
+    "q1-manifest.csv, 's3://b/day=1/a.csv\ns3://b/day=2/a.csv\n'"
+  })
+  void thePartsMustEqualTheManifest(String name, String content) throws IOException {
+    writeFile("export/" + name, content);
+    writeFile("export/day=1/a.csv", "");
+    assertRefused("export", "'a.csv' is listed in " + name + " but missing");
+    writeFile("export/day=2/a.csv", "");
+    assertPartCount("export", 2);
+    writeFile("export/day=2/b.csv", "");
+    assertRefused("export", "b.csv: it is not listed in " + name);
+  }
+
+  @Test
+  void aDataFileMayBeNamedLikeAManifest() throws IOException {
+    writeFile("export/passenger-manifest.csv", "id\n1\n");
+    writeFile("export/manifest", "1\n2\n");
+    assertPartCount("export", 2);
+  }
+
+  @Test
+  void aSuccessMarkerListsAtMostOneHundredParts() throws IOException {
+    for (int index = 0; index <= 100; index++) {
+      writeFile("export/" + index + ".csv", "");
+    }
+    writeFile(
+        "export/_SUCCESS",
+        IntStream.range(0, 100)
+            .mapToObj("\"/%d.csv\""::formatted)
+            .collect(Collectors.joining(",", "{\"filenames\":[", "]}")));
+    assertPartCount("export", 101);
+  }
+
+  @Test
+  void needsNoPermissionOutsideTheInput() throws IOException {
+    writeFile("export/day=1/a.parquet", "");
+    var restricted =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(
+              InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
+            if (key.startsWith("export/day=1/")) {
+              return request.get();
+            }
+            throw new StoreException(StoreException.Kind.REJECTED, "AccessDenied");
+          }
+        };
+    assertThat(InputResolver.listObjects(restricted, "b", "export/day=1/")).hasSize(1);
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    store.put(name, content.getBytes(UTF_8), WriteCondition.NONE);
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, content);
+  }
+
+  private void assertRefused(String input, String message) {
+    assertInvalid(() -> InputResolver.resolvePath(directory.resolve(input)), message);
+    assertInvalid(() -> InputResolver.listObjects(store, "b", input), message);
+  }
+
+  private void assertPartCount(String input, int expectedCount) {
+    assertThat(InputResolver.resolvePath(directory.resolve(input)).parts()).hasSize(expectedCount);
+    assertThat(InputResolver.listObjects(store, "b", input)).hasSize(expectedCount);
+  }
+}
