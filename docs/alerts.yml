@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Bytes from the store failed their checksum.
+      - alert: RoostVersionRegression
+        expr: increase(roost_version_regressions_total[10m]) > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: A segment went backward in the store, so the reader refuses it.
       - alert: RoostInternalErrors
         expr: increase(roost_request_errors_total{code="internal"}[5m]) > 0
         for: 5m
