@@ -116,6 +116,7 @@ final class ReaderCommand implements Callable<Integer> {
         MemoryPlan.create(
             limitBytes,
             Runtime.getRuntime().maxMemory(),
+            Long.getLong("roost.tlsHeapBytes", 0),
             Long.getLong("io.netty.maxDirectMemory", DEFAULT_NETWORK_BYTES),
             cacheLimit == null ? limitBytes : parseSize("--cache-limit", cacheLimit));
     Arguments.checkRange("--event-loops", eventLoopCount, 1, memory.getMaxEventLoopCount());

@@ -12,49 +12,35 @@ import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Listener;
 import io.roost.reader.net.Session;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class ConnectionLimitsTest {
-  private static final int STALLED_REQUEST_COUNT = 50;
+  private static final int TLS_RECORD_BYTES = 16_000;
 
-  @Test
-  void evictsStalledRequestsAndKeepsServing() throws Exception {
-    assertThat(stallRequests("*2\r\n$4\r\nECHO\r\n$300000\r\n" + "x".repeat(250_000)))
-        .startsWith("-TRYAGAIN overloaded retry_after_ms=");
-  }
+  /** Holds one partial record of {@link #TLS_RECORD_BYTES}, but not two. */
+  private static final int TLS_BUDGET_BYTES = 30_000;
 
-  /** Sends {@code partialCommand} on many connections, and returns the reply to the first. */
-  private static String stallRequests(String partialCommand) throws Exception {
-    List<TextSocket> stalled = new ArrayList<>();
-    try (var fleet = new ReaderFleet()) {
-      HostPort address = fleet.startReader().getAddress();
-      while (stalled.size() < STALLED_REQUEST_COUNT) {
-        stalled.add(new TextSocket(address));
-        stalled.getLast().sendText(partialCommand);
-      }
-      String reply = stalled.getFirst().readLine();
-      try (var socket = new TextSocket(address)) {
-        assertThat(socket.executeCommand("GETBIT", "even", "2")).isEqualTo(":1");
-      }
-      return reply;
-    } finally {
-      for (TextSocket socket : stalled) {
-        socket.close();
-      }
-    }
-  }
+  private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("test", 1);
 
-  @Test
-  void chargesPartialRequestsForTheirParsedHeaders() throws Exception {
-    assertThat(stallRequests("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(1500)))
-        .startsWith("HTTP/1.1 429");
+  @TempDir private Path directory;
+
+  @AfterEach
+  void stopEventLoops() throws InterruptedException {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
   }
 
   @Test
@@ -95,30 +81,88 @@ class ConnectionLimitsTest {
 
   @Test
   void refusesConnectionOverLimitWithRetryHint() throws Exception {
-    EventLoopGroup eventLoops = Transports.createEventLoopGroup("test", 1);
-    try (var listener =
-        new Listener(
-            new HostPort("127.0.0.1", 0).toSocketAddress(),
-            eventLoops,
-            new Listener.Settings(1, 1 << 20, null))) {
-      listener.startAccepting(() -> (connection, _) -> new EchoSession(connection), () -> {});
-      var address = new HostPort("127.0.0.1", listener.getPort());
-      try (var first = new TextSocket(address);
-          var second = new TextSocket(address)) {
-        first.sendText("text\n");
-        second.sendText("text\n");
-        assertThat(first.readLine()).isEqualTo("text");
-        assertThat(second.readRemainingLines()).isEqualTo("OVERLOADED 1000");
-      }
-    } finally {
-      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    HostPort address = startListener(new Listener.Settings(1, 1 << 20, null));
+    try (var first = new TextSocket(address);
+        var second = new TextSocket(address)) {
+      first.sendText("text\n");
+      second.sendText("text\n");
+      assertThat(first.readLine()).isEqualTo("text");
+      assertThat(second.readRemainingLines()).isEqualTo("OVERLOADED 1000");
     }
   }
 
+  @Test
+  void replacesPartialReplyWithRefusalWhenAllocationFails() throws Exception {
+    try (var socket = new TextSocket(startListener(new Listener.Settings(1, 1 << 20, null)))) {
+      socket.sendText("!");
+      assertThat(socket.readRemainingLines()).matches("OVERLOADED [1-9]\\d*");
+    }
+  }
+
+  @Test
+  void chargesPartialTlsRecords() throws Exception {
+    var certificate = TestCertificate.createIn(directory);
+    HostPort address = startTlsListener(certificate);
+    try (var first = sendPartialRecord(address, certificate);
+        var _ = sendPartialRecord(address, certificate)) {
+      assertThat(first.readRemainingLines()).startsWith("OVERLOADED");
+    }
+  }
+
+  @Test
+  void chargesPartialHandshakeMessages() throws Exception {
+    var certificate = TestCertificate.createIn(directory);
+    HostPort address = startTlsListener(certificate);
+    // A whole record of 12,288 bytes starts a ClientHello of 28,672 bytes.
+    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("1603013000" + "01007000"), 5 + 12_288);
+    try (var first = sendPartialRecord(address, certificate);
+        var second = new Socket(address.host(), address.port())) {
+      second.getOutputStream().write(record);
+      assertThat(first.readRemainingLines()).startsWith("OVERLOADED");
+    }
+  }
+
+  private static TextSocket sendPartialRecord(HostPort address, TestCertificate certificate)
+      throws IOException {
+    var socket = new TextSocket(new TruncatingSocket(), address, certificate.createClientContext());
+    socket.sendText("text\n");
+    assertThat(socket.readLine()).isEqualTo("text");
+    socket.sendText("x".repeat(TLS_RECORD_BYTES));
+    return socket;
+  }
+
+  private HostPort startTlsListener(TestCertificate certificate) {
+    return startListener(
+        new Listener.Settings(2, TLS_BUDGET_BYTES, certificate.createServerContext()));
+  }
+
+  private HostPort startListener(Listener.Settings settings) {
+    var listener =
+        new Listener(new HostPort("127.0.0.1", 0).toSocketAddress(), eventLoops, settings);
+    listener.startAccepting(() -> (connection, _) -> new EchoSession(connection), () -> {});
+    return new HostPort("127.0.0.1", listener.getPort());
+  }
+
+  /** Omits the last byte of each write of more than {@link #TLS_RECORD_BYTES}. */
+  private static final class TruncatingSocket extends Socket {
+    @Override
+    public OutputStream getOutputStream() throws IOException {
+      return new FilterOutputStream(super.getOutputStream()) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          out.write(bytes, offset, length > TLS_RECORD_BYTES ? length - 1 : length);
+        }
+      };
+    }
+  }
+
+  /** Fails an allocation after it has echoed an exclamation mark. */
   private record EchoSession(Connection connection) implements Session {
     @Override
     public void decode(ByteBuf input) {
-      connection.getOutput().writeBytes(input);
+      if (connection.getOutput().writeBytes(input).getByte(0) == '!') {
+        throw new OutOfMemoryError("injected failure");
+      }
     }
 
     @Override

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
@@ -97,18 +96,9 @@ class SecurityTest {
 
   @Test
   void servesClientsAndPeersOverTls(@TempDir Path directory) throws Exception {
-    X509Bundle identity =
-        new CertificateBuilder()
-            .subject("CN=reader")
-            .addSanIpAddress("127.0.0.1")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
-    Path certificate =
-        Files.writeString(directory.resolve("certificate.pem"), identity.getCertificatePEM());
-    SslContext tlsContext =
-        ServerTls.loadContext(
-            certificate,
-            Files.writeString(directory.resolve("key.pem"), identity.getPrivateKeyPEM()));
+    var identity = TestCertificate.createIn(directory);
+    Path certificate = identity.certificateFile();
+    SslContext tlsContext = identity.createServerContext();
     var peerOptions = new ConnectionOptions(TOKEN, Transports.createClientTlsContext(certificate));
     try (var fleet = new ReaderFleet()) {
       String address = fleet.startReader(peerOptions, tlsContext).getAddress().toString();

@@ -9,17 +9,27 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /** A blocking socket that exchanges protocol text with a reader. */
 final class TextSocket implements AutoCloseable {
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final BufferedReader input;
 
   TextSocket(HostPort address) throws IOException {
-    socket.setReceiveBufferSize(16 << 10);
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout(60_000);
-    socket.connect(address.toSocketAddress());
+    this(new Socket(), address, null);
+  }
+
+  /** Connects {@code transport}, and uses TLS over it unless {@code tls} is null. */
+  TextSocket(Socket transport, HostPort address, SSLContext tls) throws IOException {
+    transport.setReceiveBufferSize(16 << 10);
+    transport.setTcpNoDelay(true);
+    transport.setSoTimeout(60_000);
+    transport.connect(address.toSocketAddress());
+    socket =
+        tls == null
+            ? transport
+            : tls.getSocketFactory().createSocket(transport, address.host(), address.port(), true);
     input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
   }
 

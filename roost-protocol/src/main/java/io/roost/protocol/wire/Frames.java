@@ -54,10 +54,14 @@ public final class Frames {
       return 0;
     }
     Arguments.checkRange("frame type", input.getByte(offset + TYPE_OFFSET), 0, TYPES.length - 1);
-    long payloadLength = input.getUnsignedIntLE(offset + PAYLOAD_LENGTH_OFFSET);
+    long payloadLength = getPayloadLength(input, offset);
     Arguments.checkRange("payload length", payloadLength, 0, maxPayloadLength);
     int frameLength = HEADER_LENGTH + (int) payloadLength;
     return input.readableBytes() < frameLength ? 0 : frameLength;
+  }
+
+  public static long getPayloadLength(ByteBuf input, int frameOffset) {
+    return input.getUnsignedIntLE(frameOffset + PAYLOAD_LENGTH_OFFSET);
   }
 
   public static FrameType getType(ByteBuf input, int frameOffset) {

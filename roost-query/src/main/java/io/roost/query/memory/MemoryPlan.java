@@ -11,6 +11,7 @@ import io.roost.protocol.RoostException;
  * @param runtimeBytes the JVM outside its heap: libraries, classes, compiled code, compiler arenas
  *     and thread stacks
  * @param networkBytes off-heap connection buffers
+ * @param tlsBytes what TLS adds to {@code heapBytes} and {@code runtimeBytes}, or 0 without TLS
  * @param fetchBytes off-heap buffers of store reads and scan windows
  * @param cacheBytes off-heap cached pages
  */
@@ -19,18 +20,33 @@ public record MemoryPlan(
     long heapBytes,
     long runtimeBytes,
     long networkBytes,
+    long tlsBytes,
     long fetchBytes,
     long cacheBytes) {
   private static final long MIB = 1 << 20;
   private static final long MIN_CACHE_BYTES = 8 * MIB;
 
+  /** The classes, compiled code and compiler arenas of handshakes and ciphers. */
+  private static final long TLS_RUNTIME_BYTES = 20 * MIB;
+
+  /** Returns the plan for a process without TLS. */
+  public static MemoryPlan create(
+      long limitBytes, long heapBytes, long networkBytes, long cacheLimitBytes) {
+    return create(limitBytes, heapBytes, 0, networkBytes, cacheLimitBytes);
+  }
+
   /**
    * Returns the plan for a process with the given heap and network budgets.
    *
+   * @param tlsHeapBytes the part of {@code maxHeapBytes} for TLS sessions with the store and peers
    * @throws RoostException {@code invalid_argument} if too little is left for the cache
    */
   public static MemoryPlan create(
-      long limitBytes, long heapBytes, long networkBytes, long cacheLimitBytes) {
+      long limitBytes,
+      long maxHeapBytes,
+      long tlsHeapBytes,
+      long networkBytes,
+      long cacheLimitBytes) {
     if (cacheLimitBytes < MIN_CACHE_BYTES) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -40,17 +56,19 @@ public record MemoryPlan(
     // The minimum is the most that a fault run has needed, plus a margin of 14 MiB.
     long runtimeBytes = Math.max(166 * MIB, 148 * MIB + limitBytes / 128);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
-    long overheadBytes = heapBytes + runtimeBytes + networkBytes + fetchBytes;
+    long heapBytes = maxHeapBytes - tlsHeapBytes;
+    long tlsBytes = tlsHeapBytes == 0 ? 0 : tlsHeapBytes + TLS_RUNTIME_BYTES;
+    long overheadBytes = heapBytes + runtimeBytes + networkBytes + tlsBytes + fetchBytes;
     if (limitBytes - overheadBytes < MIN_CACHE_BYTES) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
           ("--memory-limit of %d MiB leaves no cache: the JVM and buffers need %d MiB, including a"
                   + " heap of %d MiB. Raise the limit, or lower -Xmx if you set it.")
-              .formatted(limitBytes / MIB, overheadBytes / MIB, heapBytes / MIB));
+              .formatted(limitBytes / MIB, overheadBytes / MIB, maxHeapBytes / MIB));
     }
     long cacheBytes = Math.min(limitBytes - overheadBytes, cacheLimitBytes) / MIB * MIB;
     return new MemoryPlan(
-        limitBytes, heapBytes, runtimeBytes, networkBytes, fetchBytes, cacheBytes);
+        limitBytes, heapBytes, runtimeBytes, networkBytes, tlsBytes, fetchBytes, cacheBytes);
   }
 
   /** Returns the share of the heap that the cache's page directories and statistics may use. */

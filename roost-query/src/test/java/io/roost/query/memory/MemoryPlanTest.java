@@ -3,9 +3,11 @@ package io.roost.query.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.Scanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryPlanTest {
@@ -14,19 +16,42 @@ class MemoryPlanTest {
   @ParameterizedTest
   @ValueSource(strings = {"--memory-limit 4GiB", "--memory-limit=4096m", "--memory-limit 04G"})
   void leaves85PercentOfFourGibibytesToCache(String arguments) throws Exception {
+    MemoryPlan plan = createLauncherPlan(arguments);
+    assertThat(plan.limitBytes()).isEqualTo(4096 * MIB);
+    assertThat(plan.cacheBytes()).isGreaterThan(plan.limitBytes() * 85 / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--store s3://b --endpoint http://127.0.0.1, 0",
+    "--store s3://b --endpoint=http://127.0.0.1 --tls-certificate c.pem, 24",
+    "--store s3://b, 36",
+    "--store=s3://b --endpoint https://127.0.0.1 --tls-certificate=c.pem, 40"
+  })
+  void takesTlsMemoryOnlyFromCache(String arguments, long expectedMib) throws Exception {
+    MemoryPlan plan = createLauncherPlan("--memory-limit 512MiB " + arguments);
+    assertThat(plan.tlsBytes()).isEqualTo(expectedMib * MIB);
+    assertThat(plan.cacheBytes()).isEqualTo((190 - expectedMib) * MIB);
+    assertThat(plan.heapBytes()).isEqualTo(112 * MIB);
+  }
+
+  private static MemoryPlan createLauncherPlan(String arguments) throws IOException {
     String script =
-        "set -- "
-            + arguments
-            + "; source ../bin/reader-jvm-options.sh; echo $memory_limit_mib $heap_mib $network_mib";
-    try (var output = new Scanner(new ProcessBuilder("bash", "-c", script).start().inputReader())) {
-      var plan =
-          MemoryPlan.create(
-              output.nextLong() * MIB,
-              output.nextLong() * MIB,
-              output.nextLong() * MIB,
-              Long.MAX_VALUE);
-      assertThat(plan.limitBytes()).isEqualTo(4096 * MIB);
-      assertThat(plan.cacheBytes()).isGreaterThan(plan.limitBytes() * 85 / 100);
+        """
+        unset "${!ROOST_@}"
+        source ../bin/reader-jvm-options.sh %s
+        echo $memory_limit_mib $((heap_mib + tls_heap_mib)) $tls_heap_mib $network_mib
+        """
+            .formatted(arguments);
+    var command = new ProcessBuilder("bash", "-c", script);
+    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    try (var output = new Scanner(command.start().inputReader())) {
+      return MemoryPlan.create(
+          output.nextLong() * MIB,
+          output.nextLong() * MIB,
+          output.nextLong() * MIB,
+          output.nextLong() * MIB,
+          Long.MAX_VALUE);
     }
   }
 

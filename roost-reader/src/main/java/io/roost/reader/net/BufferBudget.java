@@ -1,16 +1,19 @@
 package io.roost.reader.net;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Bounds the bytes that the connections of one event loop retain between events: partial requests,
- * requests behind a slow one, and unsent replies.
+ * partial TLS records and handshake messages, requests behind a slow one, and unsent replies.
  *
- * <p>When the budget is exceeded, the connection that has made no progress for longest is closed.
- * Refusing the newest instead would let clients that stop reading lock out all others. Only the
- * event loop uses an instance.
+ * <p>When the budget is exceeded, it evicts the connection that has made no progress for longest,
+ * among those that hold more than an equal share. Refusing the newest instead would let clients
+ * that stop reading lock out all others. Only the event loop uses an instance.
  */
 final class BufferBudget {
   private final long limitBytes;
@@ -29,20 +32,41 @@ final class BufferBudget {
     if (byteCount == 0) {
       return;
     }
-    Long previous = charges.put(connection, byteCount);
-    usedBytes += byteCount - (previous == null ? 0 : previous);
+    putCharge(connection, byteCount);
     while (usedBytes > limitBytes) {
-      Connection stalled = charges.firstEntry().getKey();
-      removeCharge(stalled);
-      stalled.abort(
-          new RoostException(
-              ErrorCode.OVERLOADED,
-              "Connection buffers exceed their budget of " + limitBytes + " bytes"));
+      Connection victim = selectVictim();
+      long remainingBytes = victim.getRetainedBytes();
+      // The charge is too high if the connection has completed its request and awaits FlushBatch.
+      if (removeCharge(victim) <= remainingBytes) {
+        remainingBytes =
+            victim.evict(
+                new RoostException(
+                    ErrorCode.OVERLOADED,
+                    "Connection buffers exceed their budget of " + limitBytes + " bytes"));
+      }
+      if (remainingBytes > 0) {
+        putCharge(victim, remainingBytes);
+      }
     }
   }
 
-  private void removeCharge(Connection connection) {
-    Long previous = charges.remove(connection);
-    usedBytes -= previous == null ? 0 : previous;
+  private Connection selectVictim() {
+    long shareBytes = limitBytes / charges.size();
+    for (Map.Entry<Connection, Long> charge : charges.entrySet()) {
+      if (charge.getValue() > shareBytes) {
+        return charge.getKey();
+      }
+    }
+    throw new IllegalStateException("usedBytes=" + usedBytes + " is not the sum of the charges");
+  }
+
+  private void putCharge(Connection connection, long byteCount) {
+    usedBytes += byteCount - requireNonNullElse(charges.put(connection, byteCount), 0L);
+  }
+
+  private long removeCharge(Connection connection) {
+    long byteCount = requireNonNullElse(charges.remove(connection), 0L);
+    usedBytes -= byteCount;
+    return byteCount;
   }
 }

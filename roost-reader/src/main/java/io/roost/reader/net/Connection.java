@@ -8,16 +8,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.DecoderException;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The buffers and flow control of one client connection.
@@ -33,15 +29,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Decoding pauses while more than this many reply bytes are unsent. */
   static final int MAX_UNSENT_BYTES = 32 << 10;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final int MIN_OUTPUT_CAPACITY = 64;
   private static final int LINGER_MILLIS = 2000;
 
   private final SocketChannel channel;
-  private final BufferBudget budget;
-  private final BacklogShedder shedder;
-  private final FlushBatch flushBatch;
-  private final Session.Factory sessionFactory;
+  private final @Nullable TlsHandler tls;
+  private final EventLoopState shared;
 
   private @Nullable RoostException refusal;
 
@@ -53,20 +46,17 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean isProcessingScheduled;
   private boolean isClosing;
   private boolean hasWritten;
+  private boolean isReceivingLargeRequest;
 
   /** Creates a connection. A non-null {@code refusal} is the reply to its first request. */
   Connection(
       SocketChannel channel,
-      BufferBudget budget,
-      BacklogShedder shedder,
-      FlushBatch flushBatch,
-      Session.Factory sessionFactory,
+      @Nullable TlsHandler tls,
+      EventLoopState shared,
       @Nullable RoostException refusal) {
     this.channel = channel;
-    this.budget = budget;
-    this.shedder = shedder;
-    this.flushBatch = flushBatch;
-    this.sessionFactory = sessionFactory;
+    this.tls = tls;
+    this.shared = shared;
     this.refusal = refusal;
   }
 
@@ -109,7 +99,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
           } catch (RuntimeException | OutOfMemoryError failure) {
             handleFailure(failure);
           }
-          scheduleProcessing();
+          if (hasLargeOutput()) {
+            // The queued tasks could otherwise all allocate their replies before any is charged.
+            resumeProcessing();
+          } else {
+            scheduleProcessing();
+          }
         });
   }
 
@@ -150,13 +145,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     writeOutput();
     isClosing = true;
+    var flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     var _ =
-        channel
-            .writeAndFlush(Unpooled.EMPTY_BUFFER)
-            .addListener(_ -> {
+        (tls == null ? flushed : tls.closeOutbound())
+            .addListener(outcome -> {
               var _ = channel.shutdownOutput();
+              if (outcome.isSuccess()) {
+                removeTlsHandler();
+              }
               closeAfter(LINGER_MILLIS);
             });
+  }
+
+  /** Releases a partial record. Input that is discarded needs no decryption. */
+  private void removeTlsHandler() {
+    if (tls != null && channel.pipeline().context(tls) != null) {
+      tls.resetRetainedBytes();
+      channel.pipeline().remove(tls);
+    }
   }
 
   void closeAfter(long delayMillis) {
@@ -166,23 +172,91 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             .schedule(() -> channel.close().isDone(), delayMillis, TimeUnit.MILLISECONDS);
   }
 
-  /** Sends {@code error} if the socket accepts it at once, and closes. */
-  void abort(RoostException error) {
+  /**
+   * Refuses the partial request with {@code error}, or else the whole connection. Returns the bytes
+   * that it still retains.
+   */
+  long evict(RoostException error) {
+    isReceivingLargeRequest = false;
+    try {
+      if (refusePartialRequest(error)) {
+        retainUndecodedInput();
+        flushReplies();
+        return getRetainedBytes();
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      handleFailure(failure);
+    }
+    abort(error);
+    return 0;
+  }
+
+  /** Sends {@code error} if the socket accepts it at once, and releases all buffers. */
+  private void abort(RoostException error) {
     try {
       failSession(error);
-    } finally {
-      // channelInactive comes only after the current round, which may evict thousands more.
-      releaseSession();
-      var _ = channel.close();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      shared.failureLog().logFailure(channel.remoteAddress(), failure);
     }
+    // channelInactive comes only after the current round, which may evict thousands more.
+    releaseSession();
+    if (channel.isActive() && !channel.isOutputShutdown()) {
+      // This bypasses tls, which would retain its buffers until the client accepts its alert.
+      var _ = channel.pipeline().firstContext().close();
+    }
+    removeTlsHandler();
+  }
+
+  private boolean refusePartialRequest(RoostException error) {
+    try {
+      return input != null && isWritable() && getSession(input).refusePartialRequest(input, error);
+    } catch (RoostException _) {
+      return false; // The framing is broken, so the connection must close.
+    }
+  }
+
+  boolean isReceivingLargeRequest() {
+    return isReceivingLargeRequest;
+  }
+
+  int getMissingRecordBytes() {
+    return tls == null ? 0 : tls.getMissingRecordBytes();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf received = (ByteBuf) message;
-    if (refusal == null && !isClosing) {
-      refusal = shedder.checkRead(received.readableBytes());
+    isReceivingLargeRequest = false;
+    if (tls != null) {
+      tls.resetRetainedBytes();
     }
+    if (isClosing) {
+      received.release();
+      return;
+    }
+    try {
+      processRead(received);
+    } catch (OutOfMemoryError failure) {
+      handleFailure(failure);
+    }
+  }
+
+  /** A partial record or a handshake message causes no {@link #channelRead}. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (tls != null && (isCharged || tls.getRetainedBytes() > 0)) {
+      updateCharge(getRetainedBytes(), false);
+    }
+  }
+
+  private void processRead(ByteBuf received) {
+    boolean isRequestInProgress =
+        (input != null && input.isReadable(BacklogShedder.DEEP_BACKLOG_BYTES))
+            || (session != null && session.isSkippingRequest());
+    RoostException overload =
+        refusal != null || isRequestInProgress
+            ? null
+            : shared.shedder().checkRead(received.readableBytes());
     if (input == null) {
       input = received;
     } else {
@@ -192,14 +266,23 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         received.release();
       }
     }
+    if (overload != null && !refusePartialRequest(overload)) {
+      refusal = overload;
+    }
     decodeInput();
-    if (input == null
-        && !hasWritten
-        && (output == null || output.writerIndex() <= FlushBatch.MAX_REPLY_BYTES)) {
-      flushBatch.addConnection(this);
+    if (input == null && !hasWritten && !hasLargeOutput() && !hasLargeSession()) {
+      shared.flushBatch().addConnection(this);
     } else {
       finishEvent();
     }
+  }
+
+  private boolean hasLargeOutput() {
+    return output != null && output.writerIndex() > FlushBatch.MAX_REPLY_BYTES;
+  }
+
+  private boolean hasLargeSession() {
+    return session != null && session.getRetainedBytes() >= BacklogShedder.DEEP_BACKLOG_BYTES;
   }
 
   /** The end of input can arrive with the last request, whose reply is then not yet sent. */
@@ -233,20 +316,38 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     retainUndecodedInput();
   }
 
+  /** Sends no refusal, because the pipeline may have lost a part of a reply. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    handleFailure(failure);
-  }
-
-  /** Closes the connection without sending further replies. */
-  public void handleFailure(Throwable failure) {
-    if (failure instanceof IOException || failure instanceof DecoderException) {
-      LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), failure);
-    } else if (!isClosing) {
-      LOGGER.warn("Closing the connection from {}", channel.remoteAddress(), failure);
-    }
+    shared.failureLog().logFailure(channel.remoteAddress(), failure);
     isClosing = true;
     var _ = channel.close();
+  }
+
+  /**
+   * Discards the replies in {@link #getOutput}, which may end in a partial one, and closes the
+   * connection. The client gets a refusal if {@code failure} is a failed allocation.
+   */
+  public void handleFailure(Throwable failure) {
+    if (isClosing) {
+      return;
+    }
+    shared.failureLog().logFailure(channel.remoteAddress(), failure);
+    isClosing = true;
+    if (failure instanceof OutOfMemoryError) {
+      // A session may still be using the buffers.
+      channel.eventLoop().execute(() -> refuseAfterFailedAllocation(failure));
+    } else {
+      var _ = channel.close();
+    }
+  }
+
+  private void refuseAfterFailedAllocation(Throwable failure) {
+    resumeProcessing();
+    isClosing = !channel.isActive();
+    abort(
+        new RoostException(
+            ErrorCode.OVERLOADED, "Connection buffers are full: " + failure.getMessage()));
   }
 
   private void scheduleProcessing() {
@@ -284,6 +385,14 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void finishEvent() {
+    boolean madeProgress = flushReplies();
+    long retainedBytes = getRetainedBytes();
+    isReceivingLargeRequest = !madeProgress && retainedBytes >= BacklogShedder.DEEP_BACKLOG_BYTES;
+    updateCharge(retainedBytes, madeProgress);
+  }
+
+  /** Returns whether there were any replies. */
+  private boolean flushReplies() {
     if (session != null) {
       session.writeDeferredReplies();
     }
@@ -293,6 +402,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (hasWritten) {
       hasWritten = false;
       channel.flush();
+      ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+      if (unsent != null && !unsent.isEmpty()) {
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> scheduleProcessing());
+      }
     }
     boolean hasBacklog =
         input != null && (wasOutputFull || (session != null && session.isBlocked()));
@@ -302,19 +415,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (input != null && wasOutputFull && isWritable()) {
       scheduleProcessing();
     }
-    updateCharge(madeProgress);
+    return madeProgress;
+  }
+
+  private Session getSession(ByteBuf bytes) {
+    if (session == null) {
+      session = shared.sessions().createSession(this, bytes);
+    }
+    return session;
   }
 
   private void decode(ByteBuf bytes) {
-    if (session == null) {
-      session = sessionFactory.createSession(this, bytes);
-    }
+    Session current = getSession(bytes);
     if (refusal != null) {
       failSession(refusal);
       return;
     }
     try {
-      session.decode(bytes);
+      current.decode(bytes);
     } catch (RoostException error) {
       failSession(error);
     }
@@ -357,24 +475,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void updateCharge(boolean madeProgress) {
+  long getRetainedBytes() {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    long byteCount = 0;
-    if (unsent != null) {
-      // The second term covers the unused capacity of buffers that grew by doubling.
-      long unsentBytes = unsent.totalPendingWriteBytes();
-      byteCount =
-          unsentBytes
-              + Math.min(unsentBytes, 8 * MAX_UNSENT_BYTES)
-              + (input == null ? 0 : input.capacity())
-              + (session == null ? 0 : session.getRetainedBytes());
-      if (madeProgress && !unsent.isEmpty()) {
-        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> scheduleProcessing());
-      }
+    if (unsent == null) {
+      return 0;
     }
+    // The second term covers the unused capacity of buffers that grew by doubling.
+    long unsentBytes = unsent.totalPendingWriteBytes();
+    return unsentBytes
+        + Math.min(unsentBytes, 8 * MAX_UNSENT_BYTES)
+        + (input == null ? 0 : input.capacity())
+        + (session == null ? 0 : session.getRetainedBytes())
+        + (tls == null ? 0 : tls.getRetainedBytes());
+  }
+
+  private void updateCharge(long byteCount, boolean madeProgress) {
     if (byteCount > 0 || isCharged) {
       isCharged = byteCount > 0;
-      budget.setCharge(this, byteCount, madeProgress);
+      shared.budget().setCharge(this, byteCount, madeProgress);
     }
   }
 }

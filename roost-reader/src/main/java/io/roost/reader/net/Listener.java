@@ -3,14 +3,11 @@ package io.roost.reader.net;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
@@ -25,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Accepts connections on one port and bounds their number. */
 public final class Listener implements AutoCloseable {
@@ -32,7 +30,6 @@ public final class Listener implements AutoCloseable {
   private static final int MAX_REFUSED_CONNECTIONS = 256;
 
   private static final int REFUSED_CONNECTION_MILLIS = 1000;
-  private static final int MAX_READ_BYTES = 32 << 10;
 
   /** Connections in the accept queue hold requests that {@link BacklogShedder} cannot see. */
   private static final int MAX_ACCEPTS_PER_ROUND = 1024;
@@ -47,12 +44,6 @@ public final class Listener implements AutoCloseable {
    */
   public record Settings(
       int maxConnections, long bufferBytesPerEventLoop, @Nullable SslContext tlsContext) {}
-
-  private record EventLoopState(
-      BufferBudget budget,
-      BacklogShedder shedder,
-      FlushBatch flushBatch,
-      Session.Factory sessions) {}
 
   private final Settings settings;
   private final EventLoopGroup eventLoops;
@@ -78,9 +69,6 @@ public final class Listener implements AutoCloseable {
             .option(ChannelOption.SO_RCVBUF, SOCKET_RECEIVE_BUFFER_BYTES)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                createReadAllocator(settings).maxMessagesPerRead(1))
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(
@@ -118,6 +106,7 @@ public final class Listener implements AutoCloseable {
               budget,
               new BacklogShedder(eventLoop, System::nanoTime, onSaturation),
               new FlushBatch(eventLoop),
+              new FailureLog(LoggerFactory.getLogger(Connection.class), System::nanoTime),
               sessionFactories.get()));
     }
     serverChannel.config().setAutoRead(true);
@@ -137,16 +126,6 @@ public final class Listener implements AutoCloseable {
     serverChannel.close().awaitUninterruptibly();
   }
 
-  /**
-   * A fixed size reveals a backlog at the first read, and {@link Connection} releases the buffer at
-   * once. The TLS handler keeps the buffer of a partial record, so there it starts small.
-   */
-  private static MaxMessagesRecvByteBufAllocator createReadAllocator(Settings settings) {
-    return settings.tlsContext() == null
-        ? new FixedRecvByteBufAllocator(MAX_READ_BYTES)
-        : new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES);
-  }
-
   private void initializeConnection(SocketChannel channel) {
     int excessCount = connectionCount.incrementAndGet() - settings.maxConnections();
     var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
@@ -154,8 +133,10 @@ public final class Listener implements AutoCloseable {
       var _ = channel.close();
       return;
     }
+    TlsHandler tls = null;
     if (settings.tlsContext() != null) {
-      channel.pipeline().addLast(settings.tlsContext().newHandler(channel.alloc()));
+      tls = new TlsHandler(settings.tlsContext().newEngine(channel.alloc()));
+      channel.pipeline().addLast(tls);
     }
     RoostException refusal =
         excessCount <= 0
@@ -167,17 +148,14 @@ public final class Listener implements AutoCloseable {
                 Map.of(),
                 null);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
-    var connection =
-        new Connection(
-            channel,
-            state.budget(),
-            state.shedder(),
-            state.flushBatch(),
-            state.sessions(),
-            refusal);
+    var connection = new Connection(channel, tls, state, refusal);
+    channel.config().setRecvByteBufAllocator(new ReadAllocator(connection));
     channel.pipeline().addLast(connection);
     if (refusal != null) {
-      connection.closeAfter(REFUSED_CONNECTION_MILLIS);
+      // The handshake has its own timeout, and no refusal can be sent before it ends.
+      var _ =
+          (tls == null ? channel.newSucceededFuture() : tls.handshakeFuture())
+              .addListener(_ -> connection.closeAfter(REFUSED_CONNECTION_MILLIS));
     }
   }
 }

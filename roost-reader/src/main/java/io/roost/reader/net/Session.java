@@ -19,6 +19,22 @@ public interface Session {
    */
   void decode(ByteBuf input);
 
+  /**
+   * If {@code input} is the start of one incomplete request, replies to it with {@code error} and
+   * consumes it. {@link #decode} then discards the rest of that request. Returns false if the
+   * request cannot be refused without closing the connection.
+   *
+   * @throws RoostException if the framing is broken
+   */
+  default boolean refusePartialRequest(ByteBuf input, RoostException error) {
+    return false;
+  }
+
+  /** Returns whether the next input belongs to a request that is already refused. */
+  default boolean isSkippingRequest() {
+    return false;
+  }
+
   /** Answers what {@link #decode} has held back to answer with other connections' requests. */
   default void writeDeferredReplies() {}
 

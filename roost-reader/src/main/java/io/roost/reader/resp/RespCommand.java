@@ -13,7 +13,7 @@ final class RespCommand {
   static final int MAX_ARGUMENT_COUNT = 16_384;
   static final int MAX_COMMAND_BYTES = 384 << 10;
 
-  private static final int INCOMPLETE = -1;
+  static final int INCOMPLETE = -1;
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final byte[] INLINE_PING = "PING\r\n".getBytes(UTF_8);
 
@@ -88,6 +88,13 @@ final class RespCommand {
     return true;
   }
 
+  /** Returns the number after {@code marker} at {@code start}, or {@link #INCOMPLETE}. */
+  int parseHeader(char marker, byte[] source, int start, int limit) {
+    bytes = source;
+    position = start;
+    return parseLength(marker, limit);
+  }
+
   private int parseLength(char marker, int limit) {
     byte[] source = bytes;
     int start = position;
@@ -116,7 +123,7 @@ final class RespCommand {
     return new RoostException(ErrorCode.INVALID_ARGUMENT, "Protocol error: " + reason);
   }
 
-  /** Returns the offset after the command. */
+  /** Returns the offset after the command or header. */
   int getEnd() {
     return position;
   }

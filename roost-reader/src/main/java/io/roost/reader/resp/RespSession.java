@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes and dispatches the commands of one RESP connection. */
 final class RespSession implements Session {
@@ -21,6 +22,8 @@ final class RespSession implements Session {
 
   /** Misses of one pipeline overlap. Its scans run one at a time, or most would be refused. */
   private boolean hasQueuedScan;
+
+  private @Nullable SkippedCommand skippedCommand;
 
   RespSession(RespFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
@@ -40,6 +43,13 @@ final class RespSession implements Session {
     int length = input.readableBytes();
     int position = 0;
     try {
+      if (skippedCommand != null) {
+        position = skippedCommand.skipBytes(command, bytes, length);
+        if (!skippedCommand.isComplete()) {
+          return;
+        }
+        skippedCommand = null;
+      }
       do {
         int checksEnd =
             connectionCommands.isAuthenticated()
@@ -56,6 +66,30 @@ final class RespSession implements Session {
     } finally {
       input.skipBytes(position);
     }
+  }
+
+  @Override
+  public boolean refusePartialRequest(ByteBuf input, RoostException error) {
+    RespCommand command = frontEnd.command;
+    byte[] bytes = frontEnd.copyInput(input);
+    int length = input.readableBytes();
+    if (isSkippingRequest() || bytes[0] != '*' || command.parse(bytes, 0, length)) {
+      return false;
+    }
+    int argumentCount = command.parseHeader('*', bytes, 0, length);
+    if (argumentCount == RespCommand.INCOMPLETE) {
+      return false;
+    }
+    skippedCommand = new SkippedCommand(command.getEnd(), argumentCount);
+    input.skipBytes(skippedCommand.skipBytes(command, bytes, length));
+    writeDeferredReplies();
+    replies.addError(error);
+    return true;
+  }
+
+  @Override
+  public boolean isSkippingRequest() {
+    return skippedCommand != null;
   }
 
   @Override

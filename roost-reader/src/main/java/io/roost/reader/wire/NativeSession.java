@@ -6,6 +6,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.FrameType;
+import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import io.roost.query.check.CheckResult;
@@ -45,6 +46,9 @@ final class NativeSession implements Session {
   private int hitCount;
   private int pendingReplyCount;
 
+  /** The rest of a frame that was refused before it was complete. */
+  private int remainingSkipBytes;
+
   NativeSession(NativeFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
     this.connection = connection;
@@ -57,6 +61,7 @@ final class NativeSession implements Session {
     RequestFrame frame = frontEnd.frame;
     decodeStartNanos = System.nanoTime();
     hitCount = 0;
+    skipRefusedFrame(input);
     while (connection.isWritable() && frame.readFrom(input)) {
       if (!isAuthenticated) {
         authenticate(frame);
@@ -72,6 +77,32 @@ final class NativeSession implements Session {
     if (hitCount > 0) {
       services.requestMetrics().recordLatency(Operation.CHECK, decodeStartNanos, hitCount);
     }
+  }
+
+  @Override
+  public boolean refusePartialRequest(ByteBuf input, RoostException error) {
+    if (!isAuthenticated
+        || isSkippingRequest()
+        || !input.isReadable(Frames.HEADER_LENGTH)
+        || Frames.getFrameLength(input, Frames.MAX_REQUEST_PAYLOAD_LENGTH) > 0) {
+      return false;
+    }
+    int offset = input.readerIndex();
+    writeError(Frames.getRequestId(input, offset), error);
+    remainingSkipBytes = Frames.HEADER_LENGTH + (int) Frames.getPayloadLength(input, offset);
+    skipRefusedFrame(input);
+    return true;
+  }
+
+  @Override
+  public boolean isSkippingRequest() {
+    return remainingSkipBytes > 0;
+  }
+
+  private void skipRefusedFrame(ByteBuf input) {
+    int count = Math.min(remainingSkipBytes, input.readableBytes());
+    input.skipBytes(count);
+    remainingSkipBytes -= count;
   }
 
   private void authenticate(RequestFrame frame) {
