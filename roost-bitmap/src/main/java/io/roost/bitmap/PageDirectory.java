@@ -4,6 +4,7 @@ import static io.roost.bitmap.LittleEndian.U32;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The verified list of an object's pages, in key order. Immutable, on the heap, 16 bytes a page.
@@ -46,14 +47,44 @@ public final class PageDirectory {
    * @throws CorruptDataException if the bytes do not match {@code descriptor}
    */
   public static PageDirectory parse(ObjectDescriptor descriptor, MemorySegment bytes) {
-    int length = descriptor.directoryLength();
+    PageDirectory directory =
+        decodeEntries(bytes, descriptor.directoryLength(), descriptor.directoryChecksum());
+    directory.validateEntries(descriptor);
+    return directory;
+  }
+
+  /**
+   * Derives the descriptor of a whole {@code object} from its footer and directory. Unlike a
+   * pointer's descriptor, it cannot show that the bytes belong to another object.
+   */
+  public static ObjectDescriptor readDescriptor(MemorySegment object) {
+    long footerOffset = object.byteSize() - ObjectFormat.FOOTER_LENGTH;
+    int offset = footerOffset < 0 ? -1 : object.get(U32, footerOffset);
+    if (offset < 0 || offset > footerOffset) {
+      throw new CorruptDataException(
+          "object of " + object.byteSize() + " bytes has no valid footer");
+    }
+    int length = object.get(U32, footerOffset + Integer.BYTES);
+    int checksum = object.get(U32, footerOffset + 2 * Integer.BYTES);
+    PageDirectory directory = decodeEntries(object.asSlice(offset), length, checksum);
+    int pageCount = directory.getPageCount();
+    return new ObjectDescriptor(
+        Math.toIntExact(object.byteSize()),
+        offset,
+        length,
+        checksum,
+        IntStream.range(0, pageCount).mapToLong(directory::getCardinality).sum(),
+        pageCount == 0 ? 0 : directory.getFirstKey(0),
+        pageCount == 0 ? 0 : directory.getLastKey(pageCount - 1));
+  }
+
+  private static PageDirectory decodeEntries(MemorySegment bytes, int length, int checksum) {
     if (length < HEADER_LENGTH || (length - HEADER_LENGTH) % ENTRY_LENGTH != 0) {
       throw new CorruptDataException(
           "directoryLength is " + length + ", expected 8 plus a multiple of 16");
     }
     checkField("length", Math.min(bytes.byteSize(), length), length);
-    Checksums.verifyChecksum(
-        "page directory", bytes.asSlice(0, length), descriptor.directoryChecksum());
+    Checksums.verifyChecksum("page directory", bytes.asSlice(0, length), checksum);
     checkField("magic number", bytes.get(U32, 0), MAGIC);
     int version = bytes.get(U32, Integer.BYTES);
     if (version != ObjectFormat.VERSION) {
@@ -61,13 +92,10 @@ public final class PageDirectory {
           "object has format version %d, but this release reads only version %d"
               .formatted(version, ObjectFormat.VERSION));
     }
-    var directory =
-        new PageDirectory(
-            bytes.asSlice(HEADER_LENGTH, length - HEADER_LENGTH).toArray(U32),
-            ObjectFormat.HEADER_LENGTH,
-            false);
-    directory.validateEntries(descriptor);
-    return directory;
+    return new PageDirectory(
+        bytes.asSlice(HEADER_LENGTH, length - HEADER_LENGTH).toArray(U32),
+        ObjectFormat.HEADER_LENGTH,
+        false);
   }
 
   /**

@@ -50,6 +50,7 @@ public final class Main {
           "delete",
           "policy",
           "verify",
+          "repair",
           "gc",
           "rebuild-catalog",
           "check-store",

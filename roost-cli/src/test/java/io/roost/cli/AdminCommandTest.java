@@ -7,14 +7,18 @@ import io.roost.devstore.StoreSettings;
 import io.roost.devstore.TestStore;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
+import io.roost.storage.store.WriteCondition;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,11 +70,16 @@ class AdminCommandTest {
   }
 
   @Test
-  void gcDeletesByTheStoreClock() {
+  void gcDeletesOnceAMarkIsOldByBothClocks() {
     assertThat(runCommand(0, "gc")).contains("start_retention");
-    server
-        .getControl()
-        .setSettings(StoreSettings.UNLIMITED.withClockOffset(Duration.ofMinutes(16).toMillis()));
+    StoreSettings advancedClock =
+        StoreSettings.UNLIMITED.withClockOffset(Duration.ofMinutes(16).toMillis());
+    server.getControl().setSettings(advancedClock);
+    assertThat(runCommand(0, "gc")).doesNotContain("delete_expired_version");
+    server.getControl().setSettings(StoreSettings.UNLIMITED);
+    String markKey = new RetentionMark("vip", 2).getKey();
+    store.put(markKey, RetentionMark.encodeTime(markKey, Instant.EPOCH), WriteCondition.NONE);
+    server.getControl().setSettings(advancedClock);
 
     assertThat(runCommand(0, "gc --dry-run")).contains("delete_expired_version");
     assertThat(runCommand(0, "gc")).contains("delete_expired_version");
@@ -86,6 +95,20 @@ class AdminCommandTest {
 
     store.delete(current.getObjectKey());
     assertThat(runCommand(1, "verify vip")).contains(current.getObjectKey() + " is missing");
+  }
+
+  @Test
+  void repairRestoresADeletedPointer() {
+    store.delete(Pointer.getKey("vip"));
+    assertThat(runCommand(1, "delete vip")).contains("corrupt_data", "roost repair vip");
+    runCommand(0, "rebuild-catalog");
+    assertThat(runCommand(1, "verify")).contains("roost repair vip");
+    assertThat(runCommand(1, "gc")).contains("roost repair vip");
+
+    assertThat(runCommand(0, "repair vip")).contains("vip\t2\t2\trestored");
+
+    runCommand(0, "verify");
+    assertThat(runCommand(0, "rollback vip 1")).contains("vip\t3\t1");
   }
 
   @Test

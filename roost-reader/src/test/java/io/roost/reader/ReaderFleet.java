@@ -7,6 +7,8 @@ import io.roost.bitmap.IdSet;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
 import io.roost.query.memory.MemoryPlan;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.publish.LoadOptions;
@@ -64,10 +66,32 @@ final class ReaderFleet implements AutoCloseable {
     }
   }
 
-  /** Advances the store's clock, runs a collection and returns the bytes that it freed. */
+  /** Advances the store's and the collector's clocks, collects, and returns the freed bytes. */
   long collectGarbageAfter(Duration elapsed) {
     storeClockOffsetSeconds.addAndGet(elapsed.toSeconds());
-    return new GarbageCollector(store, CollectorOptions.DEFAULT).collectGarbage().getFreedBytes();
+    TimeSource time =
+        new TimeSource() {
+          @Override
+          public long nanoTime() {
+            return System.nanoTime();
+          }
+
+          @Override
+          public long currentTimeMillis() {
+            return store.getStoreTime().toEpochMilli();
+          }
+
+          @Override
+          public void sleep(Duration duration) {
+            SYSTEM.sleep(duration);
+          }
+        };
+    var environment =
+        new StorageEnvironment(
+            time, StorageEnvironment.SYSTEM.random(), Runnable::run, Duration.ZERO);
+    return new GarbageCollector(store, CollectorOptions.DEFAULT, environment)
+        .collectGarbage()
+        .getFreedBytes();
   }
 
   ReaderServer startReader() {

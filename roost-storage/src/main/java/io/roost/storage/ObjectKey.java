@@ -1,5 +1,6 @@
 package io.roost.storage;
 
+import io.roost.bitmap.ObjectDescriptor;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -25,6 +26,10 @@ public record ObjectKey(String segment, long version, long epoch, long nonce) {
         + epoch
         + "-"
         + HexFormat.of().toHexDigits(nonce);
+  }
+
+  public SegmentVersion toVersion(ObjectDescriptor descriptor) {
+    return new SegmentVersion(segment, version, epoch, nonce, descriptor);
   }
 
   /** Parses a key. Returns empty for any key that {@link #format} cannot have produced. */

@@ -1,6 +1,7 @@
 package io.roost.storage;
 
 import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -38,6 +39,22 @@ public final class ObjectLoader {
    */
   public SegmentObject loadObject(SegmentVersion version) {
     return metadata.readVerified(() -> downloadObject(version));
+  }
+
+  /** Derives the reference to an object that no record names from its footer and directory. */
+  public SegmentVersion describeObject(ObjectKey key) {
+    try {
+      return metadata
+          .readObject(
+              key.format(),
+              object -> PageDirectory.readDescriptor(MemorySegment.ofArray(object.content())))
+          .map(key::toVersion)
+          .orElseThrow(
+              () -> new RoostException(ErrorCode.CORRUPT_DATA, key.format() + " is missing"));
+    } catch (CorruptDataException failure) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA, key.format() + ": " + failure.getMessage(), failure);
+    }
   }
 
   private SegmentObject downloadObject(SegmentVersion version) {

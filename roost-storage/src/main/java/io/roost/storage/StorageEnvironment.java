@@ -75,6 +75,11 @@ public record StorageEnvironment(
     joinFuture(CompletableFuture.allOf(workers));
   }
 
+  /** Runs all {@code tasks} at once, and waits for them. */
+  public void runInParallel(Runnable... tasks) {
+    forEachInParallel(Arrays.asList(tasks), tasks.length, Runnable::run);
+  }
+
   /** Waits for {@code future} and rethrows its original failure. */
   public static void joinFuture(CompletableFuture<?> future) {
     try {

@@ -53,8 +53,9 @@ public abstract class StorageFixture {
         }
       };
 
+  protected Duration storeClockOffset = Duration.ZERO;
   protected final ObjectStore store =
-      new InMemoryObjectStore(() -> Instant.ofEpochMilli(nowMillis.get()));
+      new InMemoryObjectStore(() -> Instant.ofEpochMilli(nowMillis.get()).plus(storeClockOffset));
   protected final StorageEnvironment environment =
       new StorageEnvironment(time, new Random(1), Runnable::run, Duration.ofSeconds(30));
   protected final MetadataReader metadata = new MetadataReader(store);

@@ -9,15 +9,16 @@ import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -26,7 +27,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Lists and verifies a store's segments. It writes nothing. */
 public final class StoreInspector {
@@ -38,6 +38,7 @@ public final class StoreInspector {
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
+  private final PointerVerifier verifier;
   private final ObjectLoader loader;
   private final CatalogTable catalog;
   private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
@@ -56,7 +57,9 @@ public final class StoreInspector {
     CURRENT,
     RETAINED,
     EXPIRED,
-    DELETED
+    DELETED,
+    /** A repair found no record of the version, or skipped its number. */
+    LOST
   }
 
   /** One row of a segment's history. */
@@ -66,13 +69,14 @@ public final class StoreInspector {
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
+    this.verifier = new PointerVerifier(metadata, environment.executor());
     this.loader = new ObjectLoader(store, environment);
     this.catalog = new CatalogTable(metadata);
   }
 
   /**
    * Returns all segments in name order, deleted ones included, even if the catalog is damaged.
-   * Omits those whose pointer was corrupt.
+   * Omits those whose pointer was damaged.
    */
   public synchronized List<CatalogEntry> listSegments() {
     Collection<CatalogEntry> entries =
@@ -85,7 +89,10 @@ public final class StoreInspector {
   /** Returns a segment's latest {@code limit} versions, newest first. */
   public List<HistoryEntry> readHistory(String segment, int limit) {
     Arguments.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-    Pointer pointer = metadata.readExistingPointer(segment).pointer();
+    Pointer pointer = verifier.readServablePointer(SegmentNames.checkName(segment)).pointer();
+    if (pointer.getVersion() == 0) {
+      throw MetadataReader.createNotFoundError(segment);
+    }
     Set<String> storedKeys = new HashSet<>();
     store.forEachObject(
         ObjectKey.getSegmentPrefix(segment),
@@ -96,16 +103,17 @@ public final class StoreInspector {
         IntStream.range(0, entries.length).boxed().toList(),
         PARALLELISM,
         index -> {
-          VersionRecord record = metadata.readRecord(pointer, pointer.getVersion() - index);
-          entries[index] = new HistoryEntry(record, getState(record.data(), pointer, storedKeys));
+          VersionRecord record = metadata.readRecordOrLost(pointer, pointer.getVersion() - index);
+          entries[index] = new HistoryEntry(record, getState(record, pointer, storedKeys));
         });
     return List.of(entries);
   }
 
   private static VersionState getState(
-      @Nullable SegmentVersion data, Pointer pointer, Set<String> storedKeys) {
+      VersionRecord record, Pointer pointer, Set<String> storedKeys) {
+    SegmentVersion data = record.data();
     if (data == null) {
-      return VersionState.DELETED;
+      return record.isLost() ? VersionState.LOST : VersionState.DELETED;
     }
     if (data.version() == pointer.getVersion()) {
       return VersionState.CURRENT;
@@ -127,7 +135,7 @@ public final class StoreInspector {
         catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {
-      segments.addAll(metadata.listPointerEtags().keySet());
+      segments.addAll(metadata.listSegmentNames(() -> {}));
       segments.addAll(catalog.getEntries().keySet());
     }
     if (!hasCatalog && !segments.isEmpty()) {
@@ -138,7 +146,14 @@ public final class StoreInspector {
         PARALLELISM,
         segment -> {
           try {
-            Pointer pointer = metadata.readPointer(segment).pointer();
+            CatalogEntry entry =
+                hasCatalog ? catalog.getEntry(segment) : CatalogEntry.createUnknown(segment);
+            StoredPointer stored =
+                verifier.readPointer(segment, () -> entry, PointerVerifier.Scope.ALL).stored();
+            if (stored.isMissing() && !names.isEmpty()) {
+              throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "it does not exist");
+            }
+            Pointer pointer = stored.pointer();
             verifyHistory(pointer);
             byteCount.add(verifyObject(pointer));
             if (hasCatalog && catalog.getVersion(segment) < pointer.getVersion()) {
@@ -156,23 +171,10 @@ public final class StoreInspector {
   }
 
   private void verifyHistory(Pointer pointer) {
-    CatalogEntry entry = catalog.getEntries().get(pointer.segment());
-    if (entry != null
-        && !entry.isUnknown()
-        && (entry.version() > pointer.getVersion()
-            || !Objects.equals(
-                entry.data(), metadata.readRecord(pointer, entry.version()).data()))) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          "the catalog's version %d is not in the history of the pointer, which is at version %d"
-              .formatted(entry.version(), pointer.getVersion()));
-    }
-    if (pointer.revision() == 0) {
-      throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "it does not exist");
-    }
     for (long version = 1; version <= pointer.getVersion(); version++) {
-      VersionRecord record = metadata.readRecord(pointer, version);
-      if (!metadata.findLoad(pointer, record.loadId()).equals(Optional.of(record))) {
+      VersionRecord record = metadata.readRecordOrLost(pointer, version);
+      if (!record.isReconstructed()
+          && !metadata.findLoad(pointer, record.loadId()).equals(Optional.of(record))) {
         throw new RoostException(
             ErrorCode.CORRUPT_DATA,
             "load id " + record.loadId() + " does not resolve to version " + version);

@@ -3,14 +3,17 @@ package io.roost.storage.catalog;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
-import java.util.ArrayList;
+import io.roost.storage.store.ObjectStore;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -41,25 +44,21 @@ public final class CatalogTable {
   }
 
   /**
-   * Returns what the catalog should hold, in name order. A corrupt pointer yields an {@linkplain
+   * Returns what the catalog should hold, in name order. A damaged pointer yields an {@linkplain
    * CatalogEntry#isUnknown unknown} entry.
    */
   public static List<CatalogEntry> scanPointers(
       MetadataReader metadata, StorageEnvironment environment, Runnable progressListener) {
-    List<String> segments = new ArrayList<>();
-    metadata.forEachPointer((segment, _) -> {
-      progressListener.run();
-      segments.add(segment);
-    });
+    PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     Queue<CatalogEntry> scanned = new ConcurrentLinkedQueue<>();
     AtomicInteger unknownCount = new AtomicInteger();
     environment.forEachInParallel(
-        segments,
+        metadata.listSegmentNames(progressListener),
         POINTER_READ_PARALLELISM,
         segment -> {
           progressListener.run();
           try {
-            scanned.add(metadata.readPointer(segment).toCatalogEntry());
+            scanned.add(verifier.readServablePointer(segment).toCatalogEntry());
           } catch (RoostException failure) {
             if (failure.getCode() != ErrorCode.CORRUPT_DATA
                 || unknownCount.incrementAndGet() > MAX_UNKNOWN_ENTRY_COUNT) {
@@ -73,6 +72,34 @@ public final class CatalogTable {
         .filter(entry -> entry.version() > 0)
         .sorted(Comparator.comparing(CatalogEntry::segment))
         .toList();
+  }
+
+  /**
+   * Copies the catalog's entries for damaged pointers to the history, before a rebuild drops them.
+   */
+  static void preserveEvidence(ObjectStore store, StorageEnvironment environment) {
+    MetadataReader metadata = new MetadataReader(store, environment.createRetrier());
+    CatalogTable catalog = new CatalogTable(metadata);
+    if (catalog.refreshEntries().isEmpty()) {
+      return;
+    }
+    Map<String, String> etags = metadata.listPointerEtags();
+    PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
+    EvidenceWriter evidence = new EvidenceWriter(store, environment);
+    environment.forEachInParallel(
+        catalog.entries.values().stream()
+            .filter(entry -> !entry.matchesEtag(etags.get(entry.segment())))
+            .toList(),
+        POINTER_READ_PARALLELISM,
+        entry -> {
+          if (MetadataReader.ignoreCorruption(
+                  () ->
+                      verifier.readPointer(
+                          entry.segment(), () -> entry, PointerVerifier.Scope.VERSION))
+              .isEmpty()) {
+            evidence.recordCatalogEntry(entry);
+          }
+        });
   }
 
   /** Reads the catalog and returns its head, or returns empty if the catalog needs a rebuild. */
@@ -97,6 +124,11 @@ public final class CatalogTable {
 
   public SortedMap<String, CatalogEntry> getEntries() {
     return Collections.unmodifiableSortedMap(entries);
+  }
+
+  /** Returns the entry of {@code segment}, which has version 0 if the catalog lacks it. */
+  public CatalogEntry getEntry(String segment) {
+    return entries.getOrDefault(segment, CatalogEntry.createAbsent(segment));
   }
 
   /** Returns the version that the catalog shows, or 0 for an unknown segment. */

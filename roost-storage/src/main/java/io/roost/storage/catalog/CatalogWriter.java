@@ -2,6 +2,7 @@ package io.roost.storage.catalog;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
@@ -44,10 +45,10 @@ public final class CatalogWriter {
   private final HeadUpdater updater;
 
   public CatalogWriter(ObjectStore store, StorageEnvironment environment) {
-    this.store = store;
+    this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
-    this.updater = new HeadUpdater(store, environment);
+    this.updater = new HeadUpdater(this.store, environment);
   }
 
   /** Returns a head, just written or read, that shows each committed entry or a newer version. */
@@ -63,6 +64,7 @@ public final class CatalogWriter {
 
   /** Starts a new incarnation and fills it from the pointers. Returns the resulting head. */
   public CatalogHead rebuildCatalog() {
+    CatalogTable.preserveEvidence(store, environment);
     return restartIncarnation(updater.updateHead(head -> head).incarnation());
   }
 
@@ -141,7 +143,8 @@ public final class CatalogWriter {
     }
   }
 
-  static boolean isCatalogDamage(RoostException failure) {
+  /** Returns whether {@code failure} of a catalog read means a corrupt head or a bad snapshot. */
+  public static boolean isCatalogDamage(RoostException failure) {
     return failure.getCode() == ErrorCode.CORRUPT_DATA
         || (failure instanceof StoreException error
             && error.getKind() == StoreException.Kind.NOT_FOUND);

@@ -5,7 +5,7 @@ import io.roost.storage.store.ObjectSummary;
 /**
  * One write of a collection.
  *
- * @param key the object that is written or deleted; for an announcement, the pointer
+ * @param key the object that is written or deleted; for evidence or an announcement, the pointer
  * @param freedBytes the length of a deleted object
  */
 public record CollectorAction(Kind kind, String key, long freedBytes) {
@@ -13,8 +13,10 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
   public enum Kind {
     REBUILD_CATALOG,
     COMPACT_CATALOG,
+    RECORD_EVIDENCE,
     ANNOUNCE_POINTER,
     START_RETENTION,
+    RESTART_RETENTION,
     FENCE_UPLOADS,
     FENCE_SNAPSHOTS,
     ABORT_UPLOAD,

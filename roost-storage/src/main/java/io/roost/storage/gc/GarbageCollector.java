@@ -1,9 +1,16 @@
 package io.roost.storage.gc;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerVerifier;
+import io.roost.storage.evidence.PointerVerifier.Scope;
+import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
@@ -14,17 +21,18 @@ import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.PendingUpload;
-import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -34,12 +42,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * <p>Invariant: every reason to delete is permanent, and no key of an object is reused. A delete
  * may therefore be applied at any later time, and any number of collectors may run at once. The
  * reasons are: another object won the version; the epoch that the object needs has ended; or the
- * catalog has shown a newer version for the retention time, by the store's clock alone. Objects are
- * listed before the catalog and the pointers are read, so none is newer than the state that it is
- * judged by. Deleting a mark too early only restarts the retention time.
+ * catalog has shown a newer version for the retention time, by the store's and the collectors'
+ * clocks. Objects are listed before the catalog and the pointers are read, so none is newer than
+ * the state that it is judged by. Deleting a mark too early only restarts the retention time.
+ * Nothing is deleted for a pointer that is missing or damaged, or whose state has no evidence yet.
  */
 public final class GarbageCollector {
-  private static final int PARALLELISM = 32;
+  private static final int PARALLELISM = 64;
   private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
   private final ObjectStore store;
@@ -49,6 +58,11 @@ public final class GarbageCollector {
   private final MetadataReader metadata;
   private final CatalogWriter catalogWriter;
   private final CatalogTable catalog;
+  private final PointerVerifier verifier;
+  private final EvidenceWriter evidence;
+
+  /** By segment, the ETag hash of the last pointer whose evidence was complete. */
+  private final Map<String, Long> recordedEtagHashes = new ConcurrentHashMap<>();
 
   public GarbageCollector(ObjectStore store, CollectorOptions options) {
     this(store, options, StorageEnvironment.SYSTEM);
@@ -56,18 +70,20 @@ public final class GarbageCollector {
 
   public GarbageCollector(
       ObjectStore store, CollectorOptions options, StorageEnvironment environment) {
-    this.store = store;
+    this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.options = options;
     this.environment = environment;
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
-    this.catalogWriter = new CatalogWriter(store, environment);
+    this.catalogWriter = new CatalogWriter(this.store, environment);
     this.catalog = new CatalogTable(metadata);
+    this.verifier = new PointerVerifier(metadata, environment.executor());
+    this.evidence = new EvidenceWriter(this.store, environment);
   }
 
   /**
    * Runs one collection. If a listing or the catalog cannot be read, it throws and deletes nothing.
-   * A segment whose pointer cannot be read is left untouched and reported as a problem.
+   * A segment whose pointer is unreadable or damaged is left untouched and reported as a problem.
    */
   public synchronized CollectionReport collectGarbage() {
     return new Pass(false).run();
@@ -81,6 +97,8 @@ public final class GarbageCollector {
   private final class Pass {
     private final boolean isDryRun;
     private final Inventory inventory = new Inventory(store, retrier);
+    private final RetentionClock clock =
+        new RetentionClock(metadata, environment.time(), inventory.getStoreTime());
     private final Queue<CollectorAction> actions = new ConcurrentLinkedQueue<>();
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
     private final Queue<CatalogEntry> unannounced = new ConcurrentLinkedQueue<>();
@@ -117,10 +135,22 @@ public final class GarbageCollector {
     }
 
     private void collectAll(CatalogHead head) {
+      Map<String, String> etags = metadata.listPointerEtags();
+      Set<String> segments = new TreeSet<>(etags.keySet());
+      segments.addAll(inventory.getSegmentNames());
+      segments.addAll(catalog.getEntries().keySet());
       environment.forEachInParallel(
-          findUnsettledSegments(),
+          segments,
           PARALLELISM,
-          segment -> runStep("segment " + segment, () -> collectSegment(segment)));
+          segment ->
+              runStep(
+                  "segment " + segment,
+                  () -> {
+                    CatalogEntry entry = catalog.getEntry(segment);
+                    if (!entry.matchesEtag(etags.get(segment)) || !isSettled(entry)) {
+                      collectSegment(entry);
+                    }
+                  }));
       runStep("announcements", this::announcePointers);
       runStep("multipart uploads", this::abortUploads);
       runStep("snapshots", () -> collectSnapshots(head));
@@ -144,50 +174,92 @@ public final class GarbageCollector {
           hint -> deleteObject(new CollectorAction(Kind.DELETE_HINT, hint)));
     }
 
-    /** Leaves out segments that are announced and have only their current object, if any. */
-    private Set<String> findUnsettledSegments() {
-      Map<String, String> etags = metadata.listPointerEtags();
-      Set<String> segments = new TreeSet<>(etags.keySet());
-      segments.addAll(inventory.getSegmentNames());
-      segments.removeIf(segment -> {
-        CatalogEntry entry = catalog.getEntries().get(segment);
-        String etag = etags.get(segment);
-        Inventory.SegmentObjects listed = inventory.getSegment(segment);
-        return entry != null
-            && etag != null
-            && entry.pointerEtagHash() == CatalogEntry.hashEtag(etag)
-            && listed.marks().isEmpty()
-            && listed.objects().values().stream()
-                .allMatch(object ->
-                    entry.data() != null && entry.data().getObjectKey().equals(object.key()));
-      });
-      return segments;
+    /** Returns whether an announced pointer has its evidence, and only its current object. */
+    private boolean isSettled(CatalogEntry entry) {
+      Inventory.SegmentObjects listed = inventory.getSegment(entry.segment());
+      return listed.marks().isEmpty()
+          && listed.objects().values().stream()
+              .allMatch(object ->
+                  entry.data() != null && entry.data().getObjectKey().equals(object.key()))
+          && hasEvidence(entry);
     }
 
-    private void collectSegment(String segment) {
-      long catalogVersion = catalog.getVersion(segment);
-      StoredPointer stored = metadata.readPointer(segment);
-      CatalogEntry entry = catalog.getEntries().get(segment);
-      if (entry != null && entry.isUnknown()) {
+    private boolean hasEvidence(CatalogEntry entry) {
+      Long etagHash = entry.pointerEtagHash();
+      boolean isRecorded =
+          etagHash.equals(recordedEtagHashes.get(entry.segment()))
+              || metadata
+                  .findArchivedRecord(entry.segment(), entry.version())
+                  .filter(record -> Objects.equals(record.data(), entry.data()))
+                  .isPresent();
+      if (isRecorded) {
+        recordedEtagHashes.put(entry.segment(), etagHash);
+      }
+      return isRecorded;
+    }
+
+    private void collectSegment(CatalogEntry entry) {
+      VerifiedPointer verified = verifyPointer(entry);
+      StoredPointer stored = verified.stored();
+      if (entry.isUnknown()) {
         hasRestoredPointer = true;
         return;
       }
-      if (stored.pointer().getVersion() > catalogVersion) {
+      if (stored.isMissing()) {
+        return; // An earlier release is uploading version 1, or has abandoned that upload.
+      }
+      if (!verified.isRecorded()) {
+        applyAction(
+            new CollectorAction(Kind.RECORD_EVIDENCE, Pointer.getKey(entry.segment())),
+            () -> evidence.recordPointer(verified));
+      }
+      if (stored.pointer().getVersion() > entry.version()) {
         unannounced.add(stored.toCatalogEntry());
-      } else {
+      } else if (!isDryRun) {
         catalog.updateEtagHash(stored.toCatalogEntry());
       }
-      for (CollectorAction action :
-          new SegmentPlanner(inventory, catalogVersion, stored.pointer(), options).planActions()) {
-        switch (action.kind()) {
-          case START_RETENTION -> putObject(action, new byte[0], WriteCondition.IF_ABSENT);
-          case FENCE_UPLOADS ->
-              putObject(
-                  action, stored.pointer().withNextEpoch().encode(), stored.getWriteCondition());
-          case DELETE_EXPIRED_VERSION, DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK ->
-              deleteObject(action);
-          default -> throw new IllegalStateException("not an action on a segment: " + action);
+      Set<CollectorAction> plan =
+          new SegmentPlanner(inventory, entry.version(), stored.pointer(), options)
+              .planActions(clock);
+      if (plan.stream().anyMatch(action -> action.kind() == Kind.DELETE_FENCED_UPLOAD)
+          && !verifyPointer(entry).stored().equals(stored)) {
+        // The fence may be on a restored copy of a pointer that had committed the upload. Its
+        // publisher has either recorded the version by now, or will find the copy of the fence.
+        plan.removeIf(action -> action.kind() == Kind.DELETE_FENCED_UPLOAD);
+      }
+      plan.forEach(action -> applySegmentAction(action, stored));
+    }
+
+    private VerifiedPointer verifyPointer(CatalogEntry entry) {
+      boolean hasLaterKey =
+          entry.isUnknown()
+              || inventory.getSegment(entry.segment()).hasVersionAfter(entry.version());
+      try {
+        return verifier.readPointer(
+            entry.segment(), () -> entry, hasLaterKey ? Scope.ALL : Scope.SETTINGS);
+      } catch (RoostException failure) {
+        if (failure.getCode() == ErrorCode.CORRUPT_DATA && !isDryRun) {
+          evidence.recordCatalogEntry(entry);
         }
+        throw failure;
+      }
+    }
+
+    private void applySegmentAction(CollectorAction action, StoredPointer stored) {
+      switch (action.kind()) {
+        case START_RETENTION ->
+            putObject(action, clock.encodeMark(action.key()), WriteCondition.IF_ABSENT);
+        case RESTART_RETENTION ->
+            putObject(action, clock.encodeMark(action.key()), WriteCondition.NONE);
+        case FENCE_UPLOADS -> {
+          Pointer fenced = stored.pointer().withNextEpoch();
+          if (putObject(action, fenced.encode(), stored.getWriteCondition()) && !isDryRun) {
+            evidence.recordSettings(fenced);
+          }
+        }
+        case DELETE_EXPIRED_VERSION, DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK ->
+            deleteObject(action);
+        default -> throw new IllegalStateException("not an action on a segment: " + action);
       }
     }
 
@@ -201,8 +273,9 @@ public final class GarbageCollector {
 
     /** An abort is its own fence: the upload cannot complete, so no pointer can ever name it. */
     private void abortUploads() {
-      for (PendingUpload upload : inventory.getUploads()) {
-        if (inventory.hasReachedAge(upload.initiated(), options.gracePeriod())) {
+      for (PendingUpload upload : retrier.call(() -> store.listUploads(""))) {
+        if ((ObjectKey.parse(upload.key()).isPresent() || SnapshotReference.isKey(upload.key()))
+            && inventory.hasReachedAge(upload.initiated(), options.gracePeriod())) {
           applyAction(
               new CollectorAction(Kind.ABORT_UPLOAD, upload.key()),
               () -> retrier.run(() -> store.abortUpload(upload.key(), upload.uploadId())));
@@ -240,14 +313,12 @@ public final class GarbageCollector {
     }
 
     /** Ignores a failed precondition: the next collection sees what the other writer did. */
-    private void putObject(CollectorAction action, byte[] content, WriteCondition condition) {
-      try {
-        applyAction(action, () -> retrier.run(() -> store.put(action.key(), content, condition)));
-      } catch (StoreException failure) {
-        if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
-          throw failure;
-        }
+    private boolean putObject(CollectorAction action, byte[] content, WriteCondition condition) {
+      boolean isApplied = isDryRun || store.tryPut(action.key(), content, condition, retrier);
+      if (isApplied) {
+        actions.add(action);
       }
+      return isApplied;
     }
 
     private void applyAction(CollectorAction action, Runnable write) {

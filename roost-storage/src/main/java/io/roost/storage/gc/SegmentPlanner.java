@@ -1,20 +1,22 @@
 package io.roost.storage.gc;
 
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.gc.Inventory.SegmentObjects;
+import io.roost.storage.gc.RetentionClock.MarkState;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.store.ObjectSummary;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** Decides what to do with one segment's objects. It makes no requests. */
+/** Decides what to do with one segment's objects. It writes nothing. */
 final class SegmentPlanner {
   /** Covers timestamps truncated to seconds and the 2 s in which readers may start new queries. */
   private static final Duration RETENTION_MARGIN = Duration.ofSeconds(5);
@@ -24,9 +26,10 @@ final class SegmentPlanner {
   private final long catalogVersion;
   private final Pointer pointer;
   private final CollectorOptions options;
+  private final NavigableMap<Long, MarkState> markStates = new TreeMap<>();
   private final Set<CollectorAction> actions = new LinkedHashSet<>();
 
-  /** The inventory, the catalog and the pointer must have been read in this order. */
+  /** The inventory, the catalog and the verified pointer must have been read in this order. */
   SegmentPlanner(
       Inventory inventory, long catalogVersion, Pointer pointer, CollectorOptions options) {
     this.inventory = inventory;
@@ -36,9 +39,7 @@ final class SegmentPlanner {
     this.options = options;
   }
 
-  Set<CollectorAction> planActions() {
-    checkPointerIsLatest();
-    listed.objects().forEach(this::planObject);
+  Set<CollectorAction> planActions(RetentionClock clock) {
     long oldestVersion =
         listed.objects().keySet().stream()
             .mapToLong(ObjectKey::version)
@@ -47,24 +48,21 @@ final class SegmentPlanner {
     for (ObjectSummary mark : listed.marks().headMap(oldestVersion, true).values()) {
       actions.add(new CollectorAction(Kind.DELETE_MARK, mark));
     }
+    Duration retention =
+        Collections.max(List.of(options.retention(), pointer.policy().retention()))
+            .plus(RETENTION_MARGIN);
+    listed
+        .marks()
+        .tailMap(oldestVersion, false)
+        .forEach((version, mark) -> {
+          MarkState state = clock.readState(mark, retention);
+          markStates.put(version, state);
+          if (state == MarkState.INVALID) {
+            actions.add(new CollectorAction(Kind.RESTART_RETENTION, mark.key()));
+          }
+        });
+    listed.objects().forEach(this::planObject);
     return actions;
-  }
-
-  /** A pointer that an operator deleted or restored would make live objects look abandoned. */
-  private void checkPointerIsLatest() {
-    boolean hasLaterObject =
-        listed.objects().keySet().stream()
-            .anyMatch(
-                key -> key.version() > pointer.getVersion() + 1 || key.epoch() > pointer.epoch());
-    if (hasLaterObject || catalogVersion > pointer.getVersion()) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          "the pointer is at version %d and epoch %d, behind the %s"
-              .formatted(
-                  pointer.getVersion(),
-                  pointer.epoch(),
-                  hasLaterObject ? "segment's objects" : "catalog"));
-    }
   }
 
   private void planObject(ObjectKey key, ObjectSummary object) {
@@ -91,16 +89,12 @@ final class SegmentPlanner {
   }
 
   private void planReplacedObject(ObjectKey key, ObjectSummary object) {
-    Duration retention =
-        Collections.max(List.of(options.retention(), pointer.policy().retention()))
-            .plus(RETENTION_MARGIN);
-    Collection<ObjectSummary> marks = listed.marks().tailMap(key.version(), false).values();
-    if (marks.isEmpty()) {
+    Collection<MarkState> states = markStates.tailMap(key.version(), false).values();
+    if (states.isEmpty()) {
       actions.add(
           new CollectorAction(
-              Kind.START_RETENTION, Inventory.getMarkKey(pointer.segment(), catalogVersion)));
-    } else if (marks.stream()
-        .anyMatch(mark -> inventory.hasReachedAge(mark.lastModified(), retention))) {
+              Kind.START_RETENTION, new RetentionMark(pointer.segment(), catalogVersion).getKey()));
+    } else if (states.contains(MarkState.EXPIRED)) {
       actions.add(new CollectorAction(Kind.DELETE_EXPIRED_VERSION, object));
     }
   }

@@ -16,14 +16,26 @@ public record CatalogEntry(
   /** Wins every merge: a late announcement of an old version must not hide an unknown newer one. */
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
-  /** Returns the entry of a segment whose pointer was corrupt during a rebuild. */
+  /** Returns the entry of a segment whose pointer was damaged during a rebuild. */
   public static CatalogEntry createUnknown(String segment) {
     return new CatalogEntry(segment, UNKNOWN_VERSION, null, 0);
+  }
+
+  /** Returns the entry of a segment that a complete catalog does not hold. */
+  public static CatalogEntry createAbsent(String segment) {
+    return new CatalogEntry(segment, 0, null, 0);
   }
 
   /** Returns whether only the segment's pointer tells its version, until the next rebuild. */
   public boolean isUnknown() {
     return version == UNKNOWN_VERSION;
+  }
+
+  /**
+   * Returns whether this entry was made from the pointer with {@code etag}; null is a missing one.
+   */
+  public boolean matchesEtag(@Nullable String etag) {
+    return etag != null && pointerEtagHash == hashEtag(etag);
   }
 
   /** Returns the 64-bit FNV-1a hash of {@code etag}. */

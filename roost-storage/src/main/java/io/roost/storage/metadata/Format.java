@@ -9,6 +9,8 @@ import java.nio.ByteOrder;
 enum Format {
   POINTER("RPTR"),
   HISTORY("RHIS"),
+  SETTINGS("RSET"),
+  MARK("RMRK"),
   HEAD("RHED"),
   GUARD("RGRD"),
   HINT("RHNT"),

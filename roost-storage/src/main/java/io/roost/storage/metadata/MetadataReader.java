@@ -3,16 +3,20 @@ package io.roost.storage.metadata;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,7 +43,27 @@ public final class MetadataReader {
     this.retrier = retrier;
   }
 
-  /** Reads a pointer. A segment without one yields version 0 and a null ETag. */
+  public static RoostException createNotFoundError(String segment) {
+    return new RoostException(
+        ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
+  }
+
+  /** Returns the result of {@code read}, or empty if it fails with {@code corrupt_data}. */
+  public static <T> Optional<T> ignoreCorruption(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Reads a pointer, which may be an old copy: only {@code PointerVerifier} detects that. A missing
+   * one yields version 0 and a null ETag.
+   */
   public StoredPointer readPointer(String segment) {
     return readObject(
             Pointer.getKey(segment),
@@ -52,8 +76,7 @@ public final class MetadataReader {
     SegmentNames.checkName(segment);
     StoredPointer stored = readPointer(segment);
     if (stored.pointer().getVersion() == 0) {
-      throw new RoostException(
-          ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
+      throw createNotFoundError(segment);
     }
     return stored;
   }
@@ -61,28 +84,66 @@ public final class MetadataReader {
   /** Returns the ETag of every pointer by segment name. */
   public NavigableMap<String, String> listPointerEtags() {
     NavigableMap<String, String> etags = new TreeMap<>();
-    forEachPointer(etags::put);
-    return etags;
-  }
-
-  /** Visits each pointer's segment name and ETag. Skips keys that Roost cannot have written. */
-  public void forEachPointer(BiConsumer<String, String> visitor) {
     store.forEachObject(
         Pointer.PREFIX,
         retrier,
-        object -> {
-          String segment = object.key().substring(Pointer.PREFIX.length());
-          if (SegmentNames.isValid(segment)) {
-            visitor.accept(segment, object.etag());
-          }
-        });
+        object ->
+            parseSegment(object.key()).ifPresent(segment -> etags.put(segment, object.etag())));
+    return etags;
+  }
+
+  /** Returns the names that have a pointer, a copy of its settings or an object. */
+  public NavigableSet<String> listSegmentNames(Runnable progressListener) {
+    NavigableSet<String> segments = new TreeSet<>();
+    for (String prefix : List.of(Pointer.PREFIX, PointerSettings.PREFIX, ObjectKey.PREFIX)) {
+      store.forEachObject(
+          prefix,
+          retrier,
+          object -> {
+            progressListener.run();
+            parseSegment(object.key()).ifPresent(segments::add);
+          });
+    }
+    return segments;
+  }
+
+  /** Returns the numbers of all of a segment's records in the history. */
+  public NavigableSet<Long> listArchivedVersions(String segment) {
+    String prefix = VersionRecord.getKeyPrefix(segment);
+    return new TreeSet<>(
+        listKeys(
+            prefix,
+            key ->
+                Optional.of(key.substring(prefix.length()))
+                    .filter(number -> number.matches("[1-9]\\d{0,17}"))
+                    .map(Long::valueOf)));
+  }
+
+  /** Lists the keys under {@code prefix} that {@code parser} accepts. */
+  public <T> List<T> listKeys(String prefix, Function<String, Optional<T>> parser) {
+    List<T> keys = new ArrayList<>();
+    store.forEachObject(prefix, retrier, object -> parser.apply(object.key()).ifPresent(keys::add));
+    return keys;
   }
 
   /**
    * Returns the record of {@code version}, from the short history or with one request. Its object
-   * may have been collected. Fails with {@code version_not_found} if {@code pointer} is older.
+   * may have been collected. Fails with {@code version_not_found} if {@code pointer} is older, and
+   * with {@code version_expired} if the record is {@linkplain VersionRecord#isLost lost}.
    */
   public VersionRecord readRecord(Pointer pointer, long version) {
+    VersionRecord record = readRecordOrLost(pointer, version);
+    if (record.isLost()) {
+      throw new RoostException(
+          ErrorCode.VERSION_EXPIRED,
+          "the record of %s@%d was lost with a damaged pointer"
+              .formatted(pointer.segment(), version));
+    }
+    return record;
+  }
+
+  /** Like {@link #readRecord}, but returns a lost record. */
+  public VersionRecord readRecordOrLost(Pointer pointer, long version) {
     if (version < 1 || version > pointer.getVersion()) {
       throw new RoostException(
           ErrorCode.VERSION_NOT_FOUND,
@@ -94,6 +155,17 @@ public final class MetadataReader {
         .findRecord(version)
         .or(() -> readArchivedRecord(key))
         .orElseThrow(() -> new RoostException(ErrorCode.CORRUPT_DATA, key + " is missing"));
+  }
+
+  /** Reads the record of {@code version} from the history, whatever the pointer holds. */
+  public Optional<VersionRecord> findArchivedRecord(String segment, long version) {
+    return readArchivedRecord(VersionRecord.getKey(segment, version));
+  }
+
+  public Optional<PointerSettings> findSettings(String segment) {
+    return readObject(
+        PointerSettings.getKey(segment),
+        object -> PointerSettings.decode(segment, object.content()));
   }
 
   /** Returns the version that {@code loadId} had won when {@code pointer} was read, if any. */
@@ -152,7 +224,16 @@ public final class MetadataReader {
     return readObject(key, object -> VersionRecord.decode(key, object.content()));
   }
 
-  private <T> Optional<T> readObject(String key, Function<StoredObject, T> decoder) {
+  /** Reads an object that {@code decoder} verifies. Returns empty if it does not exist. */
+  public <T> Optional<T> readObject(String key, Function<StoredObject, T> decoder) {
     return readVerified(() -> store.get(key).map(decoder));
+  }
+
+  /** Returns empty for a key that Roost cannot have written. */
+  private static Optional<String> parseSegment(String key) {
+    return (key.startsWith(ObjectKey.PREFIX)
+            ? ObjectKey.parse(key).map(ObjectKey::segment)
+            : Optional.of(key.substring(key.indexOf('/') + 1)))
+        .filter(SegmentNames::isValid);
   }
 }

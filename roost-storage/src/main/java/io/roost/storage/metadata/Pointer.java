@@ -64,6 +64,10 @@ public record Pointer(
     return new Pointer(segment, revision + 1, epoch, policy, next);
   }
 
+  public Pointer withNextRevision() {
+    return withPolicy(policy);
+  }
+
   public Pointer withNextEpoch() {
     return new Pointer(segment, revision + 1, epoch + 1, policy, history);
   }
@@ -74,10 +78,7 @@ public record Pointer(
 
   public byte[] encode() {
     RecordEncoder encoder = new RecordEncoder(Format.POINTER);
-    encoder.writeString(segment);
-    encoder.writeVarint(revision);
-    encoder.writeVarint(epoch);
-    policy.write(encoder);
+    PointerSettings.of(this).write(encoder);
     encoder.writeVarint(history.size());
     history.forEach(record -> record.write(encoder));
     return encoder.finish();
@@ -90,14 +91,11 @@ public record Pointer(
   }
 
   private static Pointer read(RecordDecoder decoder, String segment) {
-    RecordDecoder.checkField("segment", decoder.readString(), segment);
-    long revision = decoder.readVarint();
-    long epoch = decoder.readVarint();
-    SegmentPolicy policy = SegmentPolicy.read(decoder);
+    PointerSettings settings = PointerSettings.read(decoder, segment);
     List<VersionRecord> history = new ArrayList<>();
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       history.add(VersionRecord.read(decoder, segment));
     }
-    return new Pointer(segment, revision, epoch, policy, history);
+    return new Pointer(segment, settings.revision(), settings.epoch(), settings.policy(), history);
   }
 }

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param etag the stored object's ETag, or null if the segment has no pointer yet
  */
 public record StoredPointer(Pointer pointer, @Nullable String etag) {
+  public boolean isMissing() {
+    return etag == null;
+  }
+
   /** Returns the condition under which a write replaces exactly this state. */
   public WriteCondition getWriteCondition() {
     return etag == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(etag);

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The permanent record of one version. It outlives the version's object.
  *
  * @param data the version's object, or null for a tombstone
+ * @param loadId empty if the original record was lost with its pointer
  * @param publishedAt the publisher's wall clock, for audits only
  * @param source a description of where the ids came from
  * @param notes free-form annotations, and the guards that the load overrode
@@ -29,12 +31,55 @@ public record VersionRecord(
     String source,
     Map<String, String> notes) {
   private static final String PREFIX = "history/";
+  private static final String RECOVERED_SOURCE = "catalog";
+  private static final String SKIPPED_SOURCE = "skipped";
 
   public VersionRecord {
     if (version < 1) {
       throw new IllegalArgumentException("version must be at least 1: " + version);
     }
     notes = Collections.unmodifiableMap(new TreeMap<>(notes));
+  }
+
+  /** Reconstructs the record of a version that only the catalog knows. */
+  public static VersionRecord createRecovered(CatalogEntry entry) {
+    return createReconstructed(entry.segment(), entry.version(), entry.data(), RECOVERED_SOURCE);
+  }
+
+  /** Returns the record of a version that may have been acknowledged, with unknown content. */
+  public static VersionRecord createLost(String segment, long version) {
+    return createReconstructed(segment, version, null, "unknown");
+  }
+
+  /** Returns a {@linkplain #isLost lost} record for a number that was never acknowledged. */
+  public static VersionRecord createSkipped(String segment, long version) {
+    return createReconstructed(segment, version, null, SKIPPED_SOURCE);
+  }
+
+  private static VersionRecord createReconstructed(
+      String segment, long version, @Nullable SegmentVersion data, String source) {
+    return new VersionRecord(segment, version, data, "", Instant.EPOCH, source, Map.of());
+  }
+
+  /** Returns whether the version's load id, time, source and notes are unknown. */
+  public boolean isReconstructed() {
+    return loadId.isEmpty();
+  }
+
+  /** Returns whether the version's content is unknown too. The record only reserves its number. */
+  public boolean isLost() {
+    return isReconstructed() && !source.equals(RECOVERED_SOURCE);
+  }
+
+  public boolean isSkipped() {
+    return isReconstructed() && source.equals(SKIPPED_SOURCE);
+  }
+
+  /** Returns whether {@code other}, a record with the same number, describes the same version. */
+  public boolean matchesVersion(VersionRecord other) {
+    return isLost() == other.isLost()
+        && Objects.equals(data, other.data)
+        && (loadId.equals(other.loadId) || isReconstructed() || other.isReconstructed());
   }
 
   public boolean isDeleted() {
@@ -46,9 +91,16 @@ public record VersionRecord(
     return data == null ? 0 : data.object().cardinality();
   }
 
-  /** Returns the key that holds a record once it has left the pointer's short history. */
+  public String getKey() {
+    return getKey(segment, version);
+  }
+
   public static String getKey(String segment, long version) {
-    return PREFIX + segment + "/versions/" + version;
+    return getKeyPrefix(segment) + version;
+  }
+
+  static String getKeyPrefix(String segment) {
+    return PREFIX + segment + "/versions/";
   }
 
   /** Returns the key of the record's second copy, which makes a load id look-up one request. */

@@ -3,31 +3,27 @@ package io.roost.storage.publish;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.ObjectDescriptor;
-import io.roost.bitmap.ObjectEncoder;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectUploader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
+import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.StoreRetrier;
-import io.roost.storage.store.UploadStream;
 import io.roost.storage.store.WriteCondition;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -37,30 +33,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The publish protocol for one load: upload, compare-and-swap (CAS) the pointer, announce.
+ * The publish protocol for one load: upload, compare-and-swap (CAS) the pointer, record the version
+ * in the history, announce.
  *
  * <p>Invariant: every CAS replaces a pointer at the base version, and names an object that was
  * uploaded under that pointer's epoch and passed that pointer's policy. A failed CAS proves
  * nothing: it may have been applied, or be applied later, and a 412 may come from this load's own
  * earlier attempt. Only the history's record of version base + 1 decides between won and conflict.
  * Until it does, every failure after a CAS is an unknown outcome. Nothing is ever deleted here.
+ *
+ * <p>A CAS also succeeds on a restored copy of the pointer that this load read. The record that
+ * follows it then fails, because the number has one, so that version is never announced.
  */
 final class PointerTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(PointerTransaction.class);
   private static final int MAX_UPLOAD_COUNT = 4;
 
-  private final ObjectStore store;
+  private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final StoreRetrier retrier;
   private final MetadataReader metadata;
   private final Announcer announcer;
+  private final EvidenceWriter evidence;
+  private final Supplier<VerifiedPointer> pointerReader;
   private final String segment;
   private final String loadId;
   private final String source;
   private final long baseVersion;
   private final @Nullable SegmentVersion baseData;
 
-  private StoredPointer observed;
+  private VerifiedPointer observed;
   private @Nullable SegmentVersion upload;
   private int uploadCount;
   private boolean hasUnresolvedWrite;
@@ -71,19 +73,21 @@ final class PointerTransaction {
 
   /** Reads the pointer and fixes the base version. */
   PointerTransaction(
-      ObjectStore store,
+      ConditionCheckingStore store,
       StorageEnvironment environment,
       Announcer announcer,
-      String segment,
+      Supplier<VerifiedPointer> pointerReader,
       LoadOptions options) {
     this.store = store;
     this.environment = environment;
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
     this.announcer = announcer;
-    this.segment = segment;
+    this.evidence = new EvidenceWriter(store, environment);
+    this.pointerReader = pointerReader;
     this.source = options.source();
-    this.observed = metadata.readPointer(segment);
+    this.observed = pointerReader.get();
+    this.segment = getPointer().segment();
     if (options.loadId() == null) {
       loadId =
           new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
@@ -92,7 +96,8 @@ final class PointerTransaction {
       committed = metadata.findLoad(getPointer(), loadId).orElse(null);
     }
     baseVersion = committed == null ? resolveBase(options.baseVersion()) : committed.version() - 1;
-    baseData = baseVersion == 0 ? null : metadata.readRecord(getPointer(), baseVersion).data();
+    baseData =
+        baseVersion == 0 ? null : metadata.readRecordOrLost(getPointer(), baseVersion).data();
   }
 
   String getLoadId() {
@@ -109,7 +114,7 @@ final class PointerTransaction {
 
   /** Returns the latest pointer that this load has read or written. */
   Pointer getPointer() {
-    return observed.pointer();
+    return observed.getPointer();
   }
 
   /**
@@ -142,7 +147,7 @@ final class PointerTransaction {
     VersionRecord record;
     try {
       record = commit.get();
-      announcer.announceEntry(observed.toCatalogEntry());
+      announcePointer();
     } catch (RuntimeException failure) {
       throw hasUnresolvedWrite || committed != null
           ? new OutcomeUnknownException(segment, baseVersion, loadId, failure)
@@ -159,11 +164,11 @@ final class PointerTransaction {
 
   /** Reads the pointer again, and throws {@code conflict} if another load has replaced the base. */
   void refreshPointer() {
-    StoredPointer latest = metadata.readPointer(segment);
-    boolean isChanged = !latest.equals(observed);
+    VerifiedPointer latest = pointerReader.get();
+    boolean isChanged = !latest.stored().equals(observed.stored());
     observed = latest;
     if (getPointer().getVersion() > baseVersion) {
-      VersionRecord successor = metadata.readRecord(getPointer(), baseVersion + 1);
+      VersionRecord successor = metadata.readRecordOrLost(getPointer(), baseVersion + 1);
       // Another run of this load id may have started later and won on a newer base.
       committed =
           successor.loadId().equals(loadId)
@@ -195,7 +200,7 @@ final class PointerTransaction {
           "base is %d, but segment %s is only at version %d"
               .formatted(requested, segment, current));
     }
-    throw reportConflict(requested, metadata.readRecord(getPointer(), requested + 1));
+    throw reportConflict(requested, metadata.readRecordOrLost(getPointer(), requested + 1));
   }
 
   private VersionRecord commitVersion(
@@ -206,8 +211,13 @@ final class PointerTransaction {
       if (!getPointer().policy().equals(checkedPolicy)) {
         checkedPolicy = getPointer().policy();
         guard.run();
-        archiveHistory();
+        environment.runInParallel(store::checkConditions, this::archiveHistory);
       }
+      if (observed.stored().isMissing()) {
+        createPointer();
+        continue;
+      }
+      observed = evidence.recordPointer(observed);
       if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
         uploadObject(ids);
         backoff = null;
@@ -223,25 +233,64 @@ final class PointerTransaction {
         backoff = backoff == null ? new Backoff(environment) : backoff;
         backoff.sleepOrThrow(failure);
         refreshPointer();
+        continue;
       } catch (RuntimeException failure) {
         hasUnresolvedWrite = true;
         throw failure;
       }
+      evidence.recordCurrentVersion(getPointer());
     }
     return committed;
   }
 
-  /** Concurrent loads write identical bytes to these keys, so the writes need no condition. */
+  /** Creates a version 0 pointer before the first upload, so that no object lacks a pointer. */
+  private void createPointer() {
+    Pointer initial = getPointer();
+    try {
+      environment.runInParallel(
+          () -> evidence.recordSettings(initial),
+          () ->
+              observed =
+                  new VerifiedPointer(
+                      retrier.call(() -> writePointer(initial.withNextRevision())), true, true));
+    } catch (StoreException failure) {
+      if (failure.getKind() != Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      refreshPointer();
+    }
+  }
+
+  private StoredPointer writePointer(Pointer next) {
+    return new StoredPointer(
+        next,
+        store.put(Pointer.getKey(segment), next.encode(), observed.stored().getWriteCondition()));
+  }
+
+  private void announcePointer() {
+    observed = evidence.recordPointer(observed);
+    environment.runInParallel(
+        () -> announcer.announceEntry(observed.stored().toCatalogEntry()), this::checkSettings);
+  }
+
+  /**
+   * Fails if the CAS replaced a restored copy from before a fence or a policy change. A collector
+   * deletes a fenced upload only if its version has no record after the fence was copied.
+   */
+  private void checkSettings() {
+    if (metadata
+        .findSettings(segment)
+        .filter(settings -> !settings.precedesPointer(getPointer()))
+        .isPresent()) {
+      var _ = pointerReader.get();
+    }
+  }
+
+  /** Indexes the record that the CAS drops by load id. Concurrent loads write identical bytes. */
   private void archiveHistory() {
     for (VersionRecord record : getPointer().getRecordsToArchive()) {
-      List<String> keys =
-          List.of(
-              VersionRecord.getKey(segment, record.version()),
-              VersionRecord.getLoadKey(segment, record.loadId()));
-      environment.forEachInParallel(
-          keys,
-          keys.size(),
-          key -> retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE)));
+      String key = VersionRecord.getLoadKey(segment, record.loadId());
+      retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE));
     }
   }
 
@@ -252,13 +301,11 @@ final class PointerTransaction {
           ErrorCode.STORE_UNAVAILABLE,
           MAX_UPLOAD_COUNT + " uploads of " + segment + " were fenced by garbage collection");
     }
-    long epoch = getPointer().epoch();
-    long nonce = environment.random().nextLong();
-    String key = new ObjectKey(segment, baseVersion + 1, epoch, nonce).format();
-    try (UploadStream output = new UploadStream(store, key, retrier)) {
-      ObjectDescriptor descriptor = encodeObject(ids, output);
-      output.complete();
-      upload = new SegmentVersion(segment, baseVersion + 1, epoch, nonce, descriptor);
+    ObjectKey key =
+        new ObjectKey(
+            segment, baseVersion + 1, getPointer().epoch(), environment.random().nextLong());
+    try {
+      upload = ObjectUploader.uploadObject(store, retrier, key, ids);
     } catch (StoreException failure) {
       if (failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
@@ -271,10 +318,7 @@ final class PointerTransaction {
     Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
     VersionRecord record =
         new VersionRecord(segment, baseVersion + 1, upload, loadId, now, source, notes);
-    Pointer next = getPointer().withVersion(record);
-    observed =
-        new StoredPointer(
-            next, store.put(Pointer.getKey(segment), next.encode(), observed.getWriteCondition()));
+    observed = new VerifiedPointer(writePointer(getPointer().withVersion(record)), true, true);
     committed = record;
   }
 
@@ -283,30 +327,25 @@ final class PointerTransaction {
       return data == null && ids == null;
     }
     return data.object()
-        .equals(
-            upload == null ? encodeObject(ids, OutputStream.nullOutputStream()) : upload.object());
+        .equals(upload == null ? ObjectUploader.computeDescriptor(ids) : upload.object());
   }
 
   /** Announces the winning version, in case its publisher crashed, and returns the error. */
   private RoostException reportConflict(long base, VersionRecord successor) {
     hasUnresolvedWrite = false;
     try {
-      announcer.announceEntry(observed.toCatalogEntry());
+      announcePointer();
     } catch (RoostException failure) {
       LOGGER.warn(
           "Left the announcement of {} to the collector: {}", segment, failure.getMessage());
     }
     return new RoostException(
         ErrorCode.CONFLICT,
-        "base version %d of %s was replaced by load %s; the segment is now at version %d"
-            .formatted(base, segment, successor.loadId(), getPointer().getVersion()));
-  }
-
-  private static ObjectDescriptor encodeObject(IdSet ids, OutputStream output) {
-    try {
-      return ObjectEncoder.encode(ids, output);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+        "base version %d of %s was replaced by %s; the segment is now at version %d"
+            .formatted(
+                base,
+                segment,
+                successor.isReconstructed() ? "a repair" : "load " + successor.loadId(),
+                getPointer().getVersion()));
   }
 }

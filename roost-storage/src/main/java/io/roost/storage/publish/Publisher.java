@@ -5,16 +5,21 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.Backoff;
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
+import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerVerifier;
+import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,22 +32,26 @@ import java.util.function.UnaryOperator;
  * {@code store_unavailable}, this call has published nothing and never will.
  */
 public final class Publisher implements AutoCloseable {
-  private final ObjectStore store;
+  private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final ObjectLoader loader;
   private final Announcer announcer;
+  private final PointerVerifier verifier;
+  private final CatalogView catalog;
 
   public Publisher(ObjectStore store) {
     this(store, StorageEnvironment.SYSTEM);
   }
 
   public Publisher(ObjectStore store, StorageEnvironment environment) {
-    this.store = store;
+    this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.loader = new ObjectLoader(store, environment);
-    this.announcer = new Announcer(store, environment);
+    this.announcer = new Announcer(this.store, environment);
+    this.verifier = new PointerVerifier(metadata, environment.executor());
+    this.catalog = new CatalogView(metadata);
   }
 
   /**
@@ -52,7 +61,9 @@ public final class Publisher implements AutoCloseable {
   public Load beginLoad(String segment, LoadOptions options) {
     SegmentNames.checkName(segment);
     return new Load(
-        new PointerTransaction(store, environment, announcer, segment, options), loader, options);
+        new PointerTransaction(store, environment, announcer, () -> readPointer(segment), options),
+        loader,
+        options);
   }
 
   /** Replaces the current version of {@code segment}, if any, with {@code ids}. */
@@ -94,19 +105,34 @@ public final class Publisher implements AutoCloseable {
    * @param change an idempotent function of the current policy
    */
   public SegmentPolicy updatePolicy(String segment, UnaryOperator<SegmentPolicy> change) {
-    return Backoff.retryConditionalWrite(
-        environment,
-        () -> {
-          StoredPointer stored = metadata.readExistingPointer(segment);
-          SegmentPolicy policy = change.apply(stored.pointer().policy());
-          if (!policy.equals(stored.pointer().policy())) {
-            store.put(
-                Pointer.getKey(segment),
-                stored.pointer().withPolicy(policy).encode(),
-                stored.getWriteCondition());
-          }
-          return policy;
-        });
+    SegmentNames.checkName(segment);
+    AtomicBoolean hasSentWrite = new AtomicBoolean();
+    Pointer updated =
+        Backoff.retryConditionalWrite(
+            environment,
+            () -> {
+              StoredPointer stored = readPointer(segment).stored();
+              Pointer current = stored.pointer();
+              if (current.getVersion() == 0) {
+                throw MetadataReader.createNotFoundError(segment);
+              }
+              Pointer next = current.withPolicy(change.apply(current.policy()));
+              if (next.policy().equals(current.policy())) {
+                return current;
+              }
+              hasSentWrite.set(true);
+              store.put(Pointer.getKey(segment), next.encode(), stored.getWriteCondition());
+              return next;
+            });
+    if (hasSentWrite.get()) {
+      new EvidenceWriter(store, environment).recordSettings(updated);
+    }
+    return updated.policy();
+  }
+
+  private VerifiedPointer readPointer(String segment) {
+    return verifier.readPointer(
+        segment, () -> catalog.readEntry(segment), PointerVerifier.Scope.SETTINGS);
   }
 
   /** Waits for background catalog maintenance. The store stays open. */

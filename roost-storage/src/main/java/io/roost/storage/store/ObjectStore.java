@@ -48,6 +48,23 @@ public interface ObjectStore extends AutoCloseable {
    */
   String put(String key, byte[] content, WriteCondition condition);
 
+  /**
+   * Writes an object with retries. Returns false if its last attempt did not meet {@code
+   * condition}.
+   */
+  default boolean tryPut(
+      String key, byte[] content, WriteCondition condition, StoreRetrier retrier) {
+    try {
+      retrier.run(() -> put(key, content, condition));
+      return true;
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
   /** Deletes an object. A missing key is not an error. */
   void delete(String key);
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.SegmentNames;
-import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.CatalogEntry;
@@ -83,12 +82,8 @@ class CatalogTest extends StorageFixture {
                 SnapshotReference.PREFIX,
                 () -> {
                   assertThat(follower.advance(readHead(), _ -> {})).isFalse();
-                  List<Runnable> neverRun = new ArrayList<>();
-                  new Publisher(
-                          store,
-                          new StorageEnvironment(
-                              time, environment.random(), neverRun::add, Duration.ZERO))
-                      .publishSegment("vip", IdSet.of(2));
+                  publisher.publishSegment("vip", IdSet.of(2));
+                  assertThat(readHead().isRebuilding()).isTrue();
                 }),
             environment)
         .rebuildCatalog();

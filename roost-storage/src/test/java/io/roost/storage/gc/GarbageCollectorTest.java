@@ -18,6 +18,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +60,58 @@ class GarbageCollectorTest extends StorageFixture {
   }
 
   @Test
+  void jumpOfTheStoreClockDoesNotShortenRetention() {
+    startRetention();
+    storeClockOffset = Duration.ofDays(30);
+
+    assertDeletionAfterRetention();
+  }
+
+  @Test
+  void jumpOfTheCollectorClockDoesNotShortenRetention() {
+    startRetention();
+    moveCollectorClock(Duration.ofDays(30));
+
+    assertDeletionAfterRetention();
+  }
+
+  @Test
+  void emptyMarkOfAnEarlierReleaseIsWrittenAgain() {
+    startRetention();
+    store.put("gc/vip/replaced-by-2", new byte[0], WriteCondition.NONE);
+    time.sleep(Duration.ofDays(1));
+
+    assertDeletionAfterRetention();
+  }
+
+  @Test
+  void markFromAClockThatWasAYearAheadIsWrittenAgain() {
+    startRetention();
+    moveCollectorClock(Duration.ofDays(-365));
+    time.sleep(Duration.ofHours(1));
+
+    assertDeletionAfterRetention();
+  }
+
+  @Test
+  void deniedUploadListingStopsNoOtherStep() {
+    startRetention();
+    time.sleep(Duration.ofHours(1));
+    ObjectStore denying =
+        interceptAll(
+            Operation.LIST_UPLOADS,
+            "",
+            _ -> {
+              throw new StoreException(StoreException.Kind.REJECTED, "403 AccessDenied");
+            });
+
+    CollectionReport report = createCollector(denying).collectGarbage();
+
+    assertThat(report.problems()).containsExactly("multipart uploads: 403 AccessDenied");
+    assertThat(store.get(first.getObjectKey())).isEmpty();
+  }
+
+  @Test
   void policyExtendsRetention() {
     publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
     publisher.publishSegment("vip", IdSet.of(2));
@@ -96,7 +149,7 @@ class GarbageCollectorTest extends StorageFixture {
     store.delete(Pointer.getKey("vip"));
     CollectionReport report = collector.collectGarbage();
 
-    assertThat(report.problems()).singleElement().asString().contains("behind the catalog");
+    assertThat(report.problems()).singleElement().asString().contains("it is missing");
     assertThat(report.actions()).isEmpty();
     assertThat(listKeys(ObjectKey.PREFIX)).containsExactly(first.getObjectKey());
   }
@@ -146,5 +199,25 @@ class GarbageCollectorTest extends StorageFixture {
     CollectionReport report = collector.collectGarbage();
     assertThat(report.problems()).isEmpty();
     assertThat(report.actions()).extracting(CollectorAction::kind).containsExactly(expected);
+  }
+
+  private void startRetention() {
+    publisher.publishSegment("vip", IdSet.of(2));
+    assertActions(Kind.START_RETENTION);
+  }
+
+  private void moveCollectorClock(Duration jump) {
+    time.sleep(jump);
+    storeClockOffset = jump.negated();
+  }
+
+  private void assertDeletionAfterRetention() {
+    for (int minute = 0; minute <= 16; minute++) {
+      assertThat(collector.collectGarbage().problems()).isEmpty();
+      assertThat(store.get(first.getObjectKey()).isPresent())
+          .as("minute %d", minute)
+          .isEqualTo(minute < 16);
+      time.sleep(Duration.ofMinutes(1));
+    }
   }
 }

@@ -15,6 +15,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ class PublisherTest extends StorageFixture {
 
   @Test
   void winnerWithALostResponseFindsItsVersionBeyondTheShortHistory() {
+    createEmptyPointer();
     ObjectStore lossy =
         interceptOnce(
             PUT,
@@ -81,6 +83,7 @@ class PublisherTest extends StorageFixture {
 
   @Test
   void swapThatLandsAfterThePointerWasReadBackWins() {
+    createEmptyPointer();
     List<Supplier<?>> swaps = new ArrayList<>();
     ObjectStore delaying =
         interceptAll(
@@ -103,6 +106,7 @@ class PublisherTest extends StorageFixture {
 
   @Test
   void unknownOutcomeGivesTheArgumentsThatResolveIt() {
+    createEmptyPointer();
     List<Supplier<?>> swaps = new ArrayList<>();
     ObjectStore silent =
         interceptAll(
@@ -142,7 +146,8 @@ class PublisherTest extends StorageFixture {
         new Publisher(interceptAll(PUT, ObjectKey.PREFIX, _ -> throwTimeout()), environment);
 
     assertFails(ErrorCode.STORE_UNAVAILABLE, () -> failing.publishSegment("vip", IdSet.of(1)));
-    assertThat(listKeys("")).isEmpty();
+    assertThat(metadata.readPointer("vip").pointer().getVersion()).isZero();
+    assertThat(listKeys(ObjectKey.PREFIX)).isEmpty();
   }
 
   @Test
@@ -159,6 +164,7 @@ class PublisherTest extends StorageFixture {
 
   @Test
   void publisherStalledPastTheGracePeriodUploadsAgain() {
+    createEmptyPointer();
     ObjectStore stalling =
         stallFirstPut(
             Pointer.PREFIX,
@@ -221,5 +227,13 @@ class PublisherTest extends StorageFixture {
 
     assertThat(publisher.rollBackSegment("rolled", 1, options)).isEqualTo(original);
     assertFails(ErrorCode.INVALID_ARGUMENT, () -> publisher.rollBackSegment("rolled", 2, options));
+  }
+
+  /** Makes the commit the first write of the pointer that a test intercepts. */
+  private void createEmptyPointer() {
+    store.put(
+        Pointer.getKey("vip"),
+        Pointer.createInitial("vip").withNextRevision().encode(),
+        WriteCondition.IF_ABSENT);
   }
 }

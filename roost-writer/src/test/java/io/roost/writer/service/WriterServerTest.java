@@ -25,6 +25,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,7 +45,7 @@ class WriterServerTest {
   private static final String CHUNKED = "Transfer-Encoding: chunked\r\n";
 
   private final ObjectStore backend = new InMemoryObjectStore();
-  private volatile String failingKeyPrefix = "none";
+  private volatile Predicate<String> isFailingKey = _ -> false;
   @AutoClose private WriterServer server = startServer(null);
 
   @Test
@@ -177,7 +178,7 @@ class WriterServerTest {
 
   @Test
   void anUnknownOutcomeGivesTheRetryParameters() throws IOException {
-    failingKeyPrefix = "catalog/";
+    isFailingKey = key -> key.startsWith("catalog/") && readVersion() == 1;
     JsonNode error = parseBody(putSegment("a", "1"));
     assertThat(error.path("code").asString()).isEqualTo("outcome_unknown");
     assertThat(
@@ -186,7 +187,7 @@ class WriterServerTest {
                 .propertyNames())
         .containsAll(error.propertyNames());
 
-    failingKeyPrefix = "none";
+    isFailingKey = _ -> false;
     assertThat(
             putSegment(
                 "a?base=" + error.path("base") + "&load_id=" + error.path("load_id").asString(),
@@ -198,13 +199,13 @@ class WriterServerTest {
   void anOutageFailsReadinessAndTheCollectorRepairsTheCatalog() throws Exception {
     putSegment("a", "1");
     waitUntilContains("/readyz", " 200 ");
-    failingKeyPrefix = "";
+    isFailingKey = _ -> true;
     waitUntilContains("/readyz", " 503 ");
     waitUntilContains("/metrics", "\nroost_writer_collection_failures_total [1-9]");
     assertThat(getPath("/healthz")).startsWith("HTTP/1.1 200");
 
     backend.delete(CatalogHead.KEY);
-    failingKeyPrefix = "none";
+    isFailingKey = _ -> false;
     while (backend.get(CatalogHead.KEY).isEmpty()) {
       Thread.sleep(20);
     }
@@ -267,7 +268,7 @@ class WriterServerTest {
           @Override
           protected <T> T intercept(
               InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
-            if (key.startsWith(failingKeyPrefix)) {
+            if (isFailingKey.test(key)) {
               throw new StoreException(StoreException.Kind.REJECTED, "injected failure");
             }
             return request.get();

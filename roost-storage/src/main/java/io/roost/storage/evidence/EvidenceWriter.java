@@ -1,0 +1,117 @@
+package io.roost.storage.evidence;
+
+import io.roost.storage.Backoff;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.WriteCondition;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Copies committed state out of pointers. Blocking and thread-safe; every method is idempotent.
+ *
+ * <p>Invariant: the first record of a version number decides which object it names, even against
+ * the pointer. A pointer's current version is recorded last, so its record implies the others.
+ */
+public final class EvidenceWriter {
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final StoreRetrier retrier;
+  private final MetadataReader metadata;
+
+  public EvidenceWriter(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(store, retrier);
+  }
+
+  /** Writes the evidence that a crashed publisher or an earlier release did not. */
+  public VerifiedPointer recordPointer(VerifiedPointer verified) {
+    Pointer pointer = verified.getPointer();
+    if (!verified.areSettingsRecorded()) {
+      recordSettings(pointer);
+    }
+    if (!verified.areVersionsRecorded()) {
+      List<VersionRecord> earlier = pointer.history().subList(0, pointer.history().size() - 1);
+      environment.forEachInParallel(
+          earlier, earlier.size(), record -> recordVersion(pointer, record));
+      recordCurrentVersion(pointer);
+    }
+    return new VerifiedPointer(verified.stored(), true, true);
+  }
+
+  /** Records the version of a committed {@code pointer} whose earlier versions are recorded. */
+  public void recordCurrentVersion(Pointer pointer) {
+    recordVersion(pointer, pointer.history().getLast());
+  }
+
+  /** Copies the epoch and policy of a committed {@code pointer}, unless a later copy exists. */
+  public void recordSettings(Pointer pointer) {
+    String segment = pointer.segment();
+    String key = PointerSettings.getKey(segment);
+    byte[] content = PointerSettings.of(pointer).encode();
+    if (store.tryPut(key, content, WriteCondition.IF_ABSENT, retrier) || pointer.revision() == 0) {
+      return;
+    }
+    var _ =
+        Backoff.retryConditionalWrite(
+            environment,
+            () ->
+                metadata
+                    .readObject(
+                        key,
+                        object ->
+                            Map.entry(
+                                object.etag(), PointerSettings.decode(segment, object.content())))
+                    .filter(stored -> stored.getValue().revision() < pointer.revision())
+                    .map(stored ->
+                        store.put(key, content, WriteCondition.ifMatch(stored.getKey()))));
+  }
+
+  /**
+   * Saves the catalog's {@code entry} for a damaged pointer, since it may be the only evidence of a
+   * version that an earlier release published, and a rebuild discards it.
+   */
+  public void recordCatalogEntry(CatalogEntry entry) {
+    if (entry.isUnknown() || entry.version() == 0) {
+      return;
+    }
+    recordSettings(Pointer.createInitial(entry.segment()));
+    createRecord(VersionRecord.createRecovered(entry));
+    // Every release records the versions before the short history.
+    long firstVersion = Math.max(1, entry.version() - Pointer.MAX_HISTORY_LENGTH + 1);
+    for (long version = entry.version() - 1; version >= firstVersion; version--) {
+      createRecord(VersionRecord.createLost(entry.segment(), version));
+    }
+  }
+
+  /** Returns false if the version has a record, which may come from a lost response. */
+  private boolean createRecord(VersionRecord record) {
+    return store.tryPut(record.getKey(), record.encode(), WriteCondition.IF_ABSENT, retrier);
+  }
+
+  private void recordVersion(Pointer pointer, VersionRecord record) {
+    Optional<VersionRecord> existing = Optional.empty();
+    while (existing.isEmpty()) {
+      if (createRecord(record)) {
+        return;
+      }
+      existing = metadata.findArchivedRecord(record.segment(), record.version());
+    }
+    Optional<String> contradiction = PointerVerifier.compareRecord(pointer, existing.get());
+    if (contradiction.isPresent()) {
+      throw new PointerDamageException(record.segment(), contradiction.get());
+    }
+    if (existing.get().isReconstructed() && !record.isReconstructed()) {
+      retrier.run(() -> store.put(record.getKey(), record.encode(), WriteCondition.NONE));
+    }
+  }
+}

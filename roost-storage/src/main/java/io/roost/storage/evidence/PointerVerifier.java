@@ -1,0 +1,201 @@
+package io.roost.storage.evidence;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.roost.storage.ObjectKey;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Reads pointers, and fails with a {@link PointerDamageException} for one that was deleted or
+ * replaced by an old copy. Blocking and thread-safe; it writes nothing.
+ *
+ * <p>Invariant: {@link EvidenceWriter} records versions without gaps and before they are
+ * acknowledged, so a pointer at version V is behind if the record of V + 1 exists. Earlier releases
+ * did not, and for their versions the catalog and the keys of objects and marks are the evidence.
+ *
+ * <p>A concurrent publish also puts evidence ahead of a pointer that was read earlier. Damage is
+ * therefore reported only if a second read, sent after all evidence arrived, returns the same
+ * pointer. No write repeats a pointer's content, so it was current throughout.
+ */
+public final class PointerVerifier {
+  /** How much evidence is read. Each scope includes the previous one. */
+  public enum Scope {
+    /** The records of the current and the next version; without the former, a listing too. */
+    VERSION,
+    /** Also the copy of the epoch and the policy, on which every write depends. */
+    SETTINGS,
+    /** Also the records of the whole short history, and always a listing. */
+    ALL
+  }
+
+  private record Evidence(
+      List<VersionRecord> records,
+      Optional<PointerSettings> settings,
+      SegmentListing listing,
+      CatalogEntry announced) {}
+
+  private final MetadataReader metadata;
+  private final Executor executor;
+
+  /** Creates a verifier that sends parallel requests on {@code executor}. */
+  public PointerVerifier(MetadataReader metadata, Executor executor) {
+    this.metadata = metadata;
+    this.executor = executor;
+  }
+
+  /** Reads a pointer whose version may be served without a catalog. */
+  public StoredPointer readServablePointer(String segment) {
+    return verifyServablePointer(metadata.readPointer(segment));
+  }
+
+  /** Like {@link #readServablePointer}, after its first read. It may return a later pointer. */
+  public StoredPointer verifyServablePointer(StoredPointer stored) {
+    CatalogEntry unknown = CatalogEntry.createUnknown(stored.pointer().segment());
+    return verifyPointer(stored, completedFuture(unknown), Scope.VERSION).stored();
+  }
+
+  /**
+   * Reads and verifies a pointer. A segment that never had one yields version 0 and a null ETag.
+   *
+   * @param catalog supplies the segment's entry: version 0 if a complete catalog has none, and an
+   *     unknown one if there is no complete catalog. It runs in parallel with the other reads.
+   */
+  public VerifiedPointer readPointer(String segment, Supplier<CatalogEntry> catalog, Scope scope) {
+    CompletableFuture<CatalogEntry> announced = supplyAsync(catalog, executor);
+    return verifyPointer(metadata.readPointer(segment), announced, scope);
+  }
+
+  private VerifiedPointer verifyPointer(
+      StoredPointer first, CompletableFuture<CatalogEntry> announced, Scope scope) {
+    String segment = first.pointer().segment();
+    StoredPointer stored = first;
+    while (true) {
+      Pointer pointer = stored.pointer();
+      Evidence evidence = readEvidence(pointer, announced, scope);
+      Optional<String> contradiction = findContradiction(stored, evidence);
+      if (contradiction.isEmpty()) {
+        return new VerifiedPointer(
+            stored,
+            pointer.getVersion() == 0 || hasCurrentRecord(pointer, evidence.records()),
+            evidence.settings().filter(settings -> settings.matchesPointer(pointer)).isPresent());
+      }
+      StoredPointer latest = metadata.readPointer(segment);
+      if (latest.equals(stored)) {
+        throw new PointerDamageException(
+            segment,
+            (stored.isMissing() ? "it is missing" : "it is at version " + pointer.getVersion())
+                + ", but "
+                + contradiction.get());
+      }
+      stored = latest;
+    }
+  }
+
+  private Evidence readEvidence(
+      Pointer pointer, CompletableFuture<CatalogEntry> announced, Scope scope) {
+    String segment = pointer.segment();
+    CompletableFuture<Optional<VersionRecord>> successor =
+        supplyAsync(() -> metadata.findArchivedRecord(segment, pointer.getVersion() + 1), executor);
+    CompletableFuture<Optional<PointerSettings>> settings =
+        scope == Scope.VERSION
+            ? completedFuture(Optional.empty())
+            : supplyAsync(() -> metadata.findSettings(segment), executor);
+    List<VersionRecord> records = new ArrayList<>();
+    for (VersionRecord record : pointer.history()) {
+      if (scope == Scope.ALL || record.version() == pointer.getVersion()) {
+        metadata.findArchivedRecord(segment, record.version()).ifPresent(records::add);
+      }
+    }
+    SegmentListing listing =
+        scope == Scope.ALL || !hasCurrentRecord(pointer, records)
+            ? SegmentListing.listSegment(metadata, segment)
+            : SegmentListing.EMPTY;
+    StorageEnvironment.joinFuture(CompletableFuture.allOf(successor, settings, announced));
+    successor.join().ifPresent(records::add);
+    return new Evidence(records, settings.join(), listing, announced.join());
+  }
+
+  private static boolean hasCurrentRecord(Pointer pointer, List<VersionRecord> records) {
+    return records.stream()
+        .anyMatch(record ->
+            record.version() == pointer.getVersion()
+                && record.loadId().equals(pointer.history().getLast().loadId()));
+  }
+
+  private static Optional<String> findContradiction(StoredPointer stored, Evidence evidence) {
+    Pointer pointer = stored.pointer();
+    return evidence.records().stream()
+        .flatMap(record -> compareRecord(pointer, record).stream())
+        .findFirst()
+        .or(() -> compareCatalog(pointer, evidence.announced()))
+        .or(() -> evidence.settings().flatMap(settings -> compareSettings(pointer, settings)))
+        .or(() -> compareListing(stored, evidence));
+  }
+
+  /** Returns how the history's {@code record} contradicts {@code pointer}, if it does. */
+  static Optional<String> compareRecord(Pointer pointer, VersionRecord record) {
+    String key = VersionRecord.getKey(record.segment(), record.version());
+    if (record.version() > pointer.getVersion()) {
+      return Optional.of(key + " exists");
+    }
+    return pointer
+        .findRecord(record.version())
+        .filter(held -> !record.matchesVersion(held))
+        .filter(_ -> !record.isLost() || record.version() == pointer.getVersion())
+        .map(held -> key + " does not record its load " + held.loadId());
+  }
+
+  private static Optional<String> compareCatalog(Pointer pointer, CatalogEntry announced) {
+    if (!announced.isUnknown() && announced.version() > pointer.getVersion()) {
+      return Optional.of("the catalog is at version " + announced.version());
+    }
+    return pointer
+        .findRecord(announced.version())
+        .filter(held -> !Objects.equals(held.data(), announced.data()))
+        .map(held -> "the catalog has another object for version " + held.version());
+  }
+
+  private static Optional<String> compareSettings(Pointer pointer, PointerSettings settings) {
+    return settings.precedesPointer(pointer)
+        ? Optional.empty()
+        : Optional.of(
+            "its revision %d lacks the epoch or policy of revision %d in %s"
+                .formatted(
+                    pointer.revision(),
+                    settings.revision(),
+                    PointerSettings.getKey(pointer.segment())));
+  }
+
+  private static Optional<String> compareListing(StoredPointer stored, Evidence evidence) {
+    Pointer pointer = stored.pointer();
+    SegmentListing listing = evidence.listing();
+    // Earlier releases upload version 1 before they create the pointer. Only a complete catalog
+    // shows that such an object was never acknowledged.
+    boolean hasOrphanedObject =
+        stored.isMissing() && !listing.objects().isEmpty() && evidence.announced().isUnknown();
+    return hasOrphanedObject
+            || listing.provesReplacement(pointer.getVersion(), pointer.getData())
+            || listing.getMaxEpoch() > pointer.epoch()
+        ? Optional.of(
+            "the objects under %s and their marks reach version %d and epoch %d"
+                .formatted(
+                    ObjectKey.getSegmentPrefix(pointer.segment()),
+                    Math.max(listing.getUploadedVersion(), listing.markedVersion()),
+                    listing.getMaxEpoch()))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,52 @@
+package io.roost.storage.evidence;
+
+import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.RetentionMark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the keys of a segment's objects and retention marks prove about versions without a record.
+ *
+ * @param markedVersion the highest version that a mark shows to have been in the catalog, or 0
+ */
+public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
+  static final SegmentListing EMPTY = new SegmentListing(List.of(), 0);
+
+  public static SegmentListing listSegment(MetadataReader metadata, String segment) {
+    List<ObjectKey> objects =
+        metadata.listKeys(ObjectKey.getSegmentPrefix(segment), ObjectKey::parse);
+    if (objects.isEmpty()) {
+      return EMPTY;
+    }
+    List<RetentionMark> marks =
+        metadata.listKeys(RetentionMark.getSegmentPrefix(segment), RetentionMark::parseKey);
+    return new SegmentListing(
+        objects, marks.stream().mapToLong(RetentionMark::version).max().orElse(0));
+  }
+
+  /** Returns the highest version that was uploaded, whether or not it was committed. */
+  public long getUploadedVersion() {
+    return objects.stream().mapToLong(ObjectKey::version).max().orElse(0);
+  }
+
+  public long getMaxEpoch() {
+    return objects.stream().mapToLong(ObjectKey::epoch).max().orElse(0);
+  }
+
+  /** Returns whether {@code data} names an object that is not listed. */
+  public boolean lacksObject(@Nullable SegmentVersion data) {
+    return data != null
+        && objects.stream().map(ObjectKey::format).noneMatch(data.getObjectKey()::equals);
+  }
+
+  /**
+   * Returns whether {@code version}, whose object is {@code data}, was replaced. An upload of its
+   * successor proves that only if {@code data} has been collected.
+   */
+  public boolean provesReplacement(long version, @Nullable SegmentVersion data) {
+    return markedVersion > version || getUploadedVersion() > version + (lacksObject(data) ? 0 : 1);
+  }
+}

@@ -1,0 +1,53 @@
+package io.roost.storage.metadata;
+
+import java.time.Instant;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the object that records when the catalog already showed {@code version} or a newer one. Its
+ * last-modified time is that moment on the store's clock, and its content on the collector's.
+ */
+public record RetentionMark(String segment, long version) {
+  public static final String PREFIX = "gc/";
+
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(PREFIX + "([^/]+)/replaced-by-([1-9]\\d{0,17})");
+
+  public static String getSegmentPrefix(String segment) {
+    return PREFIX + segment + "/";
+  }
+
+  /** Returns empty for any key that {@link #getKey} cannot have produced. */
+  public static Optional<RetentionMark> parseKey(String key) {
+    Matcher match = KEY_PATTERN.matcher(key);
+    return match.matches()
+        ? Optional.of(new RetentionMark(match.group(1), Long.parseLong(match.group(2))))
+        : Optional.empty();
+  }
+
+  public String getKey() {
+    return getSegmentPrefix(segment) + "replaced-by-" + version;
+  }
+
+  /** Returns the content of the mark at {@code key}. */
+  public static byte[] encodeTime(String key, Instant collectorTime) {
+    RecordEncoder encoder = new RecordEncoder(Format.MARK);
+    encoder.writeString(key);
+    encoder.writeLong(collectorTime.toEpochMilli());
+    return encoder.finish();
+  }
+
+  /** Returns the collector's time. An empty mark, or that of another key, is corrupt. */
+  public static Instant decodeTime(String key, byte[] bytes) {
+    return RecordDecoder.decode(
+        Format.MARK,
+        key,
+        bytes,
+        decoder -> {
+          RecordDecoder.checkField("key", decoder.readString(), key);
+          return Instant.ofEpochMilli(decoder.readLong());
+        });
+  }
+}

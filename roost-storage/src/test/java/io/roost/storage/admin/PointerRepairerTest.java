@@ -1,0 +1,175 @@
+package io.roost.storage.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.DamageFixture;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.admin.PointerRepairer.Outcome;
+import io.roost.storage.admin.StoreInspector.HistoryEntry;
+import io.roost.storage.admin.StoreInspector.VersionState;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.publish.Load;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PointerRepairerTest extends DamageFixture {
+  private final PointerRepairer repairer = new PointerRepairer(store, environment);
+  private final ObjectStore withoutPointerWrites =
+      interceptAll(Operation.PUT, POINTER_KEY, _ -> throwTimeout());
+
+  @ParameterizedTest
+  @EnumSource
+  void restoresVersionsLoadIdsAndPolicyAfterARebuild(Damage damage) {
+    publishVersions(12);
+    SegmentPolicy policy =
+        publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
+    List<HistoryEntry> history = inspector.readHistory("vip", 100);
+    applyDamage(damage);
+    catalogWriter.rebuildCatalog();
+
+    assertRepair(Outcome.RESTORED, 12, 12);
+
+    assertThat(inspector.readHistory("vip", 100)).isEqualTo(history);
+    assertThat(readPointer().policy()).isEqualTo(policy);
+    assertThat(publisher.beginLoad("vip", LoadOptions.DEFAULT.withLoadId("load-2")).isRepeated())
+        .isTrue();
+    assertThat(publisher.publishSegment("vip", IdSet.of(13)).version()).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoresAVersionThatOnlyTheCatalogKnowsAndRetainsItsPredecessors(Damage damage) {
+    publishVersions(3);
+    deleteEvidence();
+    applyDamage(damage);
+
+    assertRepair(Outcome.RESTORED, 3, 3);
+
+    runCollections(1);
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(3);
+    publishVersions(10);
+    assertVerifies();
+  }
+
+  @Test
+  void versionWithoutAnyRecordIsLost() {
+    publishVersions(3);
+    deleteEvidence();
+    restorePointer(1);
+    catalogWriter.rebuildCatalog();
+
+    assertRepair(Outcome.RESTORED, 3, 3);
+
+    assertThat(inspector.readHistory("vip", 100))
+        .extracting(HistoryEntry::state)
+        .containsExactly(VersionState.CURRENT, VersionState.LOST, VersionState.RETAINED);
+    assertFails(
+        ErrorCode.VERSION_EXPIRED, () -> publisher.rollBackSegment("vip", 2, LoadOptions.DEFAULT));
+  }
+
+  @Test
+  void latestCopyFromABackupReplacesReconstructedRecords() {
+    publishVersions(3);
+    deleteEvidence();
+    store.delete(POINTER_KEY);
+    catalogWriter.rebuildCatalog();
+
+    restorePointer(3);
+    runCollections(2);
+
+    assertVerifies();
+    assertThat(readPointer().history())
+        .allSatisfy(record ->
+            assertThat(metadata.findArchivedRecord("vip", record.version())).contains(record));
+  }
+
+  @Test
+  void republishesTheAcknowledgedContentOfANumberWithTwoObjects() {
+    publishVersions(2);
+    Load load = publisher.beginLoad("vip", LoadOptions.DEFAULT);
+    publishVersions(1);
+    restorePointer(2);
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> load.publishIds(IdSet.of(99)));
+
+    assertRepair(Outcome.REPUBLISHED, 4, 3);
+  }
+
+  @Test
+  void skipsTheNumberOfAnUnrecordedUploadEvenAfterAnInterruptedRepair() {
+    publishVersions(2);
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        () -> new Publisher(withoutPointerWrites, environment).publishSegment("vip", IdSet.of(99)));
+    store.delete(POINTER_KEY);
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE,
+        () -> new PointerRepairer(withoutPointerWrites, environment).repairPointer("vip", null));
+
+    assertThat(repairer.repairPointer("vip", null).pointer().getVersion()).isGreaterThan(3);
+
+    assertContent("vip", 2);
+    assertVerifies();
+  }
+
+  @Test
+  void requiresAnObjectKeyIfOnlyObjectsRemain() {
+    publishVersions(2);
+    String key = readPointer().getData().getObjectKey();
+    deleteEvidence();
+    store.delete(POINTER_KEY);
+    store.delete(CatalogHead.KEY);
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", key);
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> repairer.repairPointer("vip", "data/other"));
+    for (int index = 0; index < store.get(key).orElseThrow().content().length; index++) {
+      flipByte(key, index);
+      assertFails(ErrorCode.CORRUPT_DATA, () -> repairer.repairPointer("vip", key));
+      flipByte(key, index);
+    }
+
+    // Version 3 may have been a tombstone.
+    assertThat(repairer.repairPointer("vip", key).pointer().getVersion()).isEqualTo(4);
+    assertRepair(Outcome.INTACT, 4, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"settings/vip", "history/vip/versions/1", "history/vip/versions/2"})
+  void rewritesCorruptEvidenceFromThePointer(String key) {
+    publishVersions(2);
+    flipByte(key, 10);
+
+    assertRepair(Outcome.RESTORED, 2, 2);
+  }
+
+  @Test
+  void writesNothingForAnIntactOrUnknownSegment() {
+    publishVersions(2);
+    List<ObjectSummary> before = store.list("");
+
+    assertRepair(Outcome.INTACT, 2, 2);
+    assertFails(ErrorCode.SEGMENT_NOT_FOUND, () -> repairer.repairPointer("vpi", null));
+
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  private void assertRepair(Outcome expectedOutcome, long expectedVersion, int expectedId) {
+    assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(expectedOutcome);
+    assertThat(readCatalog()).containsEntry("vip", expectedVersion);
+    assertContent("vip", expectedId);
+    assertVerifies();
+  }
+}
