@@ -13,8 +13,8 @@ then serves version 5, which breaks P6.
 | An immutable receipt for each head | Not built. Readers would need a LIST for each change, and receipts need collecting. |
 | A second CAS object, the guard, that must cover a head before an acknowledgement | Chosen |
 
-The guard costs a GET and a PUT for each batch of announcements and a GET for each poll. S3 does not need it, so each
-new incarnation probes the store and records the result in the head.
+The guard costs a GET and a PUT for each batch of announcements and a GET for each poll. S3 seemed not to need it, so each
+new incarnation probed the store and recorded the result in the head. [restored-stores.md](restored-stores.md) reverses that.
 
 Reading the guard only when the head changes is not enough. The recreated head can appear between the write of H2 and
 the write of its guard, and a reader that accepted it then would see "unchanged" forever. So every poll reads the guard

@@ -23,13 +23,15 @@ public final class HeadTransaction {
 
   /** Reads the head. One that its guard does not accept is {@code corrupt_data}. */
   public Optional<CatalogHead> readHead() {
-    // A whole rebuild can fit between the two reads, so a repetition reads both again.
     return metadata.readVerified(() -> {
-      HeadGuard earlierGuard = readGuard();
       Optional<StoredObject> object = store.get(CatalogHead.KEY);
       headCondition = getWriteCondition(object);
       Optional<CatalogHead> head = object.map(StoredObject::content).map(CatalogHead::decode);
-      head.ifPresent(present -> HeadGuard.checkHead(earlierGuard, present));
+      // A later guard may have overtaken the head, and an earlier one may lack a whole rebuild. So
+      // a repetition tries both.
+      if (head.isPresent() && (guard == null || !guard.accepts(head.get()))) {
+        HeadGuard.checkHead(readGuard(), head.get());
+      }
       return head;
     });
   }
@@ -54,9 +56,10 @@ public final class HeadTransaction {
     return guard;
   }
 
-  /** Returns the first head of an incarnation that the guard, as last read, accepts. */
+  /** Returns the first head of an incarnation that the guard accepts. */
   public CatalogHead createIncarnation(long incarnation) {
-    return CatalogHead.createRebuilding(incarnation, guard == null ? 1 : guard.generation() + 1);
+    HeadGuard latest = readGuard();
+    return CatalogHead.createRebuilding(incarnation, latest == null ? 1 : latest.generation() + 1);
   }
 
   /**
