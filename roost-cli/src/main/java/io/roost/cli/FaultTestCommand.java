@@ -45,6 +45,11 @@ final class FaultTestCommand implements Callable<Integer> {
   private long seed = 1;
 
   @Option(
+      names = "--tls",
+      description = "Use TLS on every connection to the store, readers and writers.")
+  private boolean usesTls;
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIR",
       description = "A new directory for the trace, logs and report. Default: a temporary one.")
@@ -77,7 +82,7 @@ final class FaultTestCommand implements Callable<Integer> {
     var trace =
         new Trace(
             outputDirectory == null ? Files.createTempDirectory("roost-faults-") : outputDirectory);
-    var settings = new FaultRun.Settings(scenario, seed, duration, checksPerSecond);
+    var settings = new FaultRun.Settings(scenario, seed, duration, checksPerSecond, usesTls);
     System.err.println("Recording " + settings + " in " + trace.directory());
     // An interrupted run must not leave a paused command behind.
     Runtime.getRuntime()

@@ -173,13 +173,22 @@ public final class ManagedProcess {
     }
   }
 
+  /** Returns whether the service's port accepts a connection. */
+  public boolean isListening() {
+    try {
+      new Socket(InetAddress.ofLiteral(HOST), port).close();
+      return isAlive();
+    } catch (IOException notListening) {
+      return false;
+    }
+  }
+
   /** Probes the service once. */
   public boolean isReady() {
+    if (readinessPath == null) {
+      return isListening();
+    }
     try {
-      if (readinessPath == null) {
-        new Socket(InetAddress.ofLiteral(HOST), port).close();
-        return isAlive();
-      }
       var connection =
           (HttpURLConnection)
               getUri().resolve(readinessPath).toURL().openConnection(Proxy.NO_PROXY);

@@ -14,6 +14,8 @@ public enum Promise {
   P10,
   /** An error code has only its documented causes. */
   ERROR_CODES,
+  /** A request without the required token is refused. */
+  AUTHENTICATION,
   /** Reads recover from an outage in time, and survive lost or throttled responses. */
   AVAILABILITY
 }

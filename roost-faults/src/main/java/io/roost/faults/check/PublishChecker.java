@@ -1,11 +1,9 @@
 package io.roost.faults.check;
 
-import io.roost.faults.model.Segment;
+import io.roost.faults.model.Query;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Trace;
-import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,30 +14,32 @@ final class PublishChecker {
   private record VersionKey(int segmentIndex, long version) {}
 
   private final Report report;
-  private final List<SegmentHistory> histories =
-      Segment.ALL.stream().map(_ -> new SegmentHistory()).toList();
-  private final Map<String, Long> storedVersionByLoadId = new HashMap<>();
+  private final StoredHistories stored;
+  private final List<SegmentHistory> histories;
+  private final FaultTimeline faults;
   private final Map<VersionKey, String> winnerByBase = new HashMap<>();
 
-  PublishChecker(Report report) {
+  PublishChecker(StoredHistories stored, FaultTimeline faults, Report report) {
     this.report = report;
+    this.stored = stored;
+    this.faults = faults;
+    histories = stored.getHistories();
   }
 
-  /** Reports violations and returns each segment's history, by segment index. */
-  List<SegmentHistory> checkPublishes(Trace trace) throws IOException {
-    List<Event.Attempt> attempts = trace.readEvents(Event.Attempt.class);
-    Map<String, List<Event.Attempt>> attemptsByLoadId =
-        attempts.stream().collect(Collectors.groupingBy(attempt -> attempt.load().loadId()));
-    trace.readEvents(Event.StoredVersion.class).stream()
-        .sorted(Comparator.comparingLong(Event.StoredVersion::version))
-        .forEach(stored ->
-            checkStoredVersion(stored, attemptsByLoadId.getOrDefault(stored.loadId(), List.of())));
+  /** Reports violations, and adds the acknowledgements to the histories. */
+  void checkAttempts(List<Event.Attempt> attempts) {
+    attempts.stream()
+        .filter(attempt -> attempt.response().outcome() == Outcome.SUCCESS)
+        .forEach(attempt ->
+            histories
+                .get(attempt.load().segmentIndex())
+                .addAcknowledgement(attempt.response().value(), attempt.endMicros()));
     attempts.forEach(this::checkAttempt);
-    checkPointerReads(trace.readEvents(Event.PointerRead.class));
 
     List<Event.Load> loads = attempts.stream().map(Event.Attempt::load).distinct().toList();
     Map<VersionKey, Long> loadCountByBase =
         loads.stream()
+            .filter(load -> load.baseVersion() != Event.Load.UNNAMED_BASE)
             .collect(Collectors.groupingBy(PublishChecker::getBase, Collectors.counting()));
     report.addMeasurement("Acknowledged publishes", winnerByBase.size());
     report.addMeasurement(
@@ -47,63 +47,52 @@ final class PublishChecker {
         loadCountByBase.values().stream().filter(count -> count > 1).count());
     report.addMeasurement("Loads", TraceChecker.countByKey(loads, Event.Load::kind));
     report.addMeasurement(
+        "Saved loads",
+        TraceChecker.countByKey(
+            loads.stream().filter(load -> stored.findVersion(load) != null).toList(),
+            Event.Load::kind));
+    report.addMeasurement(
         "Publish attempts",
         TraceChecker.countByKey(attempts, attempt -> attempt.response().outcome()));
-    return histories;
   }
 
   private static VersionKey getBase(Event.Load load) {
     return new VersionKey(load.segmentIndex(), load.baseVersion());
   }
 
-  private void checkStoredVersion(Event.StoredVersion stored, List<Event.Attempt> attempts) {
-    SegmentHistory history = histories.get(stored.segmentIndex());
-    if (attempts.isEmpty() || stored.version() != history.getLatestVersion() + 1L) {
-      report.addViolation(Promise.P2, "history has a gap or an unknown load", stored);
-      return;
-    }
-    Event.Load load = attempts.getFirst().load();
-    history.appendVersion(load, attempts.getFirst().startMicros());
-    storedVersionByLoadId.put(load.loadId(), stored.version());
-    if (stored.version() != load.baseVersion() + 1) {
-      report.addViolation(
-          Promise.P3, "load won on another base than its own", List.of(stored, load));
-    }
-    if (attempts.stream()
-        .map(attempt -> attempt.response().outcome())
-        .noneMatch(outcome -> outcome == Outcome.SUCCESS || outcome.isUnknown())) {
-      report.addViolation(Promise.P1, "load was saved although every attempt failed", attempts);
-    }
-  }
-
   private void checkAttempt(Event.Attempt attempt) {
     Event.Load load = attempt.load();
-    SegmentHistory history = histories.get(load.segmentIndex());
-    Long storedVersion = storedVersionByLoadId.get(load.loadId());
-    switch (attempt.response().outcome()) {
-      case SUCCESS -> {
-        long version = attempt.response().value();
-        history.addAcknowledgement(version, attempt.endMicros());
-        if (storedVersion == null || storedVersion != version) {
-          report.addViolation(Promise.P1, "acknowledged load is not in the history", attempt);
-        }
-        if (!winnerByBase
-            .computeIfAbsent(getBase(load), _ -> load.loadId())
-            .equals(load.loadId())) {
-          report.addViolation(Promise.P3, "two loads won on one base", attempt);
+    Outcome outcome = attempt.response().outcome();
+    Query query = load.query();
+    if (query != null
+        && query.hasMixedPins()
+        && !outcome.isRefusal()
+        && outcome != Outcome.DISCONNECTED) {
+      if (outcome != Outcome.INVALID_ARGUMENT) {
+        report.addViolation(Promise.P4, "query load with mixed pins was not refused", attempt);
+      }
+      return;
+    }
+    switch (outcome) {
+      case SUCCESS -> checkAcknowledgement(attempt);
+      case CONFLICT -> {
+        if (!canConflict(attempt)) {
+          report.addViolation(Promise.P3, "conflict although no other load had won", attempt);
         }
       }
-      case CONFLICT -> {
-        if (storedVersion != null
-            || history.getStartMicros(load.baseVersion() + 1) > attempt.endMicros()) {
-          report.addViolation(Promise.P3, "conflict although no other load had won", attempt);
+      case CORRUPT_DATA -> {
+        if (!faults.overlapsPointerDamage(
+                load.segmentIndex(), attempt.startMicros(), attempt.endMicros())
+            && !canReadDamagedSource(attempt)) {
+          report.addViolation(
+              Promise.ERROR_CODES, "publish reported damage to a healthy segment", attempt);
         }
       }
       case INTERNAL, MALFORMED, UNAUTHENTICATED, GUARD_REFUSED ->
           report.addViolation(Promise.ERROR_CODES, "unexpected publish error", attempt);
       case INVALID_ARGUMENT, SEGMENT_NOT_FOUND, VERSION_NOT_FOUND, VERSION_EXPIRED -> {
-        // The base, or the version to copy, may be a tombstone or have been collected.
-        boolean isInvalid = attempt.response().outcome() == Outcome.INVALID_ARGUMENT;
+        // The base, an operand or the version to copy may be a tombstone or have been collected.
+        boolean isInvalid = outcome == Outcome.INVALID_ARGUMENT;
         if (load.kind() == Event.LoadKind.REPLACE
             || (isInvalid && load.kind() != Event.LoadKind.ROLLBACK)) {
           report.addViolation(Promise.ERROR_CODES, "valid load was rejected", attempt);
@@ -113,9 +102,55 @@ final class PublishChecker {
     }
   }
 
-  private void checkPointerReads(List<Event.PointerRead> reads) {
+  private void checkAcknowledgement(Event.Attempt attempt) {
+    Event.Load load = attempt.load();
+    Long storedVersion = stored.findVersion(load);
+    long version = attempt.response().value();
+    if (storedVersion == null || storedVersion != version) {
+      report.addViolation(Promise.P1, "acknowledged load is not in the history", attempt);
+    }
+    VersionKey base =
+        load.baseVersion() == Event.Load.UNNAMED_BASE
+            ? new VersionKey(load.segmentIndex(), version - 1)
+            : getBase(load);
+    if (!winnerByBase.computeIfAbsent(base, _ -> load.loadId()).equals(load.loadId())) {
+      report.addViolation(Promise.P3, "two loads won on one base", attempt);
+    }
+  }
+
+  private boolean canConflict(Event.Attempt attempt) {
+    Event.Load load = attempt.load();
+    SegmentHistory history = histories.get(load.segmentIndex());
+    Long storedVersion = stored.findVersion(load);
+    if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
+      return storedVersion == null
+          && history.getStartMicros(load.baseVersion() + 1) <= attempt.endMicros();
+    }
+    // Each attempt reads its own base, so another attempt of the load may win a later version.
+    long oldestLostVersion = history.findAcknowledgedVersion(attempt.startMicros()) + 1;
+    return (storedVersion == null || storedVersion > oldestLostVersion)
+        && history.getStartMicros(oldestLostVersion) <= attempt.endMicros();
+  }
+
+  private boolean canReadDamagedSource(Event.Attempt attempt) {
+    Query query = attempt.load().query();
+    long startMicros =
+        attempt.startMicros() - (query == null ? 0 : QueryChecker.SHARED_FETCH_MICROS);
+    return faults.overlapsInjection(
+            Event.Effect.CORRUPTION, Trace.ANY_READER, startMicros, attempt.endMicros())
+        || (query != null
+            && query.operands().stream()
+                .anyMatch(operand ->
+                    faults.overlapsPointerDamage(
+                        operand.segment().index(), startMicros, attempt.endMicros())));
+  }
+
+  void checkPointerReads(List<Event.PointerRead> reads) {
     long[] previousVersions = new long[histories.size()];
     for (Event.PointerRead read : reads) {
+      if (faults.overlapsPointerDamage(read.segmentIndex(), read.startMicros(), read.endMicros())) {
+        continue; // The harness itself moved the pointer backward.
+      }
       SegmentHistory history = histories.get(read.segmentIndex());
       if (read.version() < previousVersions[read.segmentIndex()]
           || read.version() > history.getLatestVersion()) {

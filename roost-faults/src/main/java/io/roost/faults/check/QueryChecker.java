@@ -4,13 +4,10 @@ import io.roost.faults.model.Content;
 import io.roost.faults.model.Operand;
 import io.roost.faults.model.Oracle;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.QueryEvent;
-import io.roost.faults.trace.Trace;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -24,31 +21,40 @@ final class QueryChecker {
   static final long FRESHNESS_MICROS = 2_000_000;
 
   /** A query can join a shared fetch whose earlier attempts were damaged before it started. */
-  private static final long SHARED_FETCH_MICROS = 10_000_000;
+  static final long SHARED_FETCH_MICROS = 10_000_000;
 
   private final Report report;
   private final List<SegmentHistory> histories;
-  private final Map<Event.Effect, List<Event.Injection>> injectionsByEffect;
+  private final FaultTimeline faults;
   private final RetentionChecker retention;
   private long maxVisibilityDelayMicros;
   private long maxOutageAnswerMicros;
   private long maxOutageReceiptMicros;
   private long missingHintCount;
+  private long mixedPinCount;
 
   QueryChecker(
-      Trace trace, List<SegmentHistory> histories, RetentionChecker retention, Report report)
-      throws IOException {
+      FaultTimeline faults,
+      List<SegmentHistory> histories,
+      RetentionChecker retention,
+      Report report) {
     this.report = report;
     this.histories = histories;
-    injectionsByEffect =
-        trace.readEvents(Event.Injection.class).stream()
-            .collect(Collectors.groupingBy(Event.Injection::effect));
+    this.faults = faults;
     this.retention = retention;
   }
 
   void checkQuery(QueryEvent event) {
     List<Operand> operands = event.query().operands();
-    switch (event.response().outcome()) {
+    Outcome outcome = event.response().outcome();
+    if (event.query().hasMixedPins() && !outcome.isRefusal() && outcome != Outcome.DISCONNECTED) {
+      mixedPinCount++;
+      if (outcome != Outcome.INVALID_ARGUMENT) {
+        report.addViolation(Promise.P4, "mixed pins were not refused as invalid_argument", event);
+      }
+      return;
+    }
+    switch (outcome) {
       case SUCCESS -> {
         checkAnswer(event);
         checkOutages(event);
@@ -72,7 +78,8 @@ final class QueryChecker {
         }
       }
       case CORRUPT_DATA -> {
-        if (!overlapsFault(event, Event.Effect.CORRUPTION, SHARED_FETCH_MICROS)) {
+        if (!overlapsFault(event, Event.Effect.CORRUPTION, SHARED_FETCH_MICROS)
+            && operands.stream().noneMatch(operand -> hasDamagedPointer(event, operand))) {
           report.addViolation(Promise.P2, "corrupt_data although no bytes were damaged", event);
         }
       }
@@ -90,6 +97,7 @@ final class QueryChecker {
     report.addMeasurement(
         "Latest receipt of an answer in an outage (ms)", maxOutageReceiptMicros / 1000.0);
     report.addMeasurement("Refusals without a retry hint", missingHintCount);
+    report.addMeasurement("Queries with mixed pins", mixedPinCount);
   }
 
   private void checkAnswer(QueryEvent event) {
@@ -138,7 +146,7 @@ final class QueryChecker {
   }
 
   private void checkOutages(QueryEvent event) {
-    for (Event.Injection outage : injectionsByEffect.getOrDefault(Event.Effect.OUTAGE, List.of())) {
+    for (Event.Injection outage : faults.getInjections(Event.Effect.OUTAGE)) {
       if (outage.affectsReader(event.readerIndex()) && event.endMicros() < outage.endMicros()) {
         long elapsedMicros = event.startMicros() - outage.startMicros();
         maxOutageAnswerMicros = Math.max(maxOutageAnswerMicros, elapsedMicros);
@@ -151,7 +159,15 @@ final class QueryChecker {
     }
   }
 
+  private boolean pinsSkippedVersion(Operand operand) {
+    return operand.constraint() == Operand.Constraint.PINNED
+        && getHistory(operand).isSkipped(operand.version());
+  }
+
   private void checkExpiry(QueryEvent event) {
+    if (event.query().operands().stream().anyMatch(this::pinsSkippedVersion)) {
+      return;
+    }
     long replacementMicros = SegmentHistory.NEVER;
     for (Operand operand : event.query().operands()) {
       long successor = findOldestAllowedVersion(event, operand) + 1;
@@ -192,11 +208,13 @@ final class QueryChecker {
   }
 
   private boolean overlapsFault(QueryEvent event, Event.Effect effect, long extensionMicros) {
-    return injectionsByEffect.getOrDefault(effect, List.of()).stream()
-        .anyMatch(fault ->
-            fault.affectsReader(event.readerIndex())
-                && fault.startMicros() <= event.endMicros()
-                && event.startMicros() <= fault.endMicros() + extensionMicros);
+    return faults.overlapsInjection(
+        effect, event.readerIndex(), event.startMicros() - extensionMicros, event.endMicros());
+  }
+
+  private boolean hasDamagedPointer(QueryEvent event, Operand operand) {
+    return faults.overlapsPointerDamage(
+        operand.segment().index(), event.startMicros() - SHARED_FETCH_MICROS, event.endMicros());
   }
 
   private SegmentHistory getHistory(Operand operand) {

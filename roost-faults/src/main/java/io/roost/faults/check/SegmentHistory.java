@@ -1,9 +1,10 @@
 package io.roost.faults.check;
 
 import io.roost.faults.model.Content;
-import io.roost.faults.trace.Event;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +23,21 @@ final class SegmentHistory {
 
   private final List<Long> acknowledgementMicros = new ArrayList<>(List.of(0L));
 
-  void appendVersion(Event.Load load, long startMicros) {
-    Content content =
-        switch (load.kind()) {
-          case REPLACE -> new Content(load.findSegment(), load.argument());
-          case ADD, REMOVE ->
-              new Content(
-                  load.findSegment(),
-                  load.argument(),
-                  getContent(load.baseVersion()),
-                  load.kind() == Event.LoadKind.REMOVE);
-          case ROLLBACK -> getContent(load.argument());
-          case DELETE -> null;
-        };
+  private final Set<Long> skippedVersions = new HashSet<>();
+
+  void appendVersion(@Nullable Content content, long startMicros) {
     versions.add(new Version(content, startMicros));
     acknowledgementMicros.add(NEVER);
+  }
+
+  /** Appends a number that a repair left unused. */
+  void skipVersion(long startMicros) {
+    appendVersion(null, startMicros);
+    skippedVersions.add((long) getLatestVersion());
+  }
+
+  boolean isSkipped(long version) {
+    return skippedVersions.contains(version);
   }
 
   void addAcknowledgement(long version, long timeMicros) {

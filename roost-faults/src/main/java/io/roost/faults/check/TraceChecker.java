@@ -26,6 +26,7 @@ public final class TraceChecker {
   public static Report checkTrace(Trace trace) throws IOException {
     var checker = new TraceChecker();
     checker.checkRequests(trace);
+    checker.checkForbiddenRequests(trace.readEvents(Event.ForbiddenRequest.class));
     checker.checkProcesses(trace);
     return checker.report;
   }
@@ -33,12 +34,19 @@ public final class TraceChecker {
   private void checkRequests(Trace trace) throws IOException {
     report.addMeasurement(
         "Faults", countByKey(trace.readEvents(Event.Injection.class), Event.Injection::name));
-    List<SegmentHistory> histories = new PublishChecker(report).checkPublishes(trace);
+    var faults = new FaultTimeline(trace);
+    List<Event.Attempt> attempts = trace.readEvents(Event.Attempt.class);
+    var stored =
+        new StoredHistories(trace.readEvents(Event.StoredVersion.class), attempts, faults, report);
+    List<SegmentHistory> histories = stored.getHistories();
+    var publishChecker = new PublishChecker(stored, faults, report);
+    publishChecker.checkAttempts(attempts);
+    publishChecker.checkPointerReads(trace.readEvents(Event.PointerRead.class));
     var retentionChecker = new RetentionChecker(trace, report);
     trace
         .readEvents(Event.Listing.class)
         .forEach(listing -> retentionChecker.checkListing(listing, histories));
-    var queryChecker = new QueryChecker(trace, histories, retentionChecker, report);
+    var queryChecker = new QueryChecker(faults, histories, retentionChecker, report);
     var availabilityChecker = new AvailabilityChecker(trace);
     trace.forEachQuery(event -> {
       countQuery(event);
@@ -64,6 +72,25 @@ public final class TraceChecker {
       answerCountByProtocol.merge(event.protocol(), 1L, Long::sum);
       maxAnswerMicros = Math.max(maxAnswerMicros, event.endMicros() - event.startMicros());
     }
+  }
+
+  private void checkForbiddenRequests(List<Event.ForbiddenRequest> requests) {
+    for (Event.ForbiddenRequest request : requests) {
+      Outcome outcome = request.response().outcome();
+      if (!request.lacksToken()) {
+        if (outcome == Outcome.SUCCESS || outcome == Outcome.OUTCOME_UNKNOWN) {
+          report.addViolation(Promise.P4, "result of another store was published", request);
+        }
+      } else if (outcome != Outcome.UNAUTHENTICATED
+          && outcome != Outcome.OVERLOADED
+          && outcome != Outcome.DISCONNECTED) {
+        report.addViolation(
+            Promise.AUTHENTICATION, "request without its token was accepted", request);
+      }
+    }
+    report.addMeasurement(
+        "Forbidden requests",
+        countByKey(requests, request -> request.name() + " " + request.response().outcome()));
   }
 
   private void checkProcesses(Trace trace) throws IOException {

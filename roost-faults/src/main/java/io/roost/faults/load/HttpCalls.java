@@ -10,6 +10,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,12 +25,22 @@ public final class HttpCalls {
 
   private HttpCalls() {}
 
+  /** Sends a request with the read token. */
   public static HttpResponse<byte[]> sendRequest(String method, URI uri, byte... body)
       throws IOException, InterruptedException {
+    return sendWithToken(ClusterAccess.READ_TOKEN, method, uri, body);
+  }
+
+  static HttpResponse<byte[]> sendWithToken(
+      @Nullable String token, String method, URI uri, byte... body)
+      throws IOException, InterruptedException {
     var publisher = body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body);
-    return CLIENT.send(
-        HttpRequest.newBuilder(uri).timeout(TIMEOUT).method(method, publisher).build(),
-        BodyHandlers.ofByteArray());
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri).timeout(TIMEOUT).method(method, publisher);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return CLIENT.send(request.build(), BodyHandlers.ofByteArray());
   }
 
   static JsonNode parseBody(HttpResponse<byte[]> response) {

@@ -8,6 +8,7 @@ import io.roost.faults.model.Query;
 import io.roost.faults.trace.QueryEvent;
 import io.roost.faults.trace.Response;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RoostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -20,6 +21,15 @@ record JavaTransport(RoostClient client) implements Transport {
 
   @Override
   public CompletableFuture<Response> sendQuery(Query query) {
+    try {
+      return startQuery(query);
+    } catch (RoostException error) {
+      // The client parses the expression before it returns a future.
+      return CompletableFuture.completedFuture(Transport.convertError(error));
+    }
+  }
+
+  private CompletableFuture<Response> startQuery(Query query) {
     String expression = query.formatExpression();
     var range = new IdRange(query.from(), query.to());
     return switch (query.kind()) {

@@ -12,7 +12,7 @@ import java.util.function.Function;
 
 /** Generates one client's seeded stream of queries. Not thread-safe. */
 public final class QueryGenerator {
-  private static final List<Formula> FORMULAS = List.of(Formula.values());
+  static final List<Formula> FORMULAS = List.of(Formula.values());
   private static final int EXPRESSION_COUNT = 2000;
   private static final long CHUNK_IDS = 65_536;
 
@@ -22,7 +22,20 @@ public final class QueryGenerator {
    * @param coldShare queries whose first operand does not fit in the cache
    * @param constrainedShare operands with {@code @>=N} or {@code @N}
    */
-  public record Mix(double coldShare, double constrainedShare) {}
+  public record Mix(double coldShare, double constrainedShare, Variant variant) {
+    public Mix(double coldShare, double constrainedShare) {
+      this(coldShare, constrainedShare, Variant.DEFAULT);
+    }
+  }
+
+  /** A property of every query of a stream. */
+  public enum Variant {
+    DEFAULT,
+    /** Two operands name one segment, each with its own constraint. */
+    REPEATED_SEGMENT,
+    /** A batch has 10,000 ids. */
+    LARGEST_BATCH
+  }
 
   private final SplittableRandom random;
   private final List<Query.Kind> kinds;
@@ -44,6 +57,10 @@ public final class QueryGenerator {
         expressionRandom.nextBoolean()
             ? Formula.SINGLE
             : FORMULAS.get(expressionRandom.nextInt(FORMULAS.size()));
+    boolean repeatsSegment = mix.variant() == Variant.REPEATED_SEGMENT;
+    if (repeatsSegment) {
+      formula = FORMULAS.get(random.nextInt(1, FORMULAS.size()));
+    }
     List<Segment> segments = new ArrayList<>();
     if (random.nextDouble() < mix.coldShare()) {
       segments.add(Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.ALL.size())));
@@ -55,6 +72,9 @@ public final class QueryGenerator {
       if (!segments.contains(segment)) {
         segments.add(segment);
       }
+    }
+    if (repeatsSegment) {
+      segments.set(random.nextInt(segments.size() - 1), segments.getLast());
     }
     List<Operand> operands = new ArrayList<>();
     for (Segment segment : segments) {
@@ -100,7 +120,10 @@ public final class QueryGenerator {
         switch (kind) {
           case CHECK, EXPLAIN -> 1;
           case SPLIT -> random.nextInt(1, 20);
-          case BATCH -> random.nextInt(500) == 0 ? 10_000 : random.nextInt(2, 40);
+          case BATCH ->
+              mix.variant() == Variant.LARGEST_BATCH || random.nextInt(500) == 0
+                  ? 10_000
+                  : random.nextInt(2, 40);
           case PAGES, SLOW_PAGES -> random.nextInt(5000, 40_000);
           case COUNT, TEXT_EXPORT, ROARING_EXPORT -> 0;
         };

@@ -7,6 +7,7 @@ import io.roost.faults.model.Operand;
 import io.roost.faults.model.Query;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Response;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
 import java.net.URI;
@@ -19,6 +20,11 @@ import java.util.stream.IntStream;
 /** The set of clients that query a cluster. */
 public final class QueryLoad {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Exceeds a reader's pause or restart plus several store outages. */
+  private static final Duration RECOVERY_UNDER_FAULTS_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int BATCH_FLOOD_CONNECTION_COUNT = 600;
 
   /** One batch per 99 single checks. */
   private static final List<Query.Kind> CHECK_KINDS =
@@ -61,8 +67,7 @@ public final class QueryLoad {
     double readerRate = (double) checksPerSecond / readers.size();
     for (int index = 0; index < readers.size(); index++) {
       RoostClient client =
-          RoostClient.builder(readers.get(index).getAddress())
-              .setThreadCount(1)
+          ClusterAccess.configureClient(List.of(readers.get(index)))
               .setOwnerRouting(false)
               .setLastSeenVersions(false)
               .connect();
@@ -108,6 +113,27 @@ public final class QueryLoad {
     }
   }
 
+  /** Starts queries that name a segment twice. Many have mixed pins, and must be refused. */
+  public void startRepeatedSegments(TaskGroup tasks) {
+    var mix = new QueryGenerator.Mix(0, 0.7, QueryGenerator.Variant.REPEATED_SEGMENT);
+    List<Query.Kind> kinds = List.of(Query.Kind.CHECK, Query.Kind.BATCH, Query.Kind.COUNT);
+    startClient(tasks, connectToFleet(true), kinds, mix, 4, 8);
+    for (int index = 0; index < readers.size(); index++) {
+      QueryClient.Target httpTarget = createHttpTarget(index, Duration.ZERO, tasks);
+      startClient(tasks, httpTarget, kinds, mix, 1, 4);
+      startClient(tasks, httpTarget, SCAN_KINDS, mix, 0.5, 2);
+      startClient(tasks, createRespTarget(index), kinds, mix, 1, 4);
+    }
+  }
+
+  /** Starts so many connections with batches of 10,000 ids that they exceed a reader's buffers. */
+  public void startBatchFlood(TaskGroup tasks, int readerIndex) {
+    var mix = new QueryGenerator.Mix(0, 0, QueryGenerator.Variant.LARGEST_BATCH);
+    for (int connection = 0; connection < BATCH_FLOOD_CONNECTION_COUNT; connection++) {
+      startClient(tasks, createRespTarget(readerIndex), List.of(Query.Kind.BATCH), mix, 2, 1);
+    }
+  }
+
   /** Starts more cold checks, scans and unpublished versions than one reader can serve. */
   public void startFlood(TaskGroup tasks, int readerIndex) {
     var mix = new QueryGenerator.Mix(1, 1);
@@ -139,24 +165,47 @@ public final class QueryLoad {
   /** Reads every id of every segment. Each must end in an answer or a definite error. */
   public void readAllSegments() throws InterruptedException {
     for (Segment segment : Segment.ALL) {
-      int readerIndex = segment.index() % readers.size();
-      var client =
-          new QueryClient(trace, createHttpTarget(readerIndex, Duration.ZERO, new TaskGroup()));
-      List<Operand> operands = List.of(new Operand(segment, Operand.Constraint.NONE, 0));
-      var query =
-          new Query(Query.Kind.ROARING_EXPORT, Formula.SINGLE, operands, 0, Query.MAX_ID, 0);
-      long deadlineMicros = trace.getTimeMicros() + RECOVERY_TIMEOUT.toMillis() * 1000;
-      while (client.sendQuery(_ -> query).join().allowsRetry()) {
-        if (trace.getTimeMicros() > deadlineMicros) {
-          trace.writeEvent(
-              new Event.Crash(
-                  readers.get(readerIndex).getName(),
-                  trace.getTimeMicros(),
-                  "cannot export " + segment.name() + " after the last fault"));
-          return;
-        }
-        Thread.sleep(200);
+      var operand = new Operand(segment, Operand.Constraint.NONE, 0);
+      if (!exportSegment(segment.index() % readers.size(), operand, RECOVERY_TIMEOUT)) {
+        return;
       }
+    }
+  }
+
+  /** Reads every id of {@code operand} from each reader, while faults continue. */
+  public void readFromEachReader(Operand operand) {
+    try (var exports = new TaskGroup()) {
+      IntStream.range(0, readers.size())
+          .forEach(index ->
+              exports.startTask(
+                  "export", () -> exportSegment(index, operand, RECOVERY_UNDER_FAULTS_TIMEOUT)));
+    }
+  }
+
+  /**
+   * Retries until an answer or a definite error. Records a crash and returns false on a timeout.
+   */
+  private boolean exportSegment(int readerIndex, Operand operand, Duration timeout)
+      throws InterruptedException {
+    var client =
+        new QueryClient(trace, createHttpTarget(readerIndex, Duration.ZERO, new TaskGroup()));
+    Query query = Query.createExport(Formula.SINGLE, List.of(operand));
+    long deadlineMicros = trace.getTimeMicros() + timeout.toMillis() * 1000;
+    while (true) {
+      Response response = client.sendQuery(_ -> query).join();
+      if (!response.allowsRetry()) {
+        return true;
+      }
+      if (trace.getTimeMicros() > deadlineMicros) {
+        trace.writeEvent(
+            new Event.Crash(
+                readers.get(readerIndex).getName(),
+                trace.getTimeMicros(),
+                "cannot export %s within %s: %s"
+                    .formatted(query.formatExpression(), timeout, response)));
+        return false;
+      }
+      Thread.sleep(200);
     }
   }
 
@@ -177,8 +226,7 @@ public final class QueryLoad {
 
   private QueryClient.Target connectToFleet(boolean sendsLastSeenVersions) {
     RoostClient client =
-        RoostClient.builder(readers.stream().map(ManagedProcess::getAddress).toList())
-            .setThreadCount(1)
+        ClusterAccess.configureClient(readers)
             .setConnectTimeout(RECOVERY_TIMEOUT)
             .setScanTimeout(Duration.ofMinutes(1))
             .setLastSeenVersions(sendsLastSeenVersions)
@@ -197,7 +245,9 @@ public final class QueryLoad {
   }
 
   private QueryClient.Target createRespTarget(int readerIndex) {
-    return createTarget(readerIndex, new RespTransport(readers.get(readerIndex).getUri()));
+    return createTarget(
+        readerIndex,
+        new RespTransport(readers.get(readerIndex).getUri(), ClusterAccess.READ_TOKEN));
   }
 
   private QueryClient.Target createTarget(int readerIndex, Transport transport) {

@@ -9,7 +9,6 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Pipelines queries on one RESP2 connection, and reconnects after a failure. */
 final class RespTransport implements Transport {
@@ -30,13 +30,15 @@ final class RespTransport implements Transport {
       Pattern.compile("-\\w+ (\\w+)(?: retry_after_ms=(\\d+))?: (.*)");
 
   private final URI reader;
+  private final @Nullable String token;
   private Socket socket = new Socket();
   private InputStream input = InputStream.nullInputStream();
 
   /** Replies arrive in order, so each is read once the previous one is complete. */
   private CompletableFuture<?> previousReply = CompletableFuture.completedFuture(true);
 
-  RespTransport(URI reader) {
+  RespTransport(URI reader, @Nullable String token) {
+    this.token = token;
     this.reader = reader;
   }
 
@@ -73,25 +75,39 @@ final class RespTransport implements Transport {
         new ArrayList<>(
             List.of(isCount ? "ROOST.COUNT" : "ROOST.CONTAINS", query.formatExpression()));
     Arrays.stream(query.getIds()).forEach(id -> arguments.add(Long.toString(id)));
-    var command = new StringBuilder("*" + arguments.size() + "\r\n");
-    arguments.forEach(
-        argument -> command.append("$" + argument.length() + "\r\n" + argument + "\r\n"));
     try {
       if (!socket.isConnected() || socket.isClosed()) {
-        socket = new Socket(InetAddress.ofLiteral(reader.getHost()), reader.getPort());
-        socket.setTcpNoDelay(true);
-        socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-        input = new BufferedInputStream(socket.getInputStream());
+        openConnection();
       }
-      socket.getOutputStream().write(command.toString().getBytes(StandardCharsets.US_ASCII));
+      writeArguments(arguments);
     } catch (IOException failure) {
       socket.close();
       throw failure;
     }
   }
 
+  private void openConnection() throws IOException {
+    socket = ClusterAccess.openSocket(reader);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    input = new BufferedInputStream(socket.getInputStream());
+    if (token != null) {
+      writeArguments(List.of("AUTH", token));
+    }
+  }
+
+  private void writeArguments(List<String> arguments) throws IOException {
+    var command = new StringBuilder("*" + arguments.size() + "\r\n");
+    arguments.forEach(
+        argument -> command.append("$" + argument.length() + "\r\n" + argument + "\r\n"));
+    socket.getOutputStream().write(command.toString().getBytes(StandardCharsets.US_ASCII));
+  }
+
   private static Response readReply(Query query, InputStream input) throws IOException {
     String header = readLine(input);
+    if (header.equals("+OK")) { // The reply to AUTH.
+      header = readLine(input);
+    }
     Matcher error = ERROR.matcher(header);
     if (error.matches()) {
       long hintMillis = error.group(2) == null ? 0 : Long.parseLong(error.group(2));

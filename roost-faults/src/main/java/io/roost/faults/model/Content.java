@@ -1,64 +1,28 @@
 package io.roost.faults.model;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitmapContainer;
-import org.roaringbitmap.RoaringBitmap;
+import java.util.List;
 
-/**
- * The ids of one version, as a pure function of a seed. Two seeds disagree on about half of the
- * ids, so an answer from the wrong version, chunk or offset is soon detected.
- *
- * @param base the content that the seed's ids are added to or removed from, or null for none
- */
-public record Content(Segment segment, long seed, @Nullable Content base, boolean isRemoval) {
-  static final int WORDS_PER_CHUNK = 1024;
-
-  public Content(Segment segment, long seed) {
-    this(segment, seed, null, false);
-  }
-
+/** The ids of one version. They are computed on demand, so the checker stores no sets. */
+public sealed interface Content permits SeededContent, Content.Combined {
   /** Returns the membership of the 64 ids from {@code 64 * wordIndex}, lowest id in bit 0. */
-  long getWord(int wordIndex) {
-    long baseWord = base == null ? 0 : base.getWord(wordIndex);
-    return isRemoval ? baseWord & ~generateWord(wordIndex) : baseWord | generateWord(wordIndex);
-  }
+  long getWord(int wordIndex);
 
-  private long generateWord(int wordIndex) {
-    int key = wordIndex / WORDS_PER_CHUNK;
-    if (!segment.coversChunk(key)) {
-      return 0;
-    }
-    long chunkHash = Oracle.updateDigest(seed, key);
-    long wordHash = Oracle.updateDigest(chunkHash, wordIndex);
-    // The cases give empty, full, nearly empty, array, run and bitmap chunks.
-    return switch ((int) (chunkHash & 15)) {
-      case 0 -> 0;
-      case 1 -> -1L;
-      case 2 -> wordHash >>> 55 == 0 ? 1L << wordHash : 0;
-      case 3, 4 -> 1L << wordHash | 1L << (wordHash >>> 6) | 1L << (wordHash >>> 12);
-      case 5, 6 -> Oracle.updateDigest(chunkHash, wordIndex / 4) >> 63;
-      default -> wordHash;
-    };
-  }
+  /** Returns false only if the chunk {@code key} is empty. */
+  boolean coversChunk(int key);
 
-  /** Returns the ids in the portable Roaring format. */
-  public byte[] encodeRoaring() {
-    var bitmap = new RoaringBitmap();
-    for (int key = 0; key < 65_536; key++) {
-      if (segment.coversChunk(key)) {
-        int firstWordIndex = key * WORDS_PER_CHUNK;
-        long[] words = new long[WORDS_PER_CHUNK];
-        Arrays.setAll(words, index -> getWord(firstWordIndex + index));
-        var container = new BitmapContainer(words, -1).repairAfterLazy();
-        if (!container.isEmpty()) {
-          bitmap.append((char) key, container.runOptimize());
-        }
-      }
+  /** The result of {@code formula} on {@code operands}. */
+  record Combined(Formula formula, List<Content> operands) implements Content {
+    @Override
+    public long getWord(int wordIndex) {
+      long[] words = new long[operands.size()];
+      Arrays.setAll(words, index -> operands.get(index).getWord(wordIndex));
+      return formula.combineWords(words);
     }
-    ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
-    bitmap.serialize(buffer);
-    return buffer.array();
+
+    @Override
+    public boolean coversChunk(int key) {
+      return operands.stream().anyMatch(operand -> operand.coversChunk(key));
+    }
   }
 }

@@ -54,7 +54,7 @@ public final class Oracle {
   }
 
   private static boolean coversChunk(List<Content> contents, int key) {
-    return contents.stream().anyMatch(content -> content.segment().coversChunk(key));
+    return contents.stream().anyMatch(content -> content.coversChunk(key));
   }
 
   private static long computeWord(

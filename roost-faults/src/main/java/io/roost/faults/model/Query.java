@@ -31,6 +31,24 @@ public record Query(
     SPLIT
   }
 
+  /** Returns an export of the whole result of {@code formula}. */
+  public static Query createExport(Formula formula, List<Operand> operands) {
+    return new Query(Kind.ROARING_EXPORT, formula, operands, 0, MAX_ID, 0);
+  }
+
+  /** Returns whether a pinned segment also occurs without that pin, which must be refused. */
+  public boolean hasMixedPins() {
+    for (Operand pinned : operands) {
+      if (pinned.constraint() == Operand.Constraint.PINNED
+          && operands.stream()
+              .anyMatch(
+                  other -> other.segment().equals(pinned.segment()) && !other.equals(pinned))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public String formatExpression() {
     return formula.formatExpression(operands);
   }

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
  * @param chunkRadius the number of chunks on each side of those ids
  */
 public record Segment(int index, String name, int chunkRadius) {
-  private static final int SMALL_COUNT = 24;
+  /** The segments below this index have 8 chunks. */
+  public static final int SMALL_COUNT = 24;
 
   /** The segments below this index fit in the readers' caches together. */
   public static final int HOT_COUNT = 36;

@@ -1,7 +1,5 @@
 package io.roost.faults.run;
 
-import io.roost.protocol.RoostException;
-import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -12,9 +10,8 @@ import java.util.stream.Stream;
 
 /** Damages the catalog head, and kills or pauses collectors and rebuilds in mid-run. */
 record CatalogFaults(Testbed testbed, Path logFile, SplittableRandom random) {
-  private static final String HEAD_KEY = "catalog/head";
+  static final String HEAD_KEY = "catalog/head";
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(20);
-  private static final int MAX_ATTEMPT_COUNT = 120;
 
   List<FaultAction> listFaults() {
     List<String> collect =
@@ -23,49 +20,30 @@ record CatalogFaults(Testbed testbed, Path logFile, SplittableRandom random) {
     return List.of(
         testbed.nameFault(
             "catalog-head-deleted",
-            duration -> damageHead(() -> testbed.bucket.delete(HEAD_KEY), duration)),
+            duration -> damageHead(() -> testbed.backups.deleteObject(HEAD_KEY), duration)),
         testbed.nameFault(
-            "catalog-head-corrupt", duration -> damageHead(this::corruptHead, duration)),
+            "catalog-head-corrupt",
+            duration ->
+                damageHead(() -> testbed.backups.corruptObject(HEAD_KEY, random), duration)),
         testbed.nameFault("collector-kill", _ -> startCommand(collect).destroyForcibly().waitFor()),
         testbed.nameFault("collector-pause", duration -> pauseCommand(collect, duration)),
         testbed.nameFault("rebuild-kill", _ -> startCommand(rebuild).destroyForcibly().waitFor()),
         testbed.nameFault("rebuild-pause", duration -> pauseCommand(rebuild, duration)));
   }
 
-  /** Retries {@code damage}, because the store's own faults apply to the harness too. */
   private static void damageHead(Runnable damage, Duration duration) throws InterruptedException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        damage.run();
-        Thread.sleep(duration);
-        return;
-      } catch (RoostException failure) {
-        if (attemptCount == MAX_ATTEMPT_COUNT) {
-          throw failure;
-        }
-        Thread.sleep(500);
-      }
-    }
-  }
-
-  /** Adds to a byte instead of flipping a bit, so that two corruptions never cancel out. */
-  private void corruptHead() {
-    testbed
-        .bucket
-        .get(HEAD_KEY)
-        .ifPresent(head -> {
-          byte[] content = head.content();
-          content[random.nextInt(content.length)]++;
-          testbed.bucket.put(HEAD_KEY, content, WriteCondition.NONE);
-        });
+    damage.run();
+    Thread.sleep(duration);
   }
 
   /** Starts a command and returns at a random point of its run. */
   private Process startCommand(List<String> arguments) throws IOException, InterruptedException {
     Process process =
         testbed
-            .cluster
-            .createCommand(arguments.getFirst(), arguments)
+            .clocks
+            .overrideClock(
+                testbed.cluster.createCommand(arguments.getFirst(), arguments),
+                Testbed.COLLECTOR_CLOCK)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()))
             .start();

@@ -4,6 +4,7 @@ import io.roost.devstore.Fault;
 import io.roost.devstore.FaultRule;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.devstore.cluster.TemporaryCluster;
+import io.roost.faults.load.ForbiddenRequests;
 import io.roost.faults.load.PublishLoad;
 import io.roost.faults.load.Publishers;
 import io.roost.faults.load.QueryGenerator;
@@ -25,8 +26,8 @@ import java.util.concurrent.CompletionException;
 /** Runs one scenario on a new local cluster and writes its trace. */
 public final class FaultRun {
   /**
-   * A run this long reaches garbage collection in real time. A shorter one speeds up the store's
-   * clock.
+   * A run this long reaches garbage collection in real time. A shorter one speeds up the clocks of
+   * the store and the collectors.
    */
   private static final Duration REAL_TIME_DURATION = Duration.ofMinutes(20);
 
@@ -38,7 +39,7 @@ public final class FaultRun {
 
   /** Which faults a run injects. */
   public enum Scenario {
-    /** Every fault, up to four at once, under every kind of query and publish. */
+    /** Every fault, several at once, under every kind of query and publish. */
     MIXED,
     /** Total store outages under checks that the caches hold. */
     OUTAGE,
@@ -51,8 +52,10 @@ public final class FaultRun {
    *
    * @param seed fixes the data, the queries and the order of faults, but not their interleaving
    * @param duration the minimum; a run also lasts until it has injected each of its faults once
+   * @param usesTls whether every connection to the store, a reader or a writer uses TLS
    */
-  public record Settings(Scenario scenario, long seed, Duration duration, int checksPerSecond) {}
+  public record Settings(
+      Scenario scenario, long seed, Duration duration, int checksPerSecond, boolean usesTls) {}
 
   private final Settings settings;
   private final Testbed testbed;
@@ -80,10 +83,9 @@ public final class FaultRun {
     try (var writer = new TraceWriter(trace);
         var temporary =
             new TemporaryCluster("cluster-", trace.directory(), trace.directory().resolve("logs"));
-        var testbed = new Testbed(temporary, writer);
+        var testbed = new Testbed(temporary, writer, settings.usesTls());
         var library = new Publisher(testbed.bucket)) {
-      var publishers =
-          new Publishers(testbed.cluster, testbed.writers, library, temporary.directory, writer);
+      var publishers = new Publishers(testbed.commands, testbed.writers, library, writer);
       new FaultRun(settings, testbed, publishers).runScenario();
     }
   }
@@ -118,42 +120,68 @@ public final class FaultRun {
   }
 
   private void runMixedFaults(TaskGroup load) throws InterruptedException {
+    var forbiddenRequests = new ForbiddenRequests(testbed.commands, testbed.trace);
+    testbed.probeWriterWithoutPublishToken(forbiddenRequests);
+    forbiddenRequests.startUnauthenticatedRequests(load, testbed.writers);
+    load.startTask("query-load-to-another-store", forbiddenRequests::publishToAnotherStore);
+    // A generator of its own keeps the other faults' order for a given seed.
+    var pointerRandom = new SplittableRandom(~settings.seed());
+    TaskGroup.Task firstPointerFault =
+        new PointerFaults(testbed, publishes, queries, pointerRandom.split()).deleteFirstPointer();
     long clockSpeed =
         Math.ceilDiv(REAL_TIME_DURATION.toSeconds(), Math.max(60, settings.duration().toSeconds()));
     if (clockSpeed > 1) {
       load.startLoop(
-          "store-clock",
+          "retention-clocks",
           Duration.ofSeconds(5),
-          () -> testbed.shiftStoreClock(5 * (clockSpeed - 1)));
+          () -> testbed.advanceRetentionClocks(5 * (clockSpeed - 1)));
     }
     publishes.startPublishing(load, true);
     queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0.01, 0.03));
     queries.startScans(load, MAX_PAGE_PAUSE.dividedBy(clockSpeed));
+    queries.startRepeatedSegments(load);
+    publishes.startOverlappingRepeats(load, queries);
     Path commandLog = testbed.store.getLogFile().resolveSibling("commands.log");
     try (var faults = new TaskGroup()) {
-      startFaults(faults, "store-faults", storeFaults.listFaults());
+      startFaults(faults, "store-faults", () -> {}, storeFaults.listFaults());
       startFaults(
-          faults, "reader-faults", new ReaderFaults(testbed, queries, random.split()).listFaults());
+          faults,
+          "reader-faults",
+          () -> {},
+          new ReaderFaults(testbed, queries, random.split()).listFaults());
       startFaults(
           faults,
           "writer-faults",
+          storeFaults::jumpPastRetention,
           new ProcessFaults(testbed, "writer", testbed.writers, random.split())
               .listFaults(Event.Effect.NONE));
       startFaults(
           faults,
           "catalog-faults",
+          () -> {},
           new CatalogFaults(testbed, commandLog, random.split()).listFaults());
+      faults.startTask("first-pointer-fault", firstPointerFault);
+      startFaults(
+          faults,
+          "pointer-faults",
+          () -> {},
+          new PointerFaults(testbed, publishes, queries, pointerRandom).listFaults());
       faults.awaitStop(settings.duration());
     }
   }
 
-  /** Injects each fault once briefly, then in shuffled rounds with random durations and gaps. */
-  private void startFaults(TaskGroup tasks, String name, List<FaultAction> faults) {
+  /**
+   * Runs {@code firstFault}, injects each of {@code faults} once briefly, and then in shuffled
+   * rounds with random durations and gaps.
+   */
+  private void startFaults(
+      TaskGroup tasks, String name, TaskGroup.Task firstFault, List<FaultAction> faults) {
     SplittableRandom scheduleRandom = random.split();
     List<FaultAction> order = new ArrayList<>(faults);
     tasks.startTask(
         name,
         () -> {
+          firstFault.run();
           Collections.shuffle(order, scheduleRandom);
           for (FaultAction fault : order) {
             Thread.sleep(1000);

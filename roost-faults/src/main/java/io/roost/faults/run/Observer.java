@@ -9,6 +9,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectSummary;
 import java.io.IOException;
 import java.net.URI;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -33,6 +35,7 @@ final class Observer {
   private static final String CACHED_BYTES = "roost_cache_used_bytes";
   private static final String COPY_LOADS = "roost_cache_copy_loads_total";
   private static final String CACHE_MISSES = "roost_cache_misses_total";
+  private static final Pattern SOURCE_VERSION = Pattern.compile("(\\S+)@(\\d+)");
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
 
   private final Testbed testbed;
@@ -83,7 +86,9 @@ final class Observer {
               .get("pointers/" + segment.name())
               .map(stored -> Pointer.decode(segment.name(), stored.content()).getVersion())
               .orElse(0L);
-      testbed.trace.writeEvent(new Event.PointerRead(segment.index(), startMicros, version));
+      testbed.trace.writeEvent(
+          new Event.PointerRead(
+              segment.index(), startMicros, testbed.trace.getTimeMicros(), version));
     } catch (RoostException _) {
       // An injected fault hit this read, so there is nothing to record.
     }
@@ -149,19 +154,33 @@ final class Observer {
     return values;
   }
 
+  private void recordHistory(Segment segment) {
+    try {
+      for (var entry : inspector.readHistory(segment.name(), Integer.MAX_VALUE)) {
+        VersionRecord record = entry.record();
+        Map<String, Long> sourceVersions =
+            SOURCE_VERSION
+                .matcher(record.notes().getOrDefault("source_versions", ""))
+                .results()
+                .collect(
+                    Collectors.toMap(
+                        match -> match.group(1), match -> Long.parseLong(match.group(2))));
+        testbed.trace.writeEvent(
+            new Event.StoredVersion(
+                segment.index(), record.version(), record.loadId(), sourceVersions));
+      }
+    } catch (RoostException failure) {
+      testbed.trace.writeEvent(
+          new Event.Crash(
+              "history " + segment.name(), testbed.trace.getTimeMicros(), failure.toString()));
+    }
+  }
+
   /** Records every segment's stored history, and memory errors in the services' logs. */
   void recordFinalState() throws IOException {
     try (var reads = new TaskGroup()) {
       for (Segment segment : Segment.ALL) {
-        reads.startTask(
-            "history-" + segment.name(),
-            () -> {
-              for (var entry : inspector.readHistory(segment.name(), Integer.MAX_VALUE)) {
-                testbed.trace.writeEvent(
-                    new Event.StoredVersion(
-                        segment.index(), entry.record().version(), entry.record().loadId()));
-              }
-            });
+        reads.startTask("history-" + segment.name(), () -> recordHistory(segment));
       }
     }
     for (ManagedProcess service : testbed.getServices()) {

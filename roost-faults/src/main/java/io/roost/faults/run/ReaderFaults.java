@@ -1,21 +1,30 @@
 package io.roost.faults.run;
 
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.load.ClusterAccess;
 import io.roost.faults.load.QueryLoad;
 import io.roost.faults.load.TaskGroup;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
-import java.net.InetAddress;
-import java.net.Socket;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ObjIntConsumer;
 
-/** Faults of reader processes, their network and their clients. One runs at a time. */
+/**
+ * Faults of reader processes, their network, their clients and the catalog that they start from.
+ * One runs at a time.
+ */
 record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) {
   private static final int STALLED_CLIENT_COUNT = 16;
+  private static final Duration RESTORE_INTERVAL = Duration.ofMillis(500);
 
   List<FaultAction> listFaults() {
     var processFaults = new ProcessFaults(testbed, "reader", testbed.readers, random);
@@ -27,7 +36,14 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
     faults.add(
         testbed.nameFault(
             "peers-cut-from-all-readers", duration -> cutPeers(testbed.proxies, duration)));
-    faults.add(testbed.nameFault("query-flood", this::floodReader));
+    faults.add(
+        testbed.nameFault("query-flood", duration -> floodReader(queries::startFlood, duration)));
+    faults.add(
+        testbed.nameFault(
+            "batch-flood", duration -> floodReader(queries::startBatchFlood, duration)));
+    faults.add(
+        duration -> restoreCatalog("catalog-head-restored", CatalogFaults.HEAD_KEY, duration));
+    faults.add(duration -> restoreCatalog("catalog-restored", "catalog/", duration));
     faults.add(testbed.nameFault("clients-stop-reading", this::stallClients));
     return faults;
   }
@@ -43,24 +59,54 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
     proxies.forEach(proxy -> proxy.setMode(TcpProxy.Mode.FORWARD));
   }
 
-  private void floodReader(Duration duration) throws InterruptedException {
+  private void floodReader(ObjIntConsumer<TaskGroup> floodStarter, Duration duration)
+      throws InterruptedException {
     try (var flood = new TaskGroup()) {
-      queries.startFlood(flood, chooseReader());
+      floodStarter.accept(flood, chooseReader());
       Thread.sleep(duration);
     }
+  }
+
+  /**
+   * Restores an old copy of the keys under {@code prefix} while one reader starts and the others
+   * run. Writers repair the catalog faster than a JVM starts, so the restore is repeated until the
+   * reader accepts connections.
+   */
+  private void restoreCatalog(String name, String prefix, Duration duration)
+      throws IOException, InterruptedException {
+    BackupClient backups = testbed.backups;
+    Map<String, byte[]> backup = backups.copyObjects(backups.listKeys(prefix));
+    Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    int readerIndex = chooseReader();
+    ManagedProcess reader = testbed.readers.get(readerIndex);
+    testbed.recordFault(
+        name,
+        Event.Effect.RESTART,
+        readerIndex,
+        () -> {
+          testbed.killService(reader);
+          reader.start();
+          do {
+            Set<String> keys = new HashSet<>(backups.listKeys(prefix));
+            keys.addAll(backup.keySet());
+            backups.restoreObjects(keys, backup);
+            Thread.sleep(RESTORE_INTERVAL);
+          } while (reader.isAlive() && !reader.isListening());
+          reader.waitUntilReady();
+        });
   }
 
   private void stallClients(Duration duration) {
     URI reader = testbed.readers.get(chooseReader()).getUri();
     String request =
-        "GET /v1/export?q=" + Segment.ALL.getLast().name() + " HTTP/1.1\r\nHost: reader\r\n\r\n";
+        "GET /v1/export?q=%s HTTP/1.1\r\nHost: reader\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(Segment.ALL.getLast().name(), ClusterAccess.READ_TOKEN);
     try (var clients = new TaskGroup()) {
       for (int index = 0; index < STALLED_CLIENT_COUNT; index++) {
         clients.startTask(
             "stalled-client",
             () -> {
-              try (var socket =
-                  new Socket(InetAddress.ofLiteral(reader.getHost()), reader.getPort())) {
+              try (var socket = ClusterAccess.openSocket(reader)) {
                 socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
                 Thread.sleep(duration);
               }

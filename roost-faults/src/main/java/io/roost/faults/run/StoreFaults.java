@@ -27,6 +27,8 @@ import java.util.SplittableRandom;
 record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) {
   private static final int DAMAGED_BYTE_INTERVAL = 4096;
   private static final int DAMAGED_RUN_LENGTH = 256;
+  private static final int RETENTION_JUMP_SECONDS = 660;
+  private static final int MAX_MARK_POLL_COUNT = 240;
 
   List<FaultAction> listFaults() {
     List<FaultAction> faults = new ArrayList<>();
@@ -54,6 +56,29 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
         testbed.nameFault(
             "store-clock-jump", _ -> testbed.shiftStoreClock(random.nextBoolean() ? 5 : -5)));
     return faults;
+  }
+
+  /**
+   * Moves only the store's clock past the retention time of the first marks, which must delete
+   * nothing. The jump counts toward retention only afterwards, once collectors' clocks may jump
+   * too.
+   */
+  void jumpPastRetention() throws IOException, InterruptedException {
+    for (int pollCount = 1; testbed.backups.listKeys("gc/").isEmpty(); pollCount++) {
+      if (pollCount == MAX_MARK_POLL_COUNT) {
+        throw new IOException("No collector wrote a mark within " + pollCount + " polls");
+      }
+      Thread.sleep(500);
+    }
+    testbed.recordFault(
+        "store-clock-jump-past-retention",
+        Event.Effect.NONE,
+        Trace.ANY_READER,
+        () -> {
+          testbed.clocks.advanceClock("store", RETENTION_JUMP_SECONDS);
+          Thread.sleep(Testbed.TWO_COLLECTIONS_DURATION);
+          testbed.recordStoreClockShift(RETENTION_JUMP_SECONDS);
+        });
   }
 
   static String formatName(Fault fault) {

@@ -4,6 +4,9 @@ import io.roost.devstore.StoreControlClient;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.devstore.cluster.TemporaryCluster;
+import io.roost.faults.load.ClusterAccess;
+import io.roost.faults.load.Commands;
+import io.roost.faults.load.ForbiddenRequests;
 import io.roost.faults.load.TaskGroup;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
@@ -11,6 +14,8 @@ import io.roost.faults.trace.TraceWriter;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +29,14 @@ final class Testbed implements AutoCloseable {
   /** The shortest retention, and a grace period that a paused publisher exceeds. */
   static final List<String> COLLECTOR_OPTIONS = List.of("--retention=10m", "--grace-period=3s");
 
+  /** A deletion takes one collection that marks or fences, and a later one. */
+  static final Duration TWO_COLLECTIONS_DURATION = Duration.ofSeconds(12);
+
+  /** The clock of {@code roost gc}. */
+  static final String COLLECTOR_CLOCK = "collector";
+
+  private static final String JVM_OPTIONS = "-XX:ActiveProcessorCount=4";
+  private static final String PUBLISH_TOKEN_VARIABLE = "ROOST_PUBLISH_TOKEN";
   private static final int READER_COUNT = 3;
   private static final int WRITER_COUNT = 2;
 
@@ -33,6 +46,8 @@ final class Testbed implements AutoCloseable {
   final ManagedProcess store;
   final StoreControlClient storeControl;
   final ObjectStore bucket;
+  final BackupClient backups;
+  final Commands commands;
   final List<ManagedProcess> readers = new ArrayList<>();
   final List<TcpProxy> proxies = new ArrayList<>();
   final List<ManagedProcess> writers = new ArrayList<>();
@@ -42,11 +57,18 @@ final class Testbed implements AutoCloseable {
 
   private long storeOffsetSeconds;
 
-  Testbed(TemporaryCluster temporary, TraceWriter trace) throws IOException {
+  Testbed(TemporaryCluster temporary, TraceWriter trace, boolean usesTls)
+      throws IOException, InterruptedException {
     this.trace = trace;
     cluster = temporary.services;
     clocks = new WallClocks(temporary.directory);
-    cluster.setEnvironment("ROOST_JAVA_OPTS", "-XX:ActiveProcessorCount=4");
+    commands = new Commands(cluster, temporary.directory);
+    cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS);
+    cluster.setEnvironment("ROOST_TOKEN", ClusterAccess.READ_TOKEN);
+    cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
+    if (usesTls) {
+      enableTls(temporary.directory);
+    }
     clocks.selectClock(cluster, "store");
     store =
         cluster.startStore(temporary.directory.resolve("data"), LocalCluster.ANY_PORT, List.of());
@@ -55,6 +77,8 @@ final class Testbed implements AutoCloseable {
         StoreLocation.parse(LocalCluster.STORE_URL, store.getUri().toString())
             .withCredentials("harness", LocalCluster.SECRET_KEY)
             .open();
+    backups = new BackupClient(store.getUri());
+    storeControl.addFault(BackupClient.EXEMPTION);
     for (int index = 0; index < READER_COUNT; index++) {
       launchReader(index);
     }
@@ -64,8 +88,47 @@ final class Testbed implements AutoCloseable {
       clocks.selectClock(cluster, "writer-" + index);
       writers.add(cluster.startWriter(LocalCluster.ANY_PORT, writerOptions));
     }
+    clocks.setOffset(COLLECTOR_CLOCK, 0);
     clocks.selectClock(cluster, "command");
+    // Commands end too soon to gain from the optimizing compiler.
+    cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS + " -XX:TieredStopAtLevel=1");
+    cluster.setEnvironment("ROOST_READER", String.join(",", cluster.getReaderAddresses()));
     readers.forEach(ManagedProcess::waitUntilReady);
+  }
+
+  /** Must precede this JVM's first use of TLS, which reads the trust store's properties. */
+  private void enableTls(Path directory) throws IOException, InterruptedException {
+    TlsIdentity identity = TlsIdentity.generateIdentity(directory);
+    List<String> options = new ArrayList<>();
+    identity
+        .getTrustProperties()
+        .forEach((name, value) -> {
+          System.setProperty(name, value);
+          options.add("\"-D" + name + "=" + value + "\"");
+        });
+    // Unlike ROOST_JAVA_OPTS, this variable accepts a quoted path with spaces.
+    cluster.setEnvironment("JDK_JAVA_OPTIONS", String.join(" ", options));
+    cluster.setEnvironment("ROOST_TLS_CA", identity.certificateFile().toString());
+    cluster.enableTls(identity.certificateFile(), identity.keyFile());
+  }
+
+  /**
+   * Starts a writer whose environment has only the read token. It must fail to start or refuse
+   * every publish. No other process may be created meanwhile.
+   */
+  void probeWriterWithoutPublishToken(ForbiddenRequests requests) {
+    cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, "");
+    try {
+      ManagedProcess writer = cluster.startWriter(LocalCluster.ANY_PORT, List.of());
+      requests.sendPublishes(writer);
+      writer.kill();
+    } catch (IllegalStateException failure) {
+      if (!String.valueOf(failure.getMessage()).contains(PUBLISH_TOKEN_VARIABLE)) {
+        throw failure;
+      }
+    } finally {
+      cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
+    }
   }
 
   private void launchReader(int index) throws IOException {
@@ -101,6 +164,9 @@ final class Testbed implements AutoCloseable {
   void startService(ManagedProcess service) {
     service.start();
     service.waitUntilReady();
+    if (service.equals(store)) {
+      storeControl.addFault(BackupClient.EXEMPTION);
+    }
   }
 
   private void markTerminated(ManagedProcess service) {
@@ -116,10 +182,26 @@ final class Testbed implements AutoCloseable {
     }
   }
 
-  synchronized void shiftStoreClock(long seconds) throws IOException {
+  /** Simulates the passing of time for the retention rule. */
+  void advanceRetentionClocks(long seconds) throws IOException {
+    recordStoreClockShift(seconds);
+    for (String name : List.of("store", COLLECTOR_CLOCK)) {
+      clocks.advanceClock(name, seconds);
+    }
+    for (ManagedProcess writer : writers) {
+      clocks.advanceClock(writer.getName(), seconds);
+    }
+  }
+
+  void shiftStoreClock(long seconds) throws IOException {
+    recordStoreClockShift(seconds);
+    clocks.advanceClock("store", seconds);
+  }
+
+  /** From now on, the checker counts {@code seconds} toward the age of replaced versions. */
+  synchronized void recordStoreClockShift(long seconds) {
     storeOffsetSeconds += seconds;
     trace.writeEvent(new Event.StoreClock(trace.getTimeMicros(), storeOffsetSeconds));
-    clocks.setOffset("store", storeOffsetSeconds);
   }
 
   /** Runs {@code task} and writes its interval to the trace. */
@@ -143,6 +225,7 @@ final class Testbed implements AutoCloseable {
   @Override
   public void close() throws IOException {
     bucket.close();
+    backups.close();
     storeControl.close();
     for (TcpProxy proxy : proxies) {
       proxy.close();

@@ -5,14 +5,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Gives each service its own wall clock through libfaketime. Monotonic clocks stay real. */
 final class WallClocks {
   private static final String LIBRARY_VARIABLE = "ROOST_FAKETIME_LIBRARY";
+  private static final String OFFSET_FILE_VARIABLE = "FAKETIME_TIMESTAMP_FILE";
 
   private final Path library = findLibrary();
   private final Path directory;
+  private final Map<String, Long> offsetSecondsByName = new HashMap<>();
+  private final Map<String, Long> advanceSecondsByName = new HashMap<>();
 
   WallClocks(Path directory) throws IOException {
     this.directory = directory;
@@ -40,7 +45,7 @@ final class WallClocks {
   void selectClock(LocalCluster cluster, String name) throws IOException {
     setOffset(name, 0);
     cluster.setEnvironment("LD_PRELOAD", library.toString());
-    cluster.setEnvironment("FAKETIME_TIMESTAMP_FILE", getOffsetFile(name).toString());
+    cluster.setEnvironment(OFFSET_FILE_VARIABLE, getOffsetFile(name).toString());
     cluster.setEnvironment("FAKETIME_CACHE_DURATION", "1");
     cluster.setEnvironment("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     cluster.setEnvironment("FAKETIME_DISABLE_SHM", "1");
@@ -49,8 +54,28 @@ final class WallClocks {
     cluster.setEnvironment("FAKETIME_FORCE_MONOTONIC_FIX", "0");
   }
 
-  /** Sets the difference from the real time. The process sees it within two seconds. */
-  void setOffset(String name, long offsetSeconds) throws IOException {
+  /** Makes {@code command} use the clock {@code name} instead of the selected one. */
+  ProcessBuilder overrideClock(ProcessBuilder command, String name) {
+    command.environment().put(OFFSET_FILE_VARIABLE, getOffsetFile(name).toString());
+    return command;
+  }
+
+  /** Sets the clock's error, which replaces its previous error. */
+  synchronized void setOffset(String name, long offsetSeconds) throws IOException {
+    offsetSecondsByName.put(name, offsetSeconds);
+    writeOffsetFile(name);
+  }
+
+  /** Moves the clock permanently, in addition to its error. */
+  synchronized void advanceClock(String name, long seconds) throws IOException {
+    advanceSecondsByName.merge(name, seconds, Long::sum);
+    writeOffsetFile(name);
+  }
+
+  /** The process sees the new difference from the real time within two seconds. */
+  private void writeOffsetFile(String name) throws IOException {
+    long offsetSeconds =
+        offsetSecondsByName.getOrDefault(name, 0L) + advanceSecondsByName.getOrDefault(name, 0L);
     Path temporaryFile =
         Files.writeString(directory.resolve(name + ".tmp"), "%+d\n".formatted(offsetSeconds));
     Files.move(temporaryFile, getOffsetFile(name), StandardCopyOption.ATOMIC_MOVE);

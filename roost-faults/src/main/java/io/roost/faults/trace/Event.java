@@ -1,8 +1,10 @@
 package io.roost.faults.trace;
 
+import io.roost.faults.model.Query;
 import io.roost.faults.model.Segment;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Everything in a trace other than queries. Times are microseconds since the trace began. */
 public sealed interface Event {
@@ -12,15 +14,27 @@ public sealed interface Event {
     ADD,
     REMOVE,
     DELETE,
-    ROLLBACK
+    ROLLBACK,
+    /** {@code publish --from-query}. */
+    QUERY
   }
 
   /**
    * A load, which may take several attempts.
    *
+   * @param baseVersion the base that each attempt names, or {@link #UNNAMED_BASE}
    * @param argument the content's seed, or the version that a rollback copies
+   * @param query the source of a {@link LoadKind#QUERY} load, otherwise null
    */
-  record Load(int segmentIndex, String loadId, long baseVersion, LoadKind kind, long argument) {
+  record Load(
+      int segmentIndex,
+      String loadId,
+      long baseVersion,
+      LoadKind kind,
+      long argument,
+      @Nullable Query query) {
+    public static final long UNNAMED_BASE = -1;
+
     public Segment findSegment() {
       return Segment.ALL.get(segmentIndex);
     }
@@ -30,11 +44,28 @@ public sealed interface Event {
   record Attempt(Load load, String publisher, long startMicros, long endMicros, Response response)
       implements Event {}
 
-  /** A version in a segment's stored history at the end of the run. */
-  record StoredVersion(int segmentIndex, long version, String loadId) implements Event {}
+  /**
+   * A version in a segment's stored history at the end of the run.
+   *
+   * @param sourceVersions the versions that a query load read, by segment name
+   */
+  record StoredVersion(
+      int segmentIndex, long version, String loadId, Map<String, Long> sourceVersions)
+      implements Event {}
 
   /** A direct read of a pointer. The reads of one segment do not overlap. */
-  record PointerRead(int segmentIndex, long startMicros, long version) implements Event {}
+  record PointerRead(int segmentIndex, long startMicros, long endMicros, long version)
+      implements Event {}
+
+  /** An interval from before a pointer was overwritten or deleted until after its repair. */
+  record PointerDamage(int segmentIndex, long startMicros, long endMicros) implements Event {}
+
+  /**
+   * A request that must fail.
+   *
+   * @param lacksToken whether it lacks the required token, so that the error code is fixed
+   */
+  record ForbiddenRequest(String name, boolean lacksToken, Response response) implements Event {}
 
   /** A listing of the store: the versions that have an object, by segment name. */
   record Listing(long startMicros, long endMicros, Map<String, Set<Long>> versionsBySegment)
@@ -65,7 +96,7 @@ public sealed interface Event {
     }
   }
 
-  /** A change of the offset of the store's wall clock. */
+  /** A change of the store's wall clock offset that counts toward the retention time. */
   record StoreClock(long timeMicros, long offsetSeconds) implements Event {}
 
   /** A new maximum of a reader's peak resident memory, as the kernel reports it. */

@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record Trace(Path directory) {
   public static final int ANY_READER = -1;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int BLOCK_BYTES = 1 << 18;
 
   public <T extends Event> List<T> readEvents(Class<T> type) throws IOException {

@@ -7,6 +7,7 @@ import io.roost.faults.model.Formula;
 import io.roost.faults.model.Operand;
 import io.roost.faults.model.Oracle;
 import io.roost.faults.model.Query;
+import io.roost.faults.model.SeededContent;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Outcome;
@@ -41,8 +42,8 @@ class TraceCheckerTest {
     writer = new TraceWriter(new Trace(directory));
     writeAttempt("first", 1, 0, Outcome.SUCCESS);
     writeAttempt("second", 2, 9000, Outcome.SUCCESS);
-    writer.writeEvent(new Event.StoredVersion(0, 1, "first"));
-    writer.writeEvent(new Event.StoredVersion(0, 2, "second"));
+    writer.writeEvent(new Event.StoredVersion(0, 1, "first", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 2, "second", Map.of()));
     writeAnswer(2000, createQuery(Operand.Constraint.NONE, 0), 1, 1);
   }
 
@@ -140,7 +141,7 @@ class TraceCheckerTest {
       throws IOException {
     writeAttempt("third", 3, 20_000, outcome);
     if (isStored) {
-      writer.writeEvent(new Event.StoredVersion(0, 3, "third"));
+      writer.writeEvent(new Event.StoredVersion(0, 3, "third", Map.of()));
     }
     assertViolation(expected);
   }
@@ -153,8 +154,8 @@ class TraceCheckerTest {
 
   @Test
   void rejectsAPointerThatMovesBackward() throws IOException {
-    writer.writeEvent(new Event.PointerRead(0, 9_100_000, 2));
-    writer.writeEvent(new Event.PointerRead(0, 9_200_000, 1));
+    writer.writeEvent(new Event.PointerRead(0, 9_100_000, 9_100_001, 2));
+    writer.writeEvent(new Event.PointerRead(0, 9_200_000, 9_200_001, 1));
     assertViolation(Promise.P2);
   }
 
@@ -186,13 +187,181 @@ class TraceCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 0, INVALID_ARGUMENT,",
+    "NONE, 0, SUCCESS, P4",
+    "MINIMUM, 2, SUCCESS, P4",
+    "SEEN_BY_CLIENT, 2, SUCCESS, P4",
+    "PINNED, 1, VERSION_NOT_FOUND, P4",
+    "PINNED, 1, DISCONNECTED,",
+    "PINNED, 2, SUCCESS,",
+    "PINNED, 2, INVALID_ARGUMENT, ERROR_CODES"
+  })
+  void checksASecondOccurrenceOfAPinnedSegment(
+      Operand.Constraint constraint, long version, Outcome outcome, Promise expected)
+      throws IOException {
+    Query query =
+        Query.createExport(
+            Formula.UNION,
+            List.of(
+                new Operand(SEGMENT, constraint, version),
+                new Operand(SEGMENT, Operand.Constraint.PINNED, 2)));
+    Content content = new SeededContent(SEGMENT, 2);
+    long answer = Oracle.computeAnswer(query, List.of(content, content));
+    writeQuery(11_000, query, new Response(outcome, List.of(2L, 2L), answer, ""));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 19998, CORRUPT_DATA, P2",
+    "0, 19999, CORRUPT_DATA,",
+    "0, 40000, CORRUPT_DATA,",
+    "0, 40001, CORRUPT_DATA, P2",
+    "1, 25000, CORRUPT_DATA, P2",
+    "0, 25000, SEGMENT_NOT_FOUND, P6",
+    "0, 25000, VERSION_NOT_FOUND, P7"
+  })
+  void checksQueryErrorsAroundPointerDamage(
+      int damagedIndex, long startMillis, Outcome outcome, Promise expected) throws IOException {
+    writePointerDamage(damagedIndex);
+    writeQuery(
+        startMillis, createQuery(Operand.Constraint.MINIMUM, 2), Response.ofError(outcome, 0, ""));
+    assertViolation(expected);
+  }
+
+  @Test
+  void rejectsAnAnswerFromARestoredPointer() throws IOException {
+    writePointerDamage(0);
+    writeAnswer(25_000, createQuery(Operand.Constraint.NONE, 0), 1, 1);
+    assertViolation(Promise.P6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000000, true", "30000001, false"})
+  void acceptsAnOldPointerOnlyUntilItsRepair(long timeMicros, boolean isAccepted)
+      throws IOException {
+    writePointerDamage(0);
+    writer.writeEvent(new Event.PointerRead(0, timeMicros, timeMicros, 1));
+    assertViolation(isAccepted ? null : Promise.P1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 30000,", "0, 30001, ERROR_CODES", "1, 25000, ERROR_CODES"})
+  void acceptsAPublishersDamageReportOnlyForADamagedPointer(
+      int damagedIndex, long startMillis, Promise expected) throws IOException {
+    writePointerDamage(damagedIndex);
+    writeAttempt("third", 3, startMillis, Outcome.CORRUPT_DATA);
+    assertViolation(expected);
+  }
+
+  @Test
+  void rejectsASecondWinnerOnARestoredPointer() throws IOException {
+    writePointerDamage(0);
+    writeAttempt("stale", 2, 25_000, Outcome.SUCCESS);
+    assertThat(checkTrace()).containsExactly(Promise.P1, Promise.P3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4, 2,", "0, 4, 1, P4", "0, 3, 2, P2", "1, 2, 2, P2"})
+  void checksAVersionThatARepairPublished(
+      int damagedIndex, long reportedVersion, long readVersion, Promise expected)
+      throws IOException {
+    writePointerDamage(damagedIndex);
+    writer.writeEvent(new Event.StoredVersion(0, 3, "", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 4, "repair-1", Map.of()));
+    writeAnswer(31_000, createQuery(Operand.Constraint.NONE, 0), reportedVersion, readVersion);
+    assertViolation(expected);
+  }
+
+  /** Version 3 is the result of a query on the same segment. */
+  @ParameterizedTest
+  @CsvSource({
+    "20000, NONE, 0, 2, 2,",
+    "20000, NONE, 0, 2, 1, P4",
+    "10000, NONE, 0, 1, 1,",
+    "10001, NONE, 0, 1, 1, P7",
+    "20000, PINNED, 1, 1, 1,",
+    "20000, PINNED, 1, 2, 2, P4",
+    "20000, NONE, 0, 3, 2, P2"
+  })
+  void checksQueryLoads(
+      long startMillis,
+      Operand.Constraint constraint,
+      long namedVersion,
+      long sourceVersion,
+      long readVersion,
+      Promise expected)
+      throws IOException {
+    var load =
+        new Event.Load(
+            0, "query", 2, Event.LoadKind.QUERY, 0, createQuery(constraint, namedVersion));
+    writeAttempt(load, 3, startMillis, Outcome.SUCCESS);
+    writer.writeEvent(
+        new Event.StoredVersion(0, 3, "query", Map.of(SEGMENT.name(), sourceVersion)));
+    writeAnswer(30_000, createQuery(Operand.Constraint.NONE, 0), 3, readVersion);
+    assertViolation(expected);
+  }
+
+  /** One attempt wins version 3 from 20,000 to 21,000 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "20500, SUCCESS,",
+    "20500, INVALID_ARGUMENT, ERROR_CODES",
+    "10000, CONFLICT,",
+    "10001, CONFLICT, P3",
+    "7999, CONFLICT, P3"
+  })
+  void checksARepeatOfALoadThatNamesNoBase(long startMillis, Outcome outcome, Promise expected)
+      throws IOException {
+    var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
+    writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
+    writeAttempt(load, 3, startMillis, outcome);
+    writer.writeEvent(new Event.StoredVersion(0, 3, "add", Map.of()));
+    assertViolation(expected);
+  }
+
+  @Test
+  void rejectsALoadIdThatWonTwoVersions() throws IOException {
+    var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
+    writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
+    writer.writeEvent(new Event.StoredVersion(0, 3, "add", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 4, "add", Map.of()));
+    assertViolation(Promise.P3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, UNAUTHENTICATED,",
+    "true, DISCONNECTED,",
+    "true, SUCCESS, AUTHENTICATION",
+    "true, CONFLICT, AUTHENTICATION",
+    "false, INVALID_ARGUMENT,",
+    "false, SUCCESS, P4"
+  })
+  void checksForbiddenRequests(boolean lacksToken, Outcome outcome, Promise expected)
+      throws IOException {
+    writer.writeEvent(
+        new Event.ForbiddenRequest("request", lacksToken, Response.ofError(outcome, 0, "")));
+    assertViolation(expected);
+  }
+
+  private void writePointerDamage(int segmentIndex) {
+    writer.writeEvent(new Event.PointerDamage(segmentIndex, 20_000_000, 30_000_000));
+  }
+
   private void writeFault(Event.Effect effect, int readerIndex) {
     writer.writeEvent(new Event.Injection("fault", effect, readerIndex, 20_000_000, 30_000_000));
   }
 
   /** The content's seed is its version. */
   private void writeAttempt(String loadId, long version, long startMillis, Outcome outcome) {
-    var load = new Event.Load(0, loadId, version - 1, Event.LoadKind.REPLACE, version);
+    var load = new Event.Load(0, loadId, version - 1, Event.LoadKind.REPLACE, version, null);
+    writeAttempt(load, version, startMillis, outcome);
+  }
+
+  private void writeAttempt(Event.Load load, long version, long startMillis, Outcome outcome) {
     writer.writeEvent(
         new Event.Attempt(
             load,
@@ -213,7 +382,7 @@ class TraceCheckerTest {
   }
 
   private void writeAnswer(long startMillis, Query query, long reportedVersion, long readVersion) {
-    long answer = Oracle.computeAnswer(query, List.of(new Content(SEGMENT, readVersion)));
+    long answer = Oracle.computeAnswer(query, List.of(new SeededContent(SEGMENT, readVersion)));
     writeQuery(startMillis, query, Response.ofSuccess(List.of(reportedVersion), answer));
   }
 

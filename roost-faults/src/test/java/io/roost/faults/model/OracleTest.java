@@ -22,9 +22,10 @@ class OracleTest {
     List<Content> contents = new ArrayList<>();
     var bitmaps = new RoaringBitmap[4];
     for (int index = 0; index < bitmaps.length; index++) {
-      contents.add(new Content(Segment.ALL.get(index * 9), index));
+      var content = new SeededContent(Segment.ALL.get(index * 9), index);
+      contents.add(content);
       bitmaps[index] = new RoaringBitmap();
-      bitmaps[index].deserialize(ByteBuffer.wrap(contents.get(index).encodeRoaring()));
+      bitmaps[index].deserialize(ByteBuffer.wrap(content.encodeRoaring()));
     }
     RoaringBitmap expected =
         switch (formula) {

@@ -1,0 +1,47 @@
+package io.roost.faults.check;
+
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Trace;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Finds the injected faults that overlap an interval. */
+final class FaultTimeline {
+  private final Map<Event.Effect, List<Event.Injection>> injectionsByEffect;
+  private final List<Event.PointerDamage> pointerDamages;
+
+  FaultTimeline(Trace trace) throws IOException {
+    injectionsByEffect =
+        trace.readEvents(Event.Injection.class).stream()
+            .collect(Collectors.groupingBy(Event.Injection::effect));
+    pointerDamages = trace.readEvents(Event.PointerDamage.class);
+  }
+
+  List<Event.Injection> getInjections(Event.Effect effect) {
+    return injectionsByEffect.getOrDefault(effect, List.of());
+  }
+
+  boolean overlapsInjection(
+      Event.Effect effect, int readerIndex, long startMicros, long endMicros) {
+    return getInjections(effect).stream()
+        .anyMatch(fault ->
+            fault.affectsReader(readerIndex)
+                && fault.startMicros() <= endMicros
+                && startMicros <= fault.endMicros());
+  }
+
+  /** Returns the start of the first damage that was unrepaired at or after {@code timeMicros}. */
+  long findPointerDamageStart(int segmentIndex, long timeMicros) {
+    return pointerDamages.stream()
+        .filter(damage -> damage.segmentIndex() == segmentIndex && damage.endMicros() >= timeMicros)
+        .mapToLong(Event.PointerDamage::startMicros)
+        .min()
+        .orElse(SegmentHistory.NEVER);
+  }
+
+  boolean overlapsPointerDamage(int segmentIndex, long startMicros, long endMicros) {
+    return findPointerDamageStart(segmentIndex, startMicros) <= endMicros;
+  }
+}
