@@ -17,7 +17,11 @@ final class BlockWorkers {
 
   private static final Semaphore THREAD_PERMITS = new Semaphore(THREAD_COUNT - 1);
 
-  /** Platform threads, since virtual ones that never block would starve the store's requests. */
+  /**
+   * Platform threads, since virtual ones that never block would starve the store's requests.
+   * Virtual threads that wait for a codec's class initializer also pin their carriers, which can
+   * deadlock.
+   */
   private static final Executor EXECUTOR =
       task -> Thread.ofPlatform().daemon().name("roost-input").start(task);
 
@@ -51,8 +55,8 @@ final class BlockWorkers {
   /** Applies a CPU-bound {@code action} to all items, {@code parallelism} at a time. */
   static <T> void processEach(List<T> items, int parallelism, Consumer<T> action) {
     StorageEnvironment system = StorageEnvironment.SYSTEM;
-    Executor executor = items.size() == 1 ? Runnable::run : EXECUTOR;
-    new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout())
+
+    new StorageEnvironment(system.time(), system.random(), EXECUTOR, system.retryTimeout())
         .forEachInParallel(items, parallelism, action);
   }
 

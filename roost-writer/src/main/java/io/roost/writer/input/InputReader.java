@@ -98,10 +98,10 @@ public final class InputReader {
 
   private static InputIds openRoaringFile(FilePart file, ReadListener listener) {
     var cardinality = new AtomicLong();
-    openContent(
-        file,
-        InputFormat.ROARING,
-        (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality()));
+    ContentReader headerReader =
+        (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality());
+    BlockWorkers.processEach(
+        List.of(file), 1, part -> openContent(part, InputFormat.ROARING, headerReader));
     listener.addRows(cardinality.get());
     var ids =
         new IdSet() {

@@ -20,6 +20,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,7 @@ class InputReaderTest {
     assertThat(readParts(InputResolver.listObjects(store, "b", "export"))).containsExactly(1, 2, 3);
     assertThat(readParts(InputResolver.listObjects(store, "b", "export/a.csv"))).containsExactly(3);
     assertInvalid(() -> InputResolver.listObjects(store, "b", "exp"), "no such object");
+    assertInvalid(() -> InputResolver.listObjects(store, "b", "export/*.csv"), "wildcards");
   }
 
   @Test
@@ -119,6 +122,24 @@ class InputReaderTest {
     assertInvalid(() -> listIds(opened), "changed during the load");
     Files.write(file, Arrays.copyOf(bytes.array(), bytes.capacity() - 1));
     assertInvalid(this::readDirectory, "a.roaring: ");
+  }
+
+  @Test
+  void aVirtualThreadDoesNotDecodeItsOwnInput() throws Exception {
+    var input =
+        InputResolver.resolvePath(
+            Files.write(directory.resolve("a.txt.zst"), compressText("1\n", "zst")));
+    var decodingThread = new CompletableFuture<Thread>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor
+          .submit(() ->
+              InputReader.readInputs(
+                  List.of(input),
+                  InputOptions.DEFAULT,
+                  _ -> decodingThread.complete(Thread.currentThread())))
+          .get();
+    }
+    assertThat(decodingThread.resultNow().isVirtual()).isFalse();
   }
 
   private static byte[] compressText(String text, String extension) throws IOException {
