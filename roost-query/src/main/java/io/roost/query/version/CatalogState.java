@@ -326,6 +326,7 @@ final class CatalogState {
     known.mergePointerRead(read, regression);
     if (regression != null) {
       invalidateSegment(entry.segment());
+      return false;
     }
     return recordReplacement(previous, entry, read.containsVersion(previous));
   }

@@ -72,8 +72,11 @@ final class KnownVersions {
 
   void mergePointerRead(PointerRead read, @Nullable String regression) {
     String segment = read.stored().pointer().segment();
+    CatalogEntry latest = getLatestEntry(segment);
     CatalogEntry entry =
-        CatalogEntry.selectNewer(getLatestEntry(segment), read.stored().toCatalogEntry());
+        regression != null
+            ? latest
+            : CatalogEntry.selectNewer(latest, read.stored().toCatalogEntry());
     if (putIfNewer(entry).version() < entry.version()) {
       table.setConfirmed(segment, false);
     }

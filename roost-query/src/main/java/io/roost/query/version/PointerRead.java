@@ -24,6 +24,10 @@ record PointerRead(
     long sequence,
     boolean isVerified) {
 
+  PointerRead withVerifiedPointer(StoredPointer verified) {
+    return new PointerRead(verified, knownBefore, reloadCount, sentAt, sequence, true);
+  }
+
   /** Returns whether the pointer's short history holds {@code entry}'s number and object. */
   boolean containsVersion(CatalogEntry entry) {
     return stored

@@ -6,6 +6,8 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
+import io.roost.storage.evidence.PointerDamageException;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionResolver implements AutoCloseable {
   private static final double MAX_CATALOG_HEAP_SHARE = 0.35;
+  private static final long MAX_CATALOG_BYTES =
+      (long) (Runtime.getRuntime().maxMemory() * MAX_CATALOG_HEAP_SHARE);
   private static final Duration READ_RETRY_TIMEOUT = Duration.ofMillis(1500);
 
   /** When a request arrived, on the clocks and in the order of pointer reads. */
@@ -42,6 +46,7 @@ public final class VersionResolver implements AutoCloseable {
   private final CatalogPoller poller;
   private final Thread pollScheduler;
   private final MetadataReader metadata;
+  private final PointerVerifier verifier;
   private final SharedReads<String, PointerRead> pointerReads;
   private final SharedReads<VersionConstraint, CatalogEntry> historyReads;
   private final AtomicLong pointerReadCount = new AtomicLong();
@@ -61,7 +66,9 @@ public final class VersionResolver implements AutoCloseable {
         new MetadataReader(pointerStore, StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
         listener,
         TimeSource.SYSTEM,
-        Thread::startVirtualThread);
+        Thread::startVirtualThread,
+        Thread::startVirtualThread,
+        MAX_CATALOG_BYTES);
   }
 
   /** Creates a resolver that reads pointers and history on {@code readExecutor}. */
@@ -71,13 +78,7 @@ public final class VersionResolver implements AutoCloseable {
       VersionListener listener,
       TimeSource time,
       Executor readExecutor) {
-    this(
-        catalogStore,
-        metadata,
-        listener,
-        time,
-        readExecutor,
-        (long) (Runtime.getRuntime().maxMemory() * MAX_CATALOG_HEAP_SHARE));
+    this(catalogStore, metadata, listener, time, readExecutor, Runnable::run, MAX_CATALOG_BYTES);
   }
 
   VersionResolver(
@@ -86,9 +87,11 @@ public final class VersionResolver implements AutoCloseable {
       VersionListener listener,
       TimeSource time,
       Executor readExecutor,
+      Executor evidenceExecutor,
       long maxCatalogBytes) {
     this.time = time;
     this.metadata = metadata;
+    this.verifier = new PointerVerifier(metadata, evidenceExecutor);
     this.state = new CatalogState(time, listener, maxCatalogBytes);
     this.poller = new CatalogPoller(catalogStore, time, state);
     this.pollScheduler = Thread.ofVirtual().name("roost-catalog").unstarted(poller::runSchedule);
@@ -266,9 +269,17 @@ public final class VersionResolver implements AutoCloseable {
     CatalogEntry knownBefore = state.getLatestEntry(segment);
     Timestamp sentAt = Timestamp.read(time);
     StoredPointer stored = metadata.readPointer(segment);
-    boolean isVerified = true;
-    var read = new PointerRead(stored, knownBefore, reloadCount, sentAt, sequence, isVerified);
+    var read = new PointerRead(stored, knownBefore, reloadCount, sentAt, sequence, false);
     String regression = read.describeRegression();
+    // The usual read, of a version that the next poll will show, must not wait for the history.
+    boolean hasVersion = stored.pointer().getVersion() >= Math.max(1, constraint.version());
+    if (regression == null && !(hasVersion && state.isCoveredByRecentPoll(segment))) {
+      try {
+        read = read.withVerifiedPointer(verifier.verifyServablePointer(stored));
+      } catch (PointerDamageException damage) {
+        regression = damage.getMessage();
+      }
+    }
     state.applyPointer(read, regression);
     if (regression != null) {
       regressionCount.incrementAndGet();

@@ -8,7 +8,7 @@ package io.roost.query.version;
  *     age if there was none
  * @param pollFailureCount the polls that failed or returned a corrupt head
  * @param pointerReadCount the pointer reads that requests caused
- * @param regressionCount those that contradicted a version that the reader had seen
+ * @param regressionCount those that contradicted the history or a version that the reader had seen
  */
 public record VersionStatistics(
     int segmentCount,

@@ -47,6 +47,9 @@ public final class ResolverFixture implements TimeSource {
   /** Runs once, between the store's next answer and its arrival at the resolver. */
   Runnable responseDelay = () -> {};
 
+  /** Limits {@link #responseDelay} to an answer for a key with this prefix. */
+  String delayedKeyPrefix = "";
+
   private final Map<String, PreparedExpression> preparedByText = new HashMap<>();
   private final List<String> requestedKeys = new ArrayList<>();
 
@@ -73,9 +76,11 @@ public final class ResolverFixture implements TimeSource {
               throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
             }
             T response = request.get();
-            Runnable delay = responseDelay;
-            responseDelay = () -> {};
-            delay.run();
+            if (key.startsWith(delayedKeyPrefix)) {
+              Runnable delay = responseDelay;
+              responseDelay = () -> {};
+              delay.run();
+            }
             return response;
           }
         };
@@ -86,6 +91,7 @@ public final class ResolverFixture implements TimeSource {
             entry -> listener.onSegmentChange(entry),
             this,
             pendingReads::add,
+            Runnable::run,
             maxCatalogBytes);
   }
 

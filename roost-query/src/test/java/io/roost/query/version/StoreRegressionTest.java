@@ -42,6 +42,7 @@ class StoreRegressionTest {
     assertFailsWith(CORRUPT_DATA, () -> resolveOperand("added"));
     assertThat(resolveOperand("other").version()).isOne();
     assertThat(fixture.countRequests(Pointer.PREFIX)).isEqualTo(2);
+    assertThat(fixture.resolver.getStatistics().regressionCount()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -102,6 +103,41 @@ class StoreRegressionTest {
 
     restoreLatestPointer.run();
     assertServesStoredVersions(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPointerBehindItsHistoryWhileTheHeadIsMissing(boolean isNewSegment) {
+    String segment = isNewSegment ? "added" : "vip";
+    Runnable restorePointers = fixture.createBackup(Pointer.PREFIX);
+    fixture.publishIds(segment, 2);
+    restorePointers.run();
+    fixture.store.delete(CatalogHead.KEY);
+    assertFailsWith(CORRUPT_DATA, () -> fixture.pollAndResolve(segment));
+  }
+
+  @Test
+  void doesNotDenyAnAcknowledgedVersionThatARestoredPointerLacks() {
+    Runnable restorePointers = fixture.createBackup(Pointer.PREFIX);
+    fixture.publishIds("vip", 2);
+    restorePointers.run();
+    assertFailsWith(CORRUPT_DATA, () -> resolveOperand("vip@>=2"));
+  }
+
+  @Test
+  void readsNoHistoryForANewVersionAndSoNeedsThePollAsItsProof() {
+    fixture.publishIds("vip", 2);
+    Runnable restorePointers = fixture.createBackup(Pointer.PREFIX);
+    fixture.publishIds("vip", 3);
+    restorePointers.run();
+    fixture.store.delete(CatalogHead.KEY);
+    fixture.advanceMillis(1000);
+    assertThat(resolveOperand("vip@>=2").version()).isEqualTo(2);
+    assertThat(fixture.countRequests("history/")).isZero();
+
+    fixture.advanceMillis(1000);
+    fixture.resolver.pollCatalog();
+    assertFailsWith(CORRUPT_DATA, () -> resolveOperand("vip"));
   }
 
   @Test

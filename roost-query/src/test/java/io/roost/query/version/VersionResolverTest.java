@@ -13,6 +13,7 @@ import io.roost.protocol.Expression;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionResolverTest {
+  /** A pointer read misses version 2 only if it finds this record absent too. */
+  private static final String SECOND_RECORD_KEY = VersionRecord.getKey("vip", 2);
+
   private ResolverFixture fixture = new ResolverFixture();
   private VersionResolver resolver = fixture.resolver;
 
@@ -75,6 +79,7 @@ class VersionResolverTest {
 
   @Test
   void countsFreshnessFromWhenThePointerReadWasSent() {
+    fixture.delayedKeyPrefix = SECOND_RECORD_KEY;
     fixture.store.delete(CatalogHead.KEY);
     advanceAndPoll(2000);
     List<CompletableFuture<ResolvedVersions>> lateRequests = new ArrayList<>();
@@ -154,6 +159,7 @@ class VersionResolverTest {
 
   @Test
   void doesNotDenyAVersionOnAReadSentBeforeTheRequestArrived() {
+    fixture.delayedKeyPrefix = SECOND_RECORD_KEY;
     List<CompletableFuture<ResolvedVersions>> lateRequests = new ArrayList<>();
     fixture.responseDelay =
         () -> {

@@ -55,7 +55,7 @@ final class MetricsPage {
 
     addCounter(
         "roost_version_regressions",
-        "Pointer reads that contradict a version that the reader has seen",
+        "Pointer reads that contradict the history or a version seen earlier",
         versions.regressionCount());
 
     addFetchStatistics(statistics.fetches());
