@@ -94,7 +94,8 @@ public final class VersionResolver implements AutoCloseable {
     this.verifier = new PointerVerifier(metadata, evidenceExecutor);
     this.state = new CatalogState(time, listener, maxCatalogBytes);
     this.poller = new CatalogPoller(catalogStore, time, state);
-    this.pollScheduler = Thread.ofVirtual().name("roost-catalog").unstarted(poller::runSchedule);
+    this.pollScheduler =
+        Thread.ofPlatform().daemon().name("roost-catalog").unstarted(poller::runSchedule);
     this.pointerReads = new SharedReads<>(time, readExecutor);
     this.historyReads = new SharedReads<>(time, readExecutor);
     this.createdAt = Timestamp.read(time);
