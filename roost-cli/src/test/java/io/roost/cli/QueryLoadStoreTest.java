@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.client.RoostClient;
+import io.roost.protocol.ErrorCode;
 import io.roost.reader.ReaderServer;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import io.roost.writer.QueryLoad;
 import io.roost.writer.SegmentLoader;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +49,19 @@ class QueryLoadStoreTest {
     assertThatThrownBy(() -> publishResult(OTHER_STORE, query))
         .hasMessageContaining("the reader serves another store");
     assertThat(publishResult(READER_STORE, query)).isEqualTo(expectedCardinality);
+  }
+
+  @Test
+  void refusesAnOperandWhosePointerWasRestored() {
+    String key = Pointer.getKey("opted-out");
+    try (var publisher = new Publisher(READER_STORE)) {
+      publisher.publishSegment("opted-out", IdSet.of(1));
+      byte[] oldPointer = READER_STORE.get(key).orElseThrow().content();
+      publisher.publishSegment("opted-out", IdSet.of(1, 2));
+      READER_STORE.put(key, oldPointer, WriteCondition.NONE);
+    }
+    assertThatThrownBy(() -> publishResult(READER_STORE, "eu EXCLUDING opted-out"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CORRUPT_DATA);
   }
 
   private static long publishResult(ObjectStore store, String query) {

@@ -12,6 +12,7 @@ import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -98,7 +99,7 @@ public final class QueryLoad {
                 Arguments.createError(
                     "the reader does not report which objects it read; upgrade the readers before using --from-query"));
     long version = result.getVersion(operand);
-    Pointer pointer = metadata.readPointer(operand).pointer();
+    Pointer pointer = readVerifiedPointer(metadata, operand);
     SegmentVersion stored =
         version > pointer.getVersion() ? null : metadata.readRecord(pointer, version).data();
     if (stored == null || stored.nonce() != objectId) {
@@ -126,8 +127,14 @@ public final class QueryLoad {
         POINTER_READ_PARALLELISM,
         index -> {
           String name = expression.getSegment(index);
-          versions.put(name, metadata.readExistingPointer(name).pointer().getVersion());
+          versions.put(name, Math.max(1, readVerifiedPointer(metadata, name).getVersion()));
         });
     return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
+  }
+
+  private static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {
+    return new PointerVerifier(metadata, StorageEnvironment.SYSTEM.executor())
+        .readServablePointer(operand)
+        .pointer();
   }
 }
