@@ -111,15 +111,23 @@ final class ExpressionParser {
   }
 
   private Node parseOperand() {
-    if (token.isEmpty() || token.equals(")") || Operator.findKeyword(token) != null) {
+    if (isOperandMissing()) {
       throw createSyntaxError("a segment name or '('");
     }
     if (++operandCount > Expression.MAX_OPERANDS) {
       throw createError("expression has more than " + Expression.MAX_OPERANDS + " operands");
     }
     var operand = new Operand(addSegment(parseSegment(token)));
+    boolean isNegation = token.equalsIgnoreCase("NOT");
     readToken();
+    if (isNegation && !isOperandMissing()) {
+      throw createError("there is no NOT operator; write 'a EXCLUDING b' for 'a AND NOT b'");
+    }
     return operand;
+  }
+
+  private boolean isOperandMissing() {
+    return token.isEmpty() || token.equals(")") || Operator.findKeyword(token) != null;
   }
 
   private static Segment parseSegment(String reference) {

@@ -90,6 +90,7 @@ class ExpressionTest {
           a EXCLUDING b AND c     | '(a EXCLUDING b) AND c' or 'a EXCLUDING (b AND c)'
           (a EXCLUDING b xor c)   | '(a EXCLUDING b) xor c' or 'a EXCLUDING (b xor c)'
           a EXCLUDING b OR c      | ambiguous
+          a AND NOT b             | no NOT operator
           """)
   void rejectsInvalidExpression(String text, String expectedMessage) {
     assertThatThrownBy(() -> Expression.parse(text))
