@@ -35,7 +35,11 @@ tls_heap_mib=0
 store_url=$(get_option --store "${ROOST_STORE:-}" "$@")
 endpoints=$(get_option --endpoint "${ROOST_ENDPOINT:-}" "$@")
 if [[ -n $store_url && ($endpoints != *http://* || $endpoints == *https://*) ]]; then tls_heap_mib=16; fi
-if [[ -n $(get_option --tls-certificate '' "$@") ]]; then tls_heap_mib=$((tls_heap_mib + 4)); fi
+if [[ -n $(get_option --tls-certificate '' "$@") ]]; then
+  tls_heap_mib=$((tls_heap_mib + 4))
+  # Each connection can hold a partial record of 16 KiB.
+  network_mib=$((network_mib + 16))
+fi
 
 # A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/check-latency.md.
 # Without the interval, its control thread wakes up to 1,000 times a second.
@@ -68,6 +72,8 @@ reader_jvm_options=(
   # Without these Netty allocates before it checks that limit, and only a collection frees a refused buffer.
   --add-opens=java.base/java.nio=ALL-UNNAMED -Dio.netty.tryReflectionSetAccessible=true
   -Dio.netty.allocator.type=pooled -Dio.netty.allocator.maxOrder=5
+  # By default each event loop caches 256 free buffers of each size, which can fill that limit.
+  -Dio.netty.allocator.smallCacheSize=4 -Dio.netty.allocator.normalCacheSize=4
   -Dio.netty.leakDetection.level=disabled -Dio.netty.jfr.enabled=false
   -Djdk.nio.maxCachedBufferSize=131072
 )

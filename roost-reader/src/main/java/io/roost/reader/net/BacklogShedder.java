@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * requests waiting are always served. Only the event loop uses an instance.
  */
 final class BacklogShedder {
-  static final int DEEP_BACKLOG_BYTES = 8 << 10;
+  private static final int DEEP_BACKLOG_BYTES = 8 << 10;
 
   /** Between these durations of a round, the probability of a refusal rises from 0 to 1. */
   private static final long TARGET_ROUND_MILLIS = 100;

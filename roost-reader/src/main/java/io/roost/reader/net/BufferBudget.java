@@ -1,72 +1,112 @@
 package io.roost.reader.net;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes that the connections of one event loop retain between events: partial requests,
  * partial TLS records and handshake messages, requests behind a slow one, and unsent replies.
  *
- * <p>When the budget is exceeded, it evicts the connection that has made no progress for longest,
- * among those that hold more than an equal share. Refusing the newest instead would let clients
- * that stop reading lock out all others. Only the event loop uses an instance.
+ * <p>When the budget is exceeded, it evicts one of the connections that hold more than an equal
+ * share. That is the oldest if it has stalled, so that stalled clients cannot lock out the others.
+ * Otherwise it is the newest partial request, so that the older ones can complete. Only the event
+ * loop uses an instance.
  */
 final class BufferBudget {
+  /** A connection that has sent no reply for this long is stalled, even if it receives input. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A connection, as the budget sees it. */
+  interface Owner {
+    long getRetainedBytes();
+
+    boolean isReceivingLargeRequest();
+
+    /**
+     * Refuses the partial request with {@code error}, or else the whole connection. Returns the
+     * bytes that it still retains.
+     */
+    long evict(RoostException error);
+  }
+
+  /**
+   * The bytes of one connection.
+   *
+   * @param startNanos the time of its last reply, or of its first charge if that is later
+   * @param growthBytes the budget's {@code growthBytes} at the connection's last event
+   */
+  private record Charge(Owner owner, long byteCount, long startNanos, long growthBytes) {}
+
   private final long limitBytes;
-  private final LinkedHashMap<Connection, Long> charges = new LinkedHashMap<>();
+  private final LongSupplier nanoClock;
+
+  /** Ordered by {@code startNanos}. */
+  private final LinkedHashMap<Owner, Charge> charges = new LinkedHashMap<>();
+
   private long usedBytes;
 
-  BufferBudget(long limitBytes) {
+  /** The sum of all increases of {@code usedBytes}. */
+  private long growthBytes;
+
+  BufferBudget(long limitBytes, LongSupplier nanoClock) {
     this.limitBytes = limitBytes;
+    this.nanoClock = nanoClock;
   }
 
   /** Replaces the connection's charge, and evicts connections until the total fits. */
-  void setCharge(Connection connection, long byteCount, boolean madeProgress) {
-    if (madeProgress || byteCount == 0) {
-      removeCharge(connection);
-    }
-    if (byteCount == 0) {
-      return;
-    }
-    putCharge(connection, byteCount);
-    while (usedBytes > limitBytes) {
-      Connection victim = selectVictim();
-      long remainingBytes = victim.getRetainedBytes();
+  void setCharge(Owner owner, long byteCount, boolean madeProgress) {
+    replaceCharge(owner, byteCount, madeProgress);
+    while (byteCount > 0 && usedBytes > limitBytes) {
+      Charge victim = selectVictim();
+      replaceCharge(victim.owner(), 0, true);
+      long remainingBytes = victim.owner().getRetainedBytes();
       // The charge is too high if the connection has completed its request and awaits FlushBatch.
-      if (removeCharge(victim) <= remainingBytes) {
-        remainingBytes =
-            victim.evict(
-                new RoostException(
-                    ErrorCode.OVERLOADED,
-                    "Connection buffers exceed their budget of " + limitBytes + " bytes"));
+      if (victim.byteCount() <= remainingBytes) {
+        String message = "Connection buffers exceed their budget of " + limitBytes + " bytes";
+        remainingBytes = victim.owner().evict(new RoostException(ErrorCode.OVERLOADED, message));
       }
-      if (remainingBytes > 0) {
-        putCharge(victim, remainingBytes);
-      }
+      replaceCharge(victim.owner(), remainingBytes, true);
     }
   }
 
-  private Connection selectVictim() {
+  private void replaceCharge(Owner owner, long byteCount, boolean madeProgress) {
+    Charge previous = madeProgress || byteCount == 0 ? charges.remove(owner) : charges.get(owner);
+    long addedBytes = byteCount - (previous == null ? 0 : previous.byteCount());
+    usedBytes += addedBytes;
+    growthBytes += Math.max(0, addedBytes);
+    if (byteCount > 0) {
+      long startNanos =
+          madeProgress || previous == null ? nanoClock.getAsLong() : previous.startNanos();
+      charges.put(owner, new Charge(owner, byteCount, startNanos, growthBytes));
+    }
+  }
+
+  private Charge selectVictim() {
     long shareBytes = limitBytes / charges.size();
-    for (Map.Entry<Connection, Long> charge : charges.entrySet()) {
-      if (charge.getValue() > shareBytes) {
-        return charge.getKey();
-      }
+    Charge oldest =
+        charges.values().stream()
+            .filter(charge -> charge.byteCount() > shareBytes)
+            .findFirst()
+            .orElseThrow();
+    if (isStalled(oldest)) {
+      return oldest;
     }
-    throw new IllegalStateException("usedBytes=" + usedBytes + " is not the sum of the charges");
+    return charges.sequencedValues().reversed().stream()
+        .filter(
+            charge -> charge.byteCount() > shareBytes && charge.owner().isReceivingLargeRequest())
+        .findFirst()
+        .orElse(oldest);
   }
 
-  private void putCharge(Connection connection, long byteCount) {
-    usedBytes += byteCount - requireNonNullElse(charges.put(connection, byteCount), 0L);
-  }
-
-  private long removeCharge(Connection connection) {
-    long byteCount = requireNonNullElse(charges.remove(connection), 0L);
-    usedBytes -= byteCount;
-    return byteCount;
+  /**
+   * Before the timeout, a connection is stalled if others took half the budget since its last
+   * event.
+   */
+  private boolean isStalled(Charge charge) {
+    return growthBytes - charge.growthBytes() > limitBytes / 2
+        || nanoClock.getAsLong() - charge.startNanos() > STALL_TIMEOUT_NANOS;
   }
 }

@@ -1,7 +1,9 @@
 package io.roost.reader.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -25,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * After a read, {@link FlushBatch} may delay that until the end of the event loop's round. Only
  * {@link #execute} may be called off the event loop.
  */
-public final class Connection extends ChannelInboundHandlerAdapter {
+public final class Connection extends ChannelInboundHandlerAdapter implements BufferBudget.Owner {
   /** Decoding pauses while more than this many reply bytes are unsent. */
   static final int MAX_UNSENT_BYTES = 32 << 10;
 
   private static final int MIN_OUTPUT_CAPACITY = 64;
+  private static final int LARGE_REQUEST_BYTES = 8 << 10;
   private static final int LINGER_MILLIS = 2000;
 
   private final SocketChannel channel;
@@ -172,11 +175,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             .schedule(() -> channel.close().isDone(), delayMillis, TimeUnit.MILLISECONDS);
   }
 
-  /**
-   * Refuses the partial request with {@code error}, or else the whole connection. Returns the bytes
-   * that it still retains.
-   */
-  long evict(RoostException error) {
+  @Override
+  public long evict(RoostException error) {
     isReceivingLargeRequest = false;
     try {
       if (refusePartialRequest(error)) {
@@ -215,7 +215,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isReceivingLargeRequest() {
+  @Override
+  public boolean isReceivingLargeRequest() {
     return isReceivingLargeRequest;
   }
 
@@ -251,7 +252,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private void processRead(ByteBuf received) {
     boolean isRequestInProgress =
-        (input != null && input.isReadable(BacklogShedder.DEEP_BACKLOG_BYTES))
+        (input != null && input.isReadable(LARGE_REQUEST_BYTES))
             || (session != null && session.isSkippingRequest());
     RoostException overload =
         refusal != null || isRequestInProgress
@@ -282,7 +283,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasLargeSession() {
-    return session != null && session.getRetainedBytes() >= BacklogShedder.DEEP_BACKLOG_BYTES;
+    return session != null && session.getRetainedBytes() >= LARGE_REQUEST_BYTES;
   }
 
   /** The end of input can arrive with the last request, whose reply is then not yet sent. */
@@ -387,7 +388,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private void finishEvent() {
     boolean madeProgress = flushReplies();
     long retainedBytes = getRetainedBytes();
-    isReceivingLargeRequest = !madeProgress && retainedBytes >= BacklogShedder.DEEP_BACKLOG_BYTES;
+    isReceivingLargeRequest = !madeProgress && retainedBytes >= LARGE_REQUEST_BYTES;
     updateCharge(retainedBytes, madeProgress);
   }
 
@@ -445,18 +446,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     closeAfterFlush();
   }
 
-  /** Moves a remainder to a buffer of its own size, so that it does not pin a large read buffer. */
+  /**
+   * Moves a remainder to a buffer of its own size, so that it does not pin a large read buffer. A
+   * large one leaves the pool, which it would fragment as it grows.
+   */
   private void retainUndecodedInput() {
     ByteBuf current = input;
     if (current == null) {
       return;
     }
     int remainingBytes = isClosing ? 0 : current.readableBytes();
+    boolean isLarge = remainingBytes >= LARGE_REQUEST_BYTES;
     if (remainingBytes == 0) {
       input = null;
       current.release();
-    } else if (remainingBytes < current.capacity() / 2) {
-      input = channel.alloc().ioBuffer(remainingBytes).writeBytes(current);
+    } else if (remainingBytes < current.capacity() / 2
+        || (isLarge && current.alloc().isDirectBufferPooled())) {
+      ByteBufAllocator allocator = isLarge ? UnpooledByteBufAllocator.DEFAULT : channel.alloc();
+      input = allocator.ioBuffer(remainingBytes).writeBytes(current);
       current.release();
     }
   }
@@ -475,7 +482,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  long getRetainedBytes() {
+  @Override
+  public long getRetainedBytes() {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
     if (unsent == null) {
       return 0;

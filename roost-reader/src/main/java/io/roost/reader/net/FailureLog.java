@@ -36,11 +36,14 @@ final class FailureLog {
       suppressedCount++;
       return;
     }
-    logger.warn(
-        "Closing the connection from {} ({} earlier warnings were suppressed)",
-        client,
-        suppressedCount,
-        failure);
+    logger
+        .atWarn()
+        .setCause(failure instanceof OutOfMemoryError ? null : failure)
+        .log(
+            "Closing the connection from {} ({} earlier warnings were suppressed): {}",
+            client,
+            suppressedCount,
+            failure.toString());
     nextWarningNanos = nowNanos + INTERVAL_NANOS;
     suppressedCount = 0;
   }

@@ -99,7 +99,7 @@ public final class Listener implements AutoCloseable {
    */
   public void startAccepting(Supplier<Session.Factory> sessionFactories, Runnable onSaturation) {
     for (EventExecutor eventLoop : eventLoops) {
-      var budget = new BufferBudget(settings.bufferBytesPerEventLoop());
+      var budget = new BufferBudget(settings.bufferBytesPerEventLoop(), System::nanoTime);
       eventLoopStates.put(
           eventLoop,
           new EventLoopState(
