@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.RangeResponse;
+import io.roost.storage.store.RateLimitedLogger;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.MemorySegment;
@@ -47,6 +48,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final RateLimitedLogger logger = new RateLimitedLogger(FetchScheduler.class);
   private final ObjectStore store;
   private final long bufferPoolBytes;
   private final Thread timer;
@@ -111,7 +113,8 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
 
   private CompletableFuture<FetchedRange> submitFetch(Fetch fetch, boolean isDeferred) {
     if (tryEnqueue(fetch, isDeferred)) {
-      var _ = fetch.result.handle((_, failure) -> failure != null && cancelFetch(fetch));
+      var _ =
+          fetch.result.handle((_, failure) -> failure != null && endFailedFetch(fetch, failure));
     } else {
       String reason =
           isClosed ? "the scheduler is closed" : "the " + fetch.queue.priority + " queue is full";
@@ -166,7 +169,13 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     }
   }
 
-  private boolean cancelFetch(Fetch fetch) {
+  private boolean endFailedFetch(Fetch fetch, Throwable failure) {
+    // A refusal or an expired version says nothing about the store's health.
+    if (failure instanceof RoostException error
+        && error.getCode() != ErrorCode.OVERLOADED
+        && error.getCode() != ErrorCode.VERSION_EXPIRED) {
+      logger.logWarning("A data read failed: " + error.getMessage());
+    }
     synchronized (lock) {
       return deactivateFetch(fetch);
     }
@@ -285,6 +294,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     deactivateFetch(fetch);
     fetch.queue.addCount(
         error.getCode() == ErrorCode.OVERLOADED ? Counter.REFUSALS : Counter.FAILURES, 1);
+    if (error.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      fetch.queue.addCount(Counter.UNAVAILABLE_READS, 1);
+    }
   }
 
   private void runTimer() {

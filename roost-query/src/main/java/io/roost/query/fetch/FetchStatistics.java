@@ -31,7 +31,9 @@ public record FetchStatistics(
     /** Fetches that ended as {@code overloaded}. */
     REFUSALS,
     /** Fetches that ended with another error. */
-    FAILURES
+    FAILURES,
+    /** The failures that ended as {@code store_unavailable}. */
+    UNAVAILABLE_READS
   }
 
   public long getCount(Priority priority, Counter counter) {

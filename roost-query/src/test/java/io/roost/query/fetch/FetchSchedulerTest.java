@@ -82,6 +82,7 @@ class FetchSchedulerTest {
     assertFails(fetch(content.length, 1, CHECK), ErrorCode.CORRUPT_DATA);
     requestHook = _ -> failIf(true, Kind.REJECTED);
     assertFails(fetch(0, 1, CHECK), ErrorCode.STORE_UNAVAILABLE);
+    assertThat(scheduler.getStatistics().getCount(Counter.UNAVAILABLE_READS)).isEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded pool that reuses the most recently released connection first. Thread-safe. */
 final class HttpConnectionPool implements AutoCloseable {
@@ -14,11 +16,13 @@ final class HttpConnectionPool implements AutoCloseable {
 
   private record IdleConnection(HttpConnection connection, long releaseNanos) {}
 
+  private final @Nullable SSLSocketFactory tlsFactory;
   private final Semaphore permits;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
   private boolean isClosed;
 
-  HttpConnectionPool(int maxConnections) {
+  HttpConnectionPool(int maxConnections, @Nullable SSLSocketFactory tlsFactory) {
+    this.tlsFactory = tlsFactory;
     permits = new Semaphore(maxConnections, true);
   }
 
@@ -42,7 +46,7 @@ final class HttpConnectionPool implements AutoCloseable {
           return idleConnections.removeLast().connection();
         }
       }
-      return new HttpConnection();
+      return new HttpConnection(tlsFactory);
     } catch (IOException failure) {
       permits.release();
       throw failure;

@@ -3,6 +3,8 @@ package io.roost.storage.store;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -17,7 +19,11 @@ import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Sends ranged GETs without the SDK's request pipeline, which costs several times the transfer of a
@@ -34,18 +40,26 @@ final class RangeClient implements AutoCloseable {
   private final URI bucketUrl;
   private final int port;
   private final @Nullable SSLSocketFactory tlsFactory;
+  private final AddressRotation addresses;
   private final GetSigner signer;
   private final HttpConnectionPool pool;
   private final Duration timeout;
 
-  RangeClient(URI bucketUrl, StoreTls tls, GetSigner signer, int maxConnections, Duration timeout) {
+  RangeClient(
+      URI bucketUrl,
+      StoreTls tls,
+      AddressRotation addresses,
+      GetSigner signer,
+      int maxConnections,
+      Duration timeout) {
     boolean isPlaintext = bucketUrl.getScheme().equals("http");
     int defaultPort = isPlaintext ? 80 : 443;
     this.bucketUrl = bucketUrl;
     this.port = bucketUrl.getPort() < 0 ? defaultPort : bucketUrl.getPort();
     this.tlsFactory = isPlaintext ? null : tls.createSocketFactory();
+    this.addresses = addresses;
     this.signer = signer;
-    this.pool = new HttpConnectionPool(maxConnections);
+    this.pool = new HttpConnectionPool(maxConnections, tlsFactory);
     this.timeout = timeout;
   }
 
@@ -105,7 +119,7 @@ final class RangeClient implements AutoCloseable {
         contentLength = DefaultContentLengthStrategy.INSTANCE.determineLength(response);
         isKeepAlive = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
         if (response.getCode() / 100 != 2) {
-          throw readError(response.getCode());
+          throw readError(response);
         }
         Header contentRange = response.getFirstHeader("Content-Range");
         if (contentRange == null || !contentRange.getValue().startsWith("bytes " + range + "/")) {
@@ -140,39 +154,68 @@ final class RangeClient implements AutoCloseable {
     }
 
     private HttpResponse sendRequest(String request) throws IOException, HttpException {
-      boolean isReused = connection.isConnected();
-      try {
-        if (!isReused) {
+      if (connection.isConnected()) {
+        try {
+          return connection.sendRequest(request);
+        } catch (IOException failure) {
+          replaceConnectionOrThrow(failure);
+        }
+      }
+      connectToAnyAddress();
+      return connection.sendRequest(request);
+    }
+
+    private void connectToAnyAddress() throws IOException {
+      InetAddress[] candidates = addresses.resolve(bucketUrl.getHost());
+      for (int i = 0; ; i++) {
+        try {
           // Only before connecting: shrinking an advertised TCP window would drop packets.
           if (isBodyDeferred) {
             connection.limitReceiveBuffer();
           }
-          connection.connect(bucketUrl.getHost(), port, tlsFactory);
+          connection.connect(
+              bucketUrl.getHost(),
+              new InetSocketAddress(candidates[i], port),
+              S3Clients.getConnectTimeout(timeout));
+          return;
+        } catch (IOException failure) {
+          addresses.recordFailure(candidates[i]);
+          if (i == candidates.length - 1) {
+            throw failure;
+          }
+          replaceConnectionOrThrow(failure);
         }
-        return connection.sendRequest(request);
-      } catch (IOException failure) {
-        if (!isReused || Thread.currentThread().isInterrupted() || !tryReplaceConnection()) {
-          throw failure;
-        }
-        return sendRequest(request);
       }
     }
 
-    private synchronized boolean tryReplaceConnection() throws IOException {
-      if (!isTimedOut) {
-        connection.close();
-        connection = new HttpConnection();
+    private synchronized void replaceConnectionOrThrow(IOException failure) throws IOException {
+      if (isTimedOut || Thread.currentThread().isInterrupted()) {
+        throw failure;
       }
-      return !isTimedOut;
+      connection.close();
+      connection = new HttpConnection(tlsFactory);
     }
 
-    private StoreException readError(int status) throws IOException {
+    private StoreException readError(HttpResponse response) throws IOException {
+      int status = response.getCode();
       byte[] body = connection.openBody(contentLength).readNBytes(MAX_ERROR_LENGTH);
-      isBodyConsumed = status >= 300 && body.length == contentLength;
+      isBodyConsumed = status >= 300 && body.length < MAX_ERROR_LENGTH;
       Matcher matcher = ERROR_CODE.matcher(new String(body, StandardCharsets.ISO_8859_1));
       String code = matcher.find() ? matcher.group(1) : "without an error code";
+      SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(status);
+      response
+          .headerIterator()
+          .forEachRemaining(header -> head.appendHeader(header.getName(), header.getValue()));
+      var details = AwsErrorDetails.builder().errorCode(code).sdkHttpResponse(head.build()).build();
+      AwsServiceException error =
+          S3Exception.builder()
+              .statusCode(status)
+              .awsErrorDetails(details)
+              .clockSkew(signer.getClockSkew())
+              .build();
+      signer.recordFailure(error);
       return createError(
-          S3Failures.classifyResponse(status, code), key, "status " + status + " " + code, null);
+          S3Failures.classifyFailure(error), key, "status " + status + " " + code, error);
     }
 
     private Future<?> startTimer(long bodyLength) {

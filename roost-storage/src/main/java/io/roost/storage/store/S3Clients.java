@@ -2,6 +2,7 @@ package io.roost.storage.store;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,21 +10,15 @@ import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
+import software.amazon.awssdk.http.auth.spi.scheme.AuthSchemeOption;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
@@ -31,15 +26,20 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Utilities;
+import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeParams;
+import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 
-/** Configures the AWS SDK: no retries, plain request bodies, and a timeout on every phase. */
+/**
+ * Configures the AWS SDK: no retries, plain and signed request bodies, and a timeout on every
+ * phase.
+ */
 final class S3Clients {
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|\\[::1]|127(\\.\\d+){3}");
 
   /** Enforces the timeouts of all clients. By default each client starts five threads. */
   static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
-  private static final long TIMEOUT_NANOS_PER_BYTE = 1000;
+  static final long TIMEOUT_NANOS_PER_BYTE = 1000;
 
   /** Directory buckets and Outposts aliases, which have their own authentication schemes. */
   private static final Pattern SPECIAL_BUCKET = Pattern.compile(".*--[a-z]+-s3");
@@ -61,28 +61,35 @@ final class S3Clients {
       StoreLocation location, @Nullable URI endpoint, int maxConnections, Duration timeout) {
     boolean isLoopback = endpoint != null && LOOPBACK_HOST.matcher(endpoint.getHost()).matches();
     Region region = resolveRegion(endpoint != null);
-    AwsCredentialsProvider credentials = createCredentialsProvider(location, isLoopback);
     ProxyConfiguration proxy =
         ProxyConfiguration.builder()
             .useEnvironmentVariableValues(!isLoopback)
             .useSystemPropertyValues(!isLoopback)
             .build();
     var tls = new StoreTls(location, endpoint);
+    var addresses = new AddressRotation(InetAddress::getAllByName, System::nanoTime);
+    var credentials =
+        new StoreCredentials(
+            CredentialSources.selectSource(location, isLoopback),
+            StoreCredentials.REFRESH_INTERVAL);
+    Apache5HttpClient.Builder http =
+        Apache5HttpClient.builder()
+            .maxConnections(maxConnections)
+            .connectionTimeout(getConnectTimeout(timeout))
+            .connectionAcquisitionTimeout(timeout)
+            .socketTimeout(Duration.ZERO)
+            .expectContinueEnabled(false)
+            .dnsResolver(addresses)
+            .tlsTrustManagersProvider(tls::getTrustManagers)
+            .proxyConfiguration(proxy);
     S3Client client =
         S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(maxConnections)
-                    .connectionTimeout(timeout)
-                    .connectionAcquisitionTimeout(timeout)
-                    .socketTimeout(timeout)
-                    .expectContinueEnabled(false)
-                    .tlsTrustManagersProvider(tls::getTrustManagers)
-                    .proxyConfiguration(proxy))
+            .httpClientBuilder(new IdleTimeoutHttpClient.Factory(http, timeout))
             .endpointOverride(endpoint)
             .forcePathStyle(endpoint != null)
             .region(region)
-            .credentialsProvider(credentials)
+            .credentialsProvider((AwsCredentialsProvider) credentials::getCredentials)
+            .authSchemeProvider(S3Clients::resolveSignedPayloadSchemes)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
@@ -97,10 +104,10 @@ final class S3Clients {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
       if (proxy.host() == null || proxy.nonProxyHosts().contains(bucketUrl.getHost())) {
         var signer = new GetSigner(bucketUrl, region, credentials);
-        rangeClient = new RangeClient(bucketUrl, tls, signer, maxConnections, timeout);
+        rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }
     }
-    return new S3ObjectStore(client, rangeClient, location, timeout);
+    return new S3ObjectStore(client, rangeClient, credentials, location, timeout);
   }
 
   /** Returns the URL that precedes an encoded key, by the SDK's endpoint rules. */
@@ -112,6 +119,11 @@ final class S3Clients {
   /** Returns the timeout of a request that transfers {@code bodyLength} bytes. */
   static Duration extendTimeout(Duration timeout, long bodyLength) {
     return timeout.plusNanos(bodyLength * TIMEOUT_NANOS_PER_BYTE);
+  }
+
+  /** Returns the timeout of connecting to one address, which leaves time to try another. */
+  static Duration getConnectTimeout(Duration requestTimeout) {
+    return requestTimeout.dividedBy(2);
   }
 
   /** An explicit endpoint has no use for the EC2 instance's region, so it is never looked up. */
@@ -133,22 +145,14 @@ final class S3Clients {
     }
   }
 
-  /** A loopback endpoint never gets the instance's role, and may be used anonymously. */
-  private static AwsCredentialsProvider createCredentialsProvider(
-      StoreLocation location, boolean isLoopback) {
-    StoreLocation.Credentials credentials = location.credentials();
-    if (credentials != null) {
-      return StaticCredentialsProvider.create(
-          AwsBasicCredentials.create(credentials.accessKeyId(), credentials.secretAccessKey()));
-    }
-    if (isLoopback) {
-      return AwsCredentialsProviderChain.of(
-          SystemPropertyCredentialsProvider.create(),
-          EnvironmentVariableCredentialsProvider.create(),
-          ProfileCredentialsProvider.create(),
-          AnonymousCredentialsProvider.create());
-    }
-    return DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+  /** Signs each body's SHA-256, which the store verifies. The SDK omits it over HTTPS. */
+  private static List<AuthSchemeOption> resolveSignedPayloadSchemes(S3AuthSchemeParams parameters) {
+    return S3AuthSchemeProvider.defaultProvider().resolveAuthScheme(parameters).stream()
+        .map(scheme ->
+            scheme.toBuilder()
+                .putSignerProperty(AwsV4FamilyHttpSigner.PAYLOAD_SIGNING_ENABLED, true)
+                .build())
+        .toList();
   }
 
   private static ScheduledThreadPoolExecutor createTimer() {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.CredentialUtils;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -29,13 +30,19 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.utils.FunctionalUtils;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/** An S3 bucket, through the AWS SDK. Interrupting a virtual thread aborts its request. */
+/**
+ * An S3 bucket, through the AWS SDK. Interrupting a virtual thread aborts its request. Uploads and
+ * their completion have no total timeout, only that of {@link IdleTimeoutHttpClient}.
+ */
 final class S3ObjectStore implements ObjectStore {
   private static final int NOT_MODIFIED = 304;
 
   private final S3Client client;
   private final @Nullable RangeClient rangeClient;
+  private final StoreCredentials credentials;
   private final StoreLocation location;
   private final String bucket;
   private final Duration requestTimeout;
@@ -44,10 +51,12 @@ final class S3ObjectStore implements ObjectStore {
   S3ObjectStore(
       S3Client client,
       @Nullable RangeClient rangeClient,
+      StoreCredentials credentials,
       StoreLocation location,
       Duration requestTimeout) {
     this.rangeClient = rangeClient;
     this.client = client;
+    this.credentials = credentials;
     this.location = location;
     this.bucket = location.bucket();
     this.requestTimeout = requestTimeout;
@@ -153,7 +162,7 @@ final class S3ObjectStore implements ObjectStore {
             .key(toAbsoluteKey(key))
             .ifMatch(condition.expectedEtag())
             .ifNoneMatch(condition.mustBeAbsent() ? "*" : null)
-            .overrideConfiguration(createOverrides(content.length))
+            .contentMD5(computeUnsignedChecksum(content, content.length))
             .build();
     try {
       return send("PUT", key, () -> client.putObject(request, createBody(content, content.length)))
@@ -231,7 +240,7 @@ final class S3ObjectStore implements ObjectStore {
             .key(toAbsoluteKey(key))
             .uploadId(uploadId)
             .partNumber(partNumber)
-            .overrideConfiguration(createOverrides(length))
+            .contentMD5(computeUnsignedChecksum(content, length))
             .build();
     return send("UploadPart", key, () -> client.uploadPart(request, createBody(content, length)))
         .eTag();
@@ -243,8 +252,6 @@ final class S3ObjectStore implements ObjectStore {
         IntStream.range(0, partEtags.size())
             .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(partEtags.get(i)).build())
             .toList();
-    // A store may process every part again, so each extends the timeout by about 0.1 s.
-    AwsRequestOverrideConfiguration overrides = createOverrides(100_000L * parts.size());
     send(
         "CompleteMultipartUpload",
         key,
@@ -254,8 +261,7 @@ final class S3ObjectStore implements ObjectStore {
                     .bucket(bucket)
                     .key(toAbsoluteKey(key))
                     .uploadId(uploadId)
-                    .multipartUpload(upload -> upload.parts(parts))
-                    .overrideConfiguration(overrides)));
+                    .multipartUpload(upload -> upload.parts(parts))));
   }
 
   @Override
@@ -294,6 +300,7 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     client.close();
+    credentials.close();
     if (rangeClient != null) {
       rangeClient.close();
     }
@@ -318,6 +325,14 @@ final class S3ObjectStore implements ObjectStore {
     return AwsRequestOverrideConfiguration.builder()
         .apiCallTimeout(S3Clients.extendTimeout(requestTimeout, bodyLength))
         .build();
+  }
+
+  /** Returns the Content-MD5 of an anonymous upload, or null if a signature covers the body. */
+  private @Nullable String computeUnsignedChecksum(byte[] content, int length) {
+    return CredentialUtils.isAnonymous(credentials.getCredentials())
+        ? FunctionalUtils.invokeSafely(
+            () -> Md5Utils.md5AsBase64(new ByteArrayInputStream(content, 0, length)))
+        : null;
   }
 
   /** Wraps {@code content} without the copy that {@code RequestBody.fromBytes} makes. */
@@ -345,11 +360,14 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private <T> T send(String operation, String key, Supplier<T> request) {
+    // The first load of credentials must not count toward the request's timeout.
+    var _ = credentials.getCredentials();
     try {
       return request.get();
     } catch (SdkException | UncheckedIOException | IllegalStateException failure) {
       // The HTTP client throws IllegalStateException for a request that was aborted meanwhile.
       String message = operation + " " + location + key + " failed: " + failure.getMessage();
+      credentials.recordFailure(failure);
       throw new StoreException(S3Failures.classifyFailure(failure), message, failure);
     }
   }

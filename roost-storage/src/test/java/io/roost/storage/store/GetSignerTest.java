@@ -3,6 +3,7 @@ package io.roost.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -10,6 +11,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Utilities;
 
 class GetSignerTest {
+  @AutoClose StoreCredentials credentials;
+
   @ParameterizedTest
   @CsvSource({
     "audiences, eu-west-1, audiences.s3.eu-west-1.amazonaws.com, /",
@@ -20,9 +23,11 @@ class GetSignerTest {
     Region region = Region.of(regionId);
     URI bucketUrl =
         S3Clients.resolveBucketUrl(S3Utilities.builder().region(region).build(), bucket);
-    var signer =
-        new GetSigner(
-            bucketUrl, region, () -> AwsSessionCredentials.create("id", "secret", "token"));
+    credentials =
+        new StoreCredentials(
+            () -> () -> AwsSessionCredentials.create("id", "secret", "token"),
+            StoreCredentials.REFRESH_INTERVAL);
+    var signer = new GetSigner(bucketUrl, region, credentials);
 
     assertThat(bucketUrl).hasScheme("https");
     assertThat(signer.createRequest("data/a b\r\n", "0-3"))

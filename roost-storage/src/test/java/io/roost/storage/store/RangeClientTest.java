@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.storage.store.ObjectStoreContract.assertFails;
 import static io.roost.storage.store.ObjectStoreContract.readRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -11,16 +12,22 @@ import io.netty.pkitesting.X509Bundle;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ServerSocketFactory;
 import javax.net.ssl.SSLContext;
@@ -32,6 +39,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.regions.Region;
 
 /** Checks ranged reads against a local server that sends scripted responses. */
 @Timeout(120)
@@ -43,6 +52,8 @@ class RangeClientTest {
   private static final String DISCONNECT = "";
 
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private Duration requestTimeout = Duration.ofSeconds(60);
+  private StoreLocation location;
   @TempDir Path directory;
   @AutoClose ServerSocket server;
   @AutoClose ObjectStore store;
@@ -55,7 +66,8 @@ class RangeClientTest {
   }
 
   private void openStore(StoreLocation location) {
-    store = location.withCredentials("client", "secret").open(1, Duration.ofSeconds(60));
+    this.location = location.withCredentials("client", "secret");
+    store = this.location.open(1, requestTimeout);
   }
 
   private void startPlainServer(String... responses) throws IOException {
@@ -136,6 +148,114 @@ class RangeClientTest {
     store.openRange("key", 0, 4).close();
     assertReadSucceeds();
     assertThat(connectionCount).hasValue(2);
+  }
+
+  private static String formatError(int status, String code) {
+    String body = "<Error><Code>" + code + "</Code></Error>";
+    return "HTTP/1.1 %d Error\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(status, body.length(), body);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, ThrottlingException, THROTTLED",
+    "403, RequestTimeTooSkewed, UNAVAILABLE",
+    "400, ExpiredToken, UNAVAILABLE",
+    "307, TemporaryRedirect, UNAVAILABLE",
+    "400, RequestTimeout, UNAVAILABLE",
+    "403, AccessDenied, REJECTED",
+    "403, SignatureDoesNotMatch, REJECTED"
+  })
+  void classifiesErrorsAsTheSdkPathDoes(int status, String code, Kind expected) throws IOException {
+    startPlainServer(formatError(status, code), DISCONNECT, formatError(status, code));
+    assertFails(expected, this::assertReadSucceeds);
+    assertFails(expected, () -> store.get("key"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SlowDown, THROTTLED",
+    "InternalError, UNAVAILABLE",
+    "ServiceUnavailable, UNAVAILABLE"
+  })
+  void classifiesAnErrorInTheBodyOfACompletion(String code, Kind expected) throws IOException {
+    startPlainServer(formatError(200, code));
+    assertFails(expected, () -> store.completeUpload("key", "upload", List.of("etag")));
+  }
+
+  @Test
+  void streamThatStallsTimesOut() throws Exception {
+    requestTimeout = Duration.ofSeconds(1);
+    String[] responses = new String[20];
+    Arrays.fill(responses, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\ndata");
+    startTlsServer("127.0.0.1", true, responses);
+    StoreRetrier retrier = StoreRetrier.withBackoff(Duration.ofSeconds(20));
+    try (InputStream stream = retrier.call(() -> store.openStream("key"))) {
+      assertThatThrownBy(stream::readAllBytes).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void triesTheNextAddressOfTheHost(boolean isEncrypted) throws Exception {
+    if (isEncrypted) {
+      startTlsServer("127.0.0.1", true, SUCCESS);
+    } else {
+      startPlainServer(SUCCESS);
+    }
+    URI url = location.endpoints().getFirst().resolve("/bucket/");
+    var addresses =
+        new AddressRotation(
+            _ -> new InetAddress[] {InetAddress.ofLiteral("::1"), server.getInetAddress()},
+            System::nanoTime);
+    byte[] body = new byte[4];
+    try (var credentials =
+            new StoreCredentials(
+                CredentialSources.selectSource(location, true), StoreCredentials.REFRESH_INTERVAL);
+        var client =
+            new RangeClient(
+                url,
+                new StoreTls(location, url),
+                addresses,
+                new GetSigner(url, Region.US_EAST_1, credentials),
+                1,
+                requestTimeout);
+        RangeResponse response = client.openRange("key", 0, 4, false)) {
+      response.readBody(MemorySegment.ofArray(body));
+    }
+    assertThat(body).asString(US_ASCII).isEqualTo("data");
+  }
+
+  @Test
+  void handshakeWaitsForACpuPermit() throws Exception {
+    startTlsServer("127.0.0.1", true, SUCCESS);
+    var read = new FutureTask<>(this::assertReadSucceeds, true);
+    int permitCount = HandshakeSocket.CPU_PERMITS.drainPermits();
+    try {
+      Thread.startVirtualThread(read);
+      waitUntil(HandshakeSocket.CPU_PERMITS::hasQueuedThreads);
+    } finally {
+      HandshakeSocket.CPU_PERMITS.release(permitCount);
+    }
+    read.get();
+    assertThat(HandshakeSocket.CPU_PERMITS.availablePermits()).isEqualTo(permitCount);
+  }
+
+  @Test
+  void handshakeWithASilentServerHoldsNoCpuPermit() throws Exception {
+    int permitCount = HandshakeSocket.CPU_PERMITS.availablePermits();
+    openStore(startServer("https", ServerSocketFactory.getDefault()));
+    var read =
+        new FutureTask<>(() -> assertFails(Kind.UNAVAILABLE, this::assertReadSucceeds), true);
+    Thread thread = Thread.startVirtualThread(read);
+    try (Socket socket = server.accept()) {
+      assertThat(socket.getInputStream().read()).isNotNegative();
+      waitUntil(() -> HandshakeSocket.CPU_PERMITS.availablePermits() == permitCount);
+      assertThat(read.isDone()).isFalse();
+      thread.interrupt();
+      read.get();
+    }
+    assertThat(HandshakeSocket.CPU_PERMITS.availablePermits()).isEqualTo(permitCount);
   }
 
   @Test

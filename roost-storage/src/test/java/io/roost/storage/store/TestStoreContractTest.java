@@ -1,5 +1,9 @@
 package io.roost.storage.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.devstore.Fault;
+import io.roost.devstore.FaultRule;
 import io.roost.devstore.StoreSettings;
 import io.roost.devstore.TestStore;
 import io.roost.protocol.HostPort;
@@ -38,6 +42,31 @@ class TestStoreContractTest extends ObjectStoreContract {
   void ifMatchDoesNotCreateAMissingObject() {
     assertFails(
         Kind.PRECONDITION_FAILED, () -> store.put("key", FIRST, WriteCondition.ifMatch("\"0\"")));
+  }
+
+  @Test
+  void uploadsThatAreDamagedInTransitAreRefused() {
+    store.put("key", FIRST, WriteCondition.NONE);
+    String uploadId = store.createUpload("multipart");
+    server.getControl().addFault(FaultRule.of(Fault.CORRUPT_REQUEST, 1));
+
+    assertFails(Kind.UNAVAILABLE, () -> store.put("key", SECOND, WriteCondition.NONE));
+    assertFails(
+        Kind.UNAVAILABLE, () -> store.uploadPart("multipart", uploadId, 1, FIRST, FIRST.length));
+    assertThat(store.get("key").orElseThrow().content()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void requestsCorrectClockSkewAfterOneRefusal() {
+    store.put("key", FIRST, WriteCondition.NONE);
+    for (long offsetMillis : new long[] {3_600_000, -3_600_000, 0}) {
+      server.getControl().setSettings(StoreSettings.UNLIMITED.withClockOffset(offsetMillis));
+
+      assertFails(Kind.UNAVAILABLE, () -> readRange(store, "key", 0, FIRST.length));
+      assertThat(readRange(store, "key", 0, FIRST.length)).isEqualTo(FIRST);
+      assertFails(Kind.UNAVAILABLE, () -> store.get("key"));
+      assertThat(store.get("key")).isPresent();
+    }
   }
 
   @Test

@@ -146,6 +146,34 @@ class TestStoreFaultTest {
   }
 
   @Test
+  void damagedUploadWithoutCredentialsIsRefused() {
+    server.getControl().addFault(FaultRule.of(Fault.CORRUPT_REQUEST, 1));
+    try (var _ = new AwsSettings(directory);
+        ObjectStore anonymous =
+            StoreLocation.parse("s3://bucket", server.getEndpoint().toString()).open()) {
+      assertFails(Kind.UNAVAILABLE, () -> anonymous.put("key", FIRST, WriteCondition.NONE));
+      String uploadId = anonymous.createUpload("key");
+      assertFails(Kind.UNAVAILABLE, () -> anonymous.uploadPart("key", uploadId, 1, FIRST, 2));
+      server.getControl().clearFaults();
+      anonymous.uploadPart("key", uploadId, 1, FIRST, 2);
+    }
+    assertThat(store.get("key")).isEmpty();
+  }
+
+  @Test
+  void retriedUploadOutlastsASlowLink() {
+    server.getControl().setSettings(StoreSettings.UNLIMITED.withBandwidth(300_000));
+    byte[] content = createContent(300_000);
+    try (ObjectStore client = openClient("client", Duration.ofMillis(300));
+        var upload =
+            new UploadStream(client, "key", StoreRetrier.withBackoff(Duration.ofSeconds(30)))) {
+      upload.write(content);
+      upload.complete();
+    }
+    assertThat(store.list("")).singleElement().returns(300_000L, ObjectSummary::length);
+  }
+
+  @Test
   void latencyAndBandwidthSetAMinimumDuration() {
     store.put("key", createContent(2_000_000), WriteCondition.NONE);
     server
