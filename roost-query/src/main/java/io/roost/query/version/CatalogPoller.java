@@ -68,7 +68,8 @@ final class CatalogPoller {
     try {
       while (true) {
         long failureCountBefore = failureCount.get();
-        Thread poll = Thread.ofVirtual().name("roost-catalog-poll").start(this::pollHead);
+        // A virtual thread would wait seconds for a carrier behind the TLS work of data reads.
+        Thread poll = Thread.ofPlatform().daemon().name("roost-catalog-poll").start(this::pollHead);
         Thread.sleep(HEDGE_DELAY);
         if (!requestsInFlight.containsKey(poll) && failureCount.get() == failureCountBefore) {
           Thread.sleep(HEDGE_DELAY);
@@ -185,7 +186,7 @@ final class CatalogPoller {
     }
   }
 
-  /** Frees the connections of polls whose answers would arrive too late to count. */
+  /** Abandons polls that are too old to count. The store's timeout ends a blocked socket read. */
   private void interruptRequestsOlderThan(long ageMillis) {
     Timestamp now = Timestamp.read(time);
     requestsInFlight.forEach((thread, sentAt) -> {

@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.HttpException;
@@ -41,42 +43,54 @@ final class HttpConnection implements AutoCloseable {
   /** Sustains one S3 connection's 90 MB/s at a round trip of 1.4 ms. */
   private static final int LIMITED_RECEIVE_BUFFER_LENGTH = 128 << 10;
 
-  private final @Nullable SSLSocketFactory tlsFactory;
-  private final Socket socket;
+  private final SocketChannel channel;
   private final SessionInputBufferImpl inputBuffer =
       new SessionInputBufferImpl(HEAD_BUFFER_LENGTH, LIMITS.getMaxLineLength());
   private final DefaultHttpResponseParser parser = new DefaultHttpResponseParser(LIMITS);
   private InputStream input = InputStream.nullInputStream();
   private OutputStream output = OutputStream.nullOutputStream();
+  private boolean isEncrypted;
 
-  /** Creates an unconnected socket, which will use TLS if {@code tlsFactory} is given. */
-  HttpConnection(@Nullable SSLSocketFactory tlsFactory) throws IOException {
-    this.tlsFactory = tlsFactory;
-    this.socket = tlsFactory == null ? SocketChannel.open().socket() : new HandshakeSocket();
+  HttpConnection() throws IOException {
+    channel = SocketChannel.open();
   }
 
   boolean isConnected() {
-    return socket.isConnected();
+    return channel.isConnected();
   }
 
-  /** Connects to one address of {@code host}. {@code timeout} limits each wait for the server. */
-  void connect(String host, InetSocketAddress address, Duration timeout) throws IOException {
-    int timeoutMillis = Math.toIntExact(timeout.toMillis());
+  /**
+   * Connects, and with a {@code tlsFactory} verifies that the certificate names {@code host}.
+   * {@code timeout} limits each wait for the server.
+   */
+  void connect(
+      String host,
+      InetSocketAddress address,
+      Duration timeout,
+      @Nullable SSLSocketFactory tlsFactory)
+      throws IOException {
+    Socket socket = channel.socket();
     socket.setTcpNoDelay(true);
+    int timeoutMillis = Math.toIntExact(timeout.toMillis());
     socket.connect(address, timeoutMillis);
-    Socket transport = socket;
     if (tlsFactory != null) {
-      socket.setSoTimeout(timeoutMillis);
-      transport = ((HandshakeSocket) socket).performHandshake(tlsFactory, host);
-      socket.setSoTimeout(0);
+      var tlsSocket = (SSLSocket) tlsFactory.createSocket(socket, host, address.getPort(), true);
+      SSLParameters parameters = tlsSocket.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      tlsSocket.setSSLParameters(parameters);
+      tlsSocket.setSoTimeout(timeoutMillis);
+      tlsSocket.startHandshake();
+      tlsSocket.setSoTimeout(0);
+      socket = tlsSocket;
+      isEncrypted = true;
     }
-    input = transport.getInputStream();
-    output = transport.getOutputStream();
+    input = socket.getInputStream();
+    output = socket.getOutputStream();
   }
 
   /** Bounds the kernel memory that an unread body occupies, which a container's limit includes. */
   void limitReceiveBuffer() throws IOException {
-    socket.setOption(StandardSocketOptions.SO_RCVBUF, LIMITED_RECEIVE_BUFFER_LENGTH);
+    channel.setOption(StandardSocketOptions.SO_RCVBUF, LIMITED_RECEIVE_BUFFER_LENGTH);
   }
 
   /** Sends a request without a body, and returns the status and headers of the response. */
@@ -101,8 +115,7 @@ final class HttpConnection implements AutoCloseable {
 
   /** Fills {@code destination} from the body. Plaintext reaches native memory without a copy. */
   void readBody(long contentLength, MemorySegment destination) throws IOException {
-    SocketChannel channel = socket.getChannel();
-    if (channel == null || !destination.isNative() || contentLength != destination.byteSize()) {
+    if (isEncrypted || !destination.isNative() || contentLength != destination.byteSize()) {
       readFully(openBody(contentLength), destination);
       return;
     }
@@ -136,7 +149,7 @@ final class HttpConnection implements AutoCloseable {
   @Override
   public void close() {
     try {
-      socket.close();
+      channel.close();
     } catch (IOException failure) {
       LoggerFactory.getLogger(HttpConnection.class).debug("closing a socket failed", failure);
     }

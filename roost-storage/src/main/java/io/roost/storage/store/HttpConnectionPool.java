@@ -7,8 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /** A bounded pool that reuses the most recently released connection first. Thread-safe. */
 final class HttpConnectionPool implements AutoCloseable {
@@ -16,13 +14,11 @@ final class HttpConnectionPool implements AutoCloseable {
 
   private record IdleConnection(HttpConnection connection, long releaseNanos) {}
 
-  private final @Nullable SSLSocketFactory tlsFactory;
   private final Semaphore permits;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>();
   private boolean isClosed;
 
-  HttpConnectionPool(int maxConnections, @Nullable SSLSocketFactory tlsFactory) {
-    this.tlsFactory = tlsFactory;
+  HttpConnectionPool(int maxConnections) {
     permits = new Semaphore(maxConnections, true);
   }
 
@@ -46,7 +42,7 @@ final class HttpConnectionPool implements AutoCloseable {
           return idleConnections.removeLast().connection();
         }
       }
-      return new HttpConnection(tlsFactory);
+      return new HttpConnection();
     } catch (IOException failure) {
       permits.release();
       throw failure;

@@ -59,7 +59,7 @@ final class RangeClient implements AutoCloseable {
     this.tlsFactory = isPlaintext ? null : tls.createSocketFactory();
     this.addresses = addresses;
     this.signer = signer;
-    this.pool = new HttpConnectionPool(maxConnections, tlsFactory);
+    this.pool = new HttpConnectionPool(maxConnections);
     this.timeout = timeout;
   }
 
@@ -176,7 +176,8 @@ final class RangeClient implements AutoCloseable {
           connection.connect(
               bucketUrl.getHost(),
               new InetSocketAddress(candidates[i], port),
-              S3Clients.getConnectTimeout(timeout));
+              S3Clients.getConnectTimeout(timeout),
+              tlsFactory);
           return;
         } catch (IOException failure) {
           addresses.recordFailure(candidates[i]);
@@ -193,7 +194,7 @@ final class RangeClient implements AutoCloseable {
         throw failure;
       }
       connection.close();
-      connection = new HttpConnection(tlsFactory);
+      connection = new HttpConnection();
     }
 
     private StoreException readError(HttpResponse response) throws IOException {

@@ -8,20 +8,28 @@ import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.publish.Publisher;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the contract against the MinIO server that {@code .ci/checks/minio} starts. */
 @EnabledIfEnvironmentVariable(named = "ROOST_TEST_MINIO_ENDPOINT", matches = ".+")
 class MinioContractTest extends ObjectStoreContract {
+  private static final String ENDPOINT = System.getenv("ROOST_TEST_MINIO_ENDPOINT");
+
+  private final String storeUrl = "s3://roost/" + UUID.randomUUID();
+
   @Override
   ObjectStore createStore() {
-    String endpoint = System.getenv("ROOST_TEST_MINIO_ENDPOINT");
-    return StoreLocation.parse("s3://roost/" + UUID.randomUUID(), endpoint)
-        .withCredentials("testkey", "testsecret123")
-        .open(64, Duration.ofSeconds(60));
+    return createLocation(ENDPOINT).open(64, Duration.ofSeconds(60));
+  }
+
+  private StoreLocation createLocation(String endpoint) {
+    return StoreLocation.parse(storeUrl, endpoint).withCredentials("testkey", "testsecret123");
   }
 
   @Test
@@ -46,5 +54,25 @@ class MinioContractTest extends ObjectStoreContract {
             failure ->
                 assertThat(failure)
                     .hasFieldOrPropertyWithValue("kind", StoreException.Kind.PRECONDITION_FAILED));
+  }
+
+  @Test
+  void uploadsThatAreDamagedAfterTlsAreRefused(@TempDir Path directory) throws Exception {
+    var certificate = TestCertificate.create(directory, "127.0.0.1");
+    byte[] damaged = {1, CorruptingTlsProxy.MARKER};
+    String uploadId = store.createUpload("multipart");
+    try (var proxy = new CorruptingTlsProxy(certificate, URI.create(ENDPOINT).getPort());
+        ObjectStore client =
+            createLocation(proxy.getEndpoint())
+                .withTrustedCertificates(certificate.certificateFile())
+                .open()) {
+      client.put("key", FIRST, WriteCondition.NONE);
+      assertThatThrownBy(() -> client.put("key", damaged, WriteCondition.NONE))
+          .hasMessageContaining("x-amz-content-sha256")
+          .hasFieldOrPropertyWithValue("transient", true);
+      assertThatThrownBy(() -> client.uploadPart("multipart", uploadId, 1, damaged, 2))
+          .hasMessageContaining("x-amz-content-sha256");
+    }
+    assertThat(store.get("key").orElseThrow().content()).isEqualTo(FIRST);
   }
 }

@@ -1,14 +1,11 @@
 package io.roost.storage.store;
 
-import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.storage.store.ObjectStoreContract.assertFails;
 import static io.roost.storage.store.ObjectStoreContract.readRange;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -20,19 +17,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ServerSocketFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,20 +69,10 @@ class RangeClientTest {
 
   private void startTlsServer(String certifiedAddress, boolean isTrusted, String... responses)
       throws Exception {
-    X509Bundle certificate =
-        new CertificateBuilder()
-            .subject("CN=store")
-            .addSanIpAddress(certifiedAddress)
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(
-        certificate.toKeyManagerFactory().getKeyManagers(),
-        new TrustManager[] {certificate.toTrustManager()},
-        null);
-    StoreLocation location = startServer("https", context.getServerSocketFactory(), responses);
-    Path file = Files.writeString(directory.resolve("ca.pem"), certificate.getCertificatePEM());
-    openStore(isTrusted ? location.withTrustedCertificates(file) : location);
+    var certificate = TestCertificate.create(directory, certifiedAddress);
+    StoreLocation untrusted = startServer("https", certificate.socketFactory(), responses);
+    openStore(
+        isTrusted ? untrusted.withTrustedCertificates(certificate.certificateFile()) : untrusted);
   }
 
   private void serveScript(Queue<String> responses) {
@@ -224,38 +207,6 @@ class RangeClientTest {
       response.readBody(MemorySegment.ofArray(body));
     }
     assertThat(body).asString(US_ASCII).isEqualTo("data");
-  }
-
-  @Test
-  void handshakeWaitsForACpuPermit() throws Exception {
-    startTlsServer("127.0.0.1", true, SUCCESS);
-    var read = new FutureTask<>(this::assertReadSucceeds, true);
-    int permitCount = HandshakeSocket.CPU_PERMITS.drainPermits();
-    try {
-      Thread.startVirtualThread(read);
-      waitUntil(HandshakeSocket.CPU_PERMITS::hasQueuedThreads);
-    } finally {
-      HandshakeSocket.CPU_PERMITS.release(permitCount);
-    }
-    read.get();
-    assertThat(HandshakeSocket.CPU_PERMITS.availablePermits()).isEqualTo(permitCount);
-  }
-
-  @Test
-  void handshakeWithASilentServerHoldsNoCpuPermit() throws Exception {
-    int permitCount = HandshakeSocket.CPU_PERMITS.availablePermits();
-    openStore(startServer("https", ServerSocketFactory.getDefault()));
-    var read =
-        new FutureTask<>(() -> assertFails(Kind.UNAVAILABLE, this::assertReadSucceeds), true);
-    Thread thread = Thread.startVirtualThread(read);
-    try (Socket socket = server.accept()) {
-      assertThat(socket.getInputStream().read()).isNotNegative();
-      waitUntil(() -> HandshakeSocket.CPU_PERMITS.availablePermits() == permitCount);
-      assertThat(read.isDone()).isFalse();
-      thread.interrupt();
-      read.get();
-    }
-    assertThat(HandshakeSocket.CPU_PERMITS.availablePermits()).isEqualTo(permitCount);
   }
 
   @Test
