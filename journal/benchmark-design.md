@@ -32,3 +32,32 @@ the checks of the same 6 s at a 0.5% miss ratio. So each reader gets one id.
 average of 84-174, and is part of every latency. Spinning was not tried. The driver's heap is pre-touched because the
 load above spent 9 minutes of system time against 7 of user time, presumably on page faults of a growing ZGC heap.
 That change's own gain was not measured.
+
+## Measuring the fleet's tail
+
+**Problem.** Eight readers on one machine hid what 200 machines showed: second round trips, uneven load, and one slow
+reader in every caller's tail. The report had no figure for any of them, and no floor to compare a p99 with.
+Only the chosen designs below were built. The alternatives were rejected on paper.
+
+**Round trips.** A flag in each reply would classify every check exactly, but it changes the protocol, and older
+readers could not be measured. So the client reports its attempts to a listener, and a reader counts the checks that it
+forwards. A check that is both hedged and forwarded is subtracted twice, which makes the shares lower bounds. Their
+error is at most the hedges and retries, and for the zone share the forwarded checks. For readers without the new
+counter, such as f3adcc0's, peer requests stand in for forwarded checks, and the bound is looser.
+
+**The echo.** A process per echo server would add 24 JVMs to `rack`. On one machine the servers are threads of the
+driver, each with its own socket and epoll loop. That omits the address-space switch, so the floor can only be too low.
+They use the readers' Netty transport, and their CPU figure is the I/O thread's alone. The echo client has no timer per
+request, which would raise the floor. The 2% rate under load still gives 7,200 samples per 10 s at `rack` scale.
+
+**Warming the driver.** Checks of a tiny segment on the real readers would warm their JVMs too and flatter the cold
+start. The driver instead runs its own clients, recorder and verifier against a stub reader. The gain was not measured.
+
+**Faults.** Kills, pauses, stalls and both restarts are schedules of one step: stop a group together, and restore it at
+a given time. A stall sends its signals through `sh`, whose start-up delays both edges of the 80 ms. The first
+version started every fault on time. With 24 readers on 5 cores, a killed zone was still starting 33 s later, and a fleet
+restart then stopped it and made the run invalid. A fault now waits for the earlier faults of its readers.
+
+**Count verification** was already a parallel stream, but each intersection was counted inside `computeIfAbsent`, so
+all threads waited for the one that every count shares. They now take counts from a queue and hold no lock, at the price
+of counting that intersection once per thread. The gain was not measured.

@@ -7,6 +7,7 @@ import io.roost.bench.local.LocalBenchmark;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.workload.Scale;
+import io.roost.devstore.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,12 @@ import picocli.CommandLine.Option;
         "Starts a test store and readers, loads generated data, sends verified traffic and prints the figures. Exits with 1 if the run is invalid.",
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {BenchLoadCommand.class, BenchDriveCommand.class, BenchReportCommand.class})
+    subcommands = {
+      BenchLoadCommand.class,
+      BenchEchoCommand.class,
+      BenchDriveCommand.class,
+      BenchReportCommand.class
+    })
 final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchRunOptions run = new BenchRunOptions();
 
@@ -36,6 +42,13 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--cache-limit", paramLabel = "SIZE", description = "Cache of each reader.")
   private @Nullable String cacheLimit;
+
+  @Option(
+      names = "--reader-launcher",
+      paramLabel = "FILE",
+      description =
+          "The bin/roost of another build, which then runs the readers. Default: this one.")
+  private @Nullable Path readerLauncher;
 
   @Option(
       names = "--data-directory",
@@ -69,6 +82,7 @@ final class BenchCommand implements Callable<Integer> {
             scale,
             requireNonNullElse(readerCount, scale.getReaderCount()),
             readerOptions,
+            requireNonNullElse(readerLauncher, LocalCluster.findLauncher()).toAbsolutePath(),
             System.err::println);
     Path output =
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("roost-bench-");

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /** The mixin that selects a benchmark dataset. The scale supplies every size that is not given. */
 final class BenchDataOptions {
-  @Option(names = "--scale", description = "smoke, local or full. Default: smoke.")
+  @Option(names = "--scale", description = "smoke, local, rack or full. Default: smoke.")
   private Scale scale = Scale.SMOKE;
 
   @Option(

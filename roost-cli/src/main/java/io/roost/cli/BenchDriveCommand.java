@@ -40,8 +40,15 @@ final class BenchDriveCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Every reader of the fleet.")
+      description = "Every reader of the fleet, in the same order for all drivers.")
   private List<HostPort> readers = new ArrayList<>();
+
+  @Option(
+      names = "--echo",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every 'roost bench echo' server. Default: no echo is measured.")
+  private List<HostPort> echoServers = new ArrayList<>();
 
   @Option(
       names = "--tasks",
@@ -76,18 +83,25 @@ final class BenchDriveCommand implements Callable<Integer> {
         new Fleet(
             store.getLocation(),
             readers,
+            echoServers,
             System.getenv("ROOST_TOKEN"),
             System.getenv("ROOST_STORE_TOKEN"));
     // An unwritable path must fail now, and not after the run.
     Files.write(resultFile, new byte[0]);
     Consumer<String> progress = System.err::println;
-    try (var driver = new LoadDriver(settings, fleet, scenarios, progress)) {
+    try (var driver =
+        new LoadDriver(
+            settings,
+            fleet,
+            tasks == null ? defaultTasks : tasks,
+            shardIndex,
+            scenarios,
+            progress)) {
       Instant start =
           startEpochSecond == null
-              ? Instant.now().plusSeconds(1)
+              ? driver.getEarliestStart()
               : Instant.ofEpochSecond(startEpochSecond);
-      RunResult result =
-          driver.runTasks(tasks == null ? defaultTasks : tasks, shardIndex, start, List.of());
+      RunResult result = driver.runTasks(start, List.of());
       ResultFiles.writeResult(result, resultFile);
       result.problems().forEach(System.err::println);
       return result.findDisqualifications().isEmpty() ? 0 : 1;

@@ -6,6 +6,7 @@ import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.TextReport;
 import io.roost.bench.report.Window;
+import io.roost.bench.report.WindowTable;
 import io.roost.bench.simulator.MissRatioBound;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ final class BenchReportCommand implements Callable<Integer> {
       names = "--window",
       paramLabel = "NAME@START+SECONDS",
       description =
-          "Adds a row to the report and a marker to the plot, such as for a fault. Repeatable.")
+          "Marks a fault, which the report compares with the seconds before and after it. Repeatable.")
   private List<String> windows = new ArrayList<>();
 
   @Option(
@@ -66,7 +67,7 @@ final class BenchReportCommand implements Callable<Integer> {
     Files.writeString(directory.resolve("latency.svg"), LatencyPlot.renderSvg(result));
     String summary = TextReport.formatSummary(result, computeLowestMissRatio(result));
     Files.writeString(
-        directory.resolve("report.txt"), summary + "\n" + TextReport.formatAllWindows(result));
+        directory.resolve("report.txt"), summary + "\n" + WindowTable.formatAllWindows(result));
     System.out.print(summary);
     System.err.println("The report, timeline and plot are in " + directory);
     return result.findDisqualifications().isEmpty() ? 0 : 1;

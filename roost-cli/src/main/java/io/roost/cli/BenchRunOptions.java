@@ -35,6 +35,20 @@ final class BenchRunOptions {
   private ClientKind client = ClientKind.JAVA;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description =
+          "Groups of readers and clients. Default: 3 at rack and full scale, otherwise 1.")
+  private @Nullable Integer zoneCount;
+
+  @Option(
+      names = "--echo-duration",
+      paramLabel = "SECONDS",
+      description =
+          "The measurement of the echo before the warm-up. Default: 10, or 2 at smoke scale.")
+  private @Nullable Integer echoSeconds;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
       description = "Traffic before the measurement. Default: 120, or 10 at smoke scale.")
@@ -69,9 +83,9 @@ final class BenchRunOptions {
 
   @Option(
       names = "--scenario",
-      paramLabel = "KIND[@START][+SECONDS]",
+      paramLabel = "KIND[:READERS][@START][+SECONDS]",
       description =
-          "republish, kill, pause, rolling-restart, cold-count or cold-counts. START counts seconds from the start of the warm-up. Repeatable.")
+          "republish, kill, pause, stall, restart, rolling-restart, cold-count or cold-counts. READERS is a number, zone or all. START counts seconds from the start of the warm-up. Repeatable.")
   private List<String> scenarios = new ArrayList<>();
 
   RunSettings createSettings(int shardCount) {
@@ -94,7 +108,15 @@ final class BenchRunOptions {
             requireNonNullElse(countsPerHour, defaults.countsPerHour()),
             /* burstStartSeconds= */ Math.max(0, warmUp + measured / 3),
             offsetSeconds);
-    return new RunSettings(data.createSettings(), traffic, client, warmUp, measured, shardCount);
+    return new RunSettings(
+        data.createSettings(),
+        traffic,
+        client,
+        requireNonNullElse(zoneCount, data.getScale().getZoneCount()),
+        requireNonNullElse(echoSeconds, smoke ? 2 : 10),
+        warmUp,
+        measured,
+        shardCount);
   }
 
   List<Scenario> parseScenarios(RunSettings settings) {

@@ -35,7 +35,7 @@ final class CountDriver {
       return true;
     } catch (RoostException failure) {
       Outcome outcome =
-          run.recorder.isMeasured(sentNanos) ? Outcome.FAILED_COUNT : Outcome.FAILED_WARM_UP_COUNT;
+          run.isFleetWarm(sentNanos) ? Outcome.FAILED_COUNT : Outcome.FAILED_WARM_UP_COUNT;
       run.recorder.recordFailure(outcome, sentNanos, failure);
       return false;
     }

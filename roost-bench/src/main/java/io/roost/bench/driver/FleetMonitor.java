@@ -9,8 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Samples each reader's metrics, the store's counters and this machine's load once a second. */
+/** Samples each reader's metrics, the store's counters and this machine's load. */
 final class FleetMonitor {
+  private static final String FORWARDED_CHECKS_SAMPLE = "roost_checks_forwarded_total";
+  private static final String PEER_REQUESTS_SAMPLE = "roost_peer_requests_total";
+  private static final Map<Metric, String> SAMPLE_NAMES =
+      Map.of(
+          Metric.CACHE_MISSES, "roost_cache_misses_total",
+          Metric.READER_CACHE_CAPACITY_BYTES, "roost_cache_capacity_bytes",
+          Metric.FLEET_CACHED_BYTES, "roost_cache_used_bytes",
+          Metric.PEER_REQUESTS, PEER_REQUESTS_SAMPLE,
+          Metric.READER_CHECK_REQUESTS,
+              "roost_request_duration_seconds_count{operation=\"check\"}");
+
   private final RunContext run;
   private final ReaderHttpClient http;
 
@@ -19,12 +30,12 @@ final class FleetMonitor {
     this.http = http;
   }
 
-  /** Gives each source its own task, so that a paused one does not delay the others. */
   void startSampling(List<HostPort> readers, StoreMonitor storeMonitor) {
-    readers.forEach(reader -> startSampler(() -> readReaderMetrics(reader)));
-    storeMonitor.getSources().forEach(this::startSampler);
+    var sampler = new Sampler(run);
+    readers.forEach(reader -> sampler.startSampling(reader.toString(), new ReaderSource(reader)));
+    storeMonitor.getSources().forEach(sampler::startSampling);
     var system = ManagementFactory.getOperatingSystemMXBean();
-    startSampler(() ->
+    sampler.startSampling(() ->
         Map.of(
             Metric.READER_COUNT,
             (long) readers.size(),
@@ -32,51 +43,7 @@ final class FleetMonitor {
             Math.round(system.getSystemLoadAverage())));
   }
 
-  private void startSampler(Supplier<Map<Metric, Long>> source) {
-    run.startTask("monitor", () -> sampleSource(source));
-  }
-
-  /** The first sample that succeeds is only the base of the counters. */
-  private void sampleSource(Supplier<Map<Metric, Long>> source) {
-    Map<Metric, Long> previousValues = new EnumMap<>(Metric.class);
-    int second = 0;
-    while (second <= run.settings.countSeconds()) {
-      run.clock.sleepUntilSecond(second);
-      try {
-        for (var sample : source.get().entrySet()) {
-          Metric metric = sample.getKey();
-          long value = sample.getValue();
-          long increase = value - previousValues.getOrDefault(metric, value);
-          previousValues.put(metric, value);
-          boolean restarted = increase < 0;
-          run.recorder.recordMetric(
-              second - 1, metric, metric.isGauge() || restarted ? value : increase);
-        }
-      } catch (RuntimeException failure) {
-        run.recorder.recordFailure(Outcome.FAILED_SAMPLE, run.clock.getNanos(), failure);
-      }
-      second = run.clock.getSecond() + 1;
-    }
-  }
-
-  private Map<Metric, Long> readReaderMetrics(HostPort reader) {
-    String text = http.fetchBody(reader, "/metrics").join();
-    long peakBytes = (long) parseSample(text, "roost_memory_peak_resident_bytes");
-    long limitBytes = (long) parseSample(text, "roost_memory_limit_bytes");
-    if (peakBytes > limitBytes) {
-      run.recorder.recordProblem(
-          Outcome.MEMORY_LIMIT_EXCEEDED,
-          run.clock.getNanos(),
-          reader + " has a peak RSS of " + peakBytes + " bytes and a limit of " + limitBytes);
-    }
-    return Map.of(
-        Metric.CACHE_MISSES, (long) parseSample(text, "roost_cache_misses_total"),
-        Metric.READER_CPU_MICROS, (long) (1e6 * parseSample(text, "process_cpu_seconds_total")),
-        Metric.READER_CACHE_CAPACITY_BYTES, (long) parseSample(text, "roost_cache_capacity_bytes"),
-        Metric.READER_PEAK_RSS_BYTES, peakBytes);
-  }
-
-  /** Returns the value of a metric without labels from Prometheus text. */
+  /** Returns the value of one sample from Prometheus text. {@code name} includes any labels. */
   private static double parseSample(String text, String name) {
     String prefix = "\n" + name + " ";
     int start = text.indexOf(prefix);
@@ -85,5 +52,46 @@ final class FleetMonitor {
     }
     return Double.parseDouble(
         text.substring(start + prefix.length(), text.indexOf('\n', start + 1)));
+  }
+
+  private final class ReaderSource implements Supplier<Map<Metric, Long>> {
+    private final HostPort reader;
+    private long previousMemberCount;
+    private long memberCountChanges;
+
+    ReaderSource(HostPort reader) {
+      this.reader = reader;
+    }
+
+    @Override
+    public Map<Metric, Long> get() {
+      String text = http.fetchBody(reader, "/metrics").join();
+      Map<Metric, Long> values = new EnumMap<>(Metric.class);
+      SAMPLE_NAMES.forEach((metric, name) -> values.put(metric, (long) parseSample(text, name)));
+      values.put(
+          Metric.READER_CPU_MICROS, (long) (1e6 * parseSample(text, "process_cpu_seconds_total")));
+      // For a build without the counter, the number of peer requests is an upper bound.
+      String forwarded =
+          text.contains(FORWARDED_CHECKS_SAMPLE) ? FORWARDED_CHECKS_SAMPLE : PEER_REQUESTS_SAMPLE;
+      values.put(Metric.FORWARDED_CHECKS, (long) parseSample(text, forwarded));
+      values.put(Metric.READER_PEAK_RSS_BYTES, verifyPeakMemory(text));
+      long memberCount = (long) parseSample(text, "roost_members");
+      memberCountChanges += memberCount == previousMemberCount ? 0 : 1;
+      previousMemberCount = memberCount;
+      values.put(Metric.MEMBER_COUNT_CHANGES, memberCountChanges);
+      return values;
+    }
+
+    private long verifyPeakMemory(String text) {
+      long peakBytes = (long) parseSample(text, "roost_memory_peak_resident_bytes");
+      long limitBytes = (long) parseSample(text, "roost_memory_limit_bytes");
+      if (peakBytes > limitBytes) {
+        run.recorder.recordProblem(
+            Outcome.MEMORY_LIMIT_EXCEEDED,
+            run.clock.getNanos(),
+            reader + " has a peak RSS of " + peakBytes + " bytes and a limit of " + limitBytes);
+      }
+      return peakBytes;
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.roost.bench.driver;
 
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.Interval;
-import io.roost.bench.report.Metric;
 import io.roost.bench.report.Outcome;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
@@ -12,14 +11,13 @@ import io.roost.bench.workload.Workload;
 import io.roost.client.RoostClient;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.protocol.Arguments;
-import io.roost.protocol.HostPort;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One process's share of a run against a fleet that holds the dataset. */
 public final class LoadDriver implements AutoCloseable {
@@ -35,13 +33,24 @@ public final class LoadDriver implements AutoCloseable {
   private final Publisher publisher;
   private final StoreMonitor storeMonitor;
   private final ColdCounts coldCounts;
-  private final RoostClient client;
+  private final Set<Task> tasks;
+  private final int shardIndex;
+  private final RoostClient countClient;
+  private final ZoneClients checkClients;
+  private final EchoClient echoClient;
   private final ReaderHttpClient http;
 
-  /** Opens the clients and publishes the segments that {@code scenarios} need. */
+  /** Publishes the segments that {@code scenarios} need, opens the clients and warms this JVM. */
   public LoadDriver(
-      RunSettings settings, Fleet fleet, List<Scenario> scenarios, Consumer<String> progress) {
+      RunSettings settings,
+      Fleet fleet,
+      Set<Task> tasks,
+      int shardIndex,
+      List<Scenario> scenarios,
+      Consumer<String> progress) {
     this.settings = settings;
+    this.tasks = tasks;
+    this.shardIndex = shardIndex;
     this.fleet = fleet;
     this.scenarios = scenarios;
     this.progress = progress;
@@ -53,30 +62,51 @@ public final class LoadDriver implements AutoCloseable {
     if (scenarios.stream().anyMatch(scenario -> scenario.kind().needsColdSegments())) {
       coldCounts.publishSegments(publisher);
     }
-    client = fleet.connectClient();
+    if (tasks.contains(Task.CHECKS)) {
+      progress.accept(
+          "Warmed the driver with "
+              + JvmWarmUp.sendChecks(settings, traffic, fleet)
+              + " checks on a stub reader");
+    }
+    countClient = fleet.createClientBuilder().setThreadCount(1).connect();
+    checkClients =
+        new ZoneClients(
+            settings, fleet.withAdvertisedAddresses(countClient.getReaders()), shardIndex);
+    echoClient = new EchoClient(fleet.echoServers(), checkClients.getClientCount());
     http = new ReaderHttpClient(fleet.token());
   }
 
+  /** Returns a start time that leaves time for the echo. */
+  public Instant getEarliestStart() {
+    return Instant.now().plusSeconds(1L + getEchoLeadSeconds());
+  }
+
+  private int getEchoLeadSeconds() {
+    return fleet.echoServers().isEmpty() ? 0 : EchoDriver.getLeadSeconds(settings);
+  }
+
   /**
-   * Runs {@code tasks} and the scenarios, from {@code start} to the end of the measured period.
+   * Runs the echo until {@code start}, then the tasks and scenarios to the end of the measured
+   * period.
    *
    * @param readerProcesses the readers if this process started them, or else an empty list
    */
-  public RunResult runTasks(
-      Set<Task> tasks, int shardIndex, Instant start, List<ManagedProcess> readerProcesses) {
-    var run = new RunContext(settings, start);
-    if (run.clock.getNanos() > 0) {
+  public RunResult runTasks(Instant start, List<ManagedProcess> readerProcesses) {
+    Instant deadline = start.minusSeconds(getEchoLeadSeconds());
+    if (Instant.now().isAfter(deadline)) {
       throw Arguments.createError(
-          "the start time " + start + " has passed: this driver was ready at " + Instant.now());
+          "the start time %s needs this driver at %s, but it was ready at %s"
+              .formatted(start, deadline, Instant.now()));
     }
+    var run = new RunContext(settings, start);
     var publishes = new PublishDriver(run, publisher, fleet.readers(), http, storeMonitor);
-    var counts = new CountDriver(run, client);
+    var counts = new CountDriver(run, countClient);
     var faults = new ReaderFaults(run, readerProcesses);
     for (Task task : tasks) {
       run.startTask(
           Formats.formatName(task),
           switch (task) {
-            case CHECKS -> () -> sendChecks(run, shardIndex);
+            case CHECKS -> () -> sendChecks(run);
             case PUBLISHES -> () -> publishes.startPublishes(traffic.getPublishes(run.endNanos));
             case COUNTS -> () -> counts.startCounts(traffic.getCounts(run.endNanos));
             case MONITOR -> () -> startMonitor(run);
@@ -89,9 +119,7 @@ public final class LoadDriver implements AutoCloseable {
             run.sleepUntilSecond(scenario.startSecond());
             switch (scenario.kind()) {
               case REPUBLISH -> publishes.publishSegment(traffic.getDataset().getHighValue());
-              case KILL -> faults.killReader(scenario);
-              case PAUSE -> faults.pauseReader(scenario);
-              case ROLLING_RESTART -> faults.restartAllReaders(scenario);
+              case KILL, PAUSE, STALL, RESTART, ROLLING_RESTART -> faults.runScenario(scenario);
               case COLD_COUNT, COLD_COUNTS -> coldCounts.runScenario(run, counts, scenario);
             }
           });
@@ -113,27 +141,20 @@ public final class LoadDriver implements AutoCloseable {
     return result;
   }
 
-  private void sendChecks(RunContext run, int shardIndex) {
-    List<HostPort> readers = fleet.readers();
-    CheckClient checkClient =
-        switch (settings.client()) {
-          case JAVA ->
-              (query, id) ->
-                  client
-                      .containsAsync(query.expression(), id)
-                      .thenApply(
-                          answer -> new CheckAnswer(answer.getValue(), answer.getVersions()));
-          case HTTP ->
-              (query, id) ->
-                  http.sendCheck(
-                      readers.get(ThreadLocalRandom.current().nextInt(readers.size())), query, id);
-        };
-    new CheckDriver(run, checkClient)
+  private void sendChecks(RunContext run) {
+    if (!fleet.echoServers().isEmpty()) {
+      run.startTask("echo", new EchoDriver(run, echoClient)::sendEchoes);
+    }
+    new Sampler(run).startSampling(checkClients::readTotals);
+    new CheckDriver(run, checkClients)
         .sendChecks(traffic.createCheckStream(shardIndex, settings.shardCount()));
   }
 
   private void startMonitor(RunContext run) {
     new FleetMonitor(run, http).startSampling(fleet.readers(), storeMonitor);
+    var idleSampler = new Sampler(run, -settings.echoSeconds(), 0);
+    IntStream.range(0, echoClient.getServerCount())
+        .forEach(index -> idleSampler.startSampling(() -> echoClient.readTotals(index)));
     run.recorder.recordWindow(
         new Window(
             "a minute after the start", COLD_START_SECONDS, COLD_START_SECONDS + PROGRESS_SECONDS));
@@ -150,22 +171,16 @@ public final class LoadDriver implements AutoCloseable {
       run.sleepUntilSecond(end + 1);
       Interval period = result.sumSeconds(end - PROGRESS_SECONDS, end);
       progress.accept(
-          "%s of %s s: p50 %s ms, p99 %s ms, %s within 5 ms, %s misses, %s failed"
-              .formatted(
-                  end,
-                  settings.countSeconds(),
-                  Formats.formatMillis(period.latencies(), 50),
-                  Formats.formatMillis(period.latencies(), 99),
-                  Formats.formatPercent(period.getFastShare()),
-                  period.getMetric(Metric.CACHE_MISSES),
-                  period.getMetric(Metric.FAILED_CHECKS)));
+          end + " of " + settings.countSeconds() + " s: " + Formats.formatInterval(period));
     }
   }
 
   @Override
   public void close() {
     http.close();
-    client.close();
+    echoClient.close();
+    checkClients.close();
+    countClient.close();
     publisher.close();
     storeMonitor.close();
     store.close();

@@ -1,6 +1,7 @@
 package io.roost.bench.driver;
 
 import io.roost.bench.report.Formats;
+import io.roost.bench.report.Metric;
 import io.roost.bench.report.Outcome;
 import io.roost.bench.report.Timing;
 import io.roost.bench.report.Window;
@@ -109,7 +110,9 @@ final class PublishDriver {
     String note = "";
     try {
       double ratio = (double) storeMonitor.readObjectBytes(published) / published.object().length();
-      note = "read " + Formats.formatDecimal(ratio, 2) + "x its bytes by the end of the run";
+      run.recorder.recordMetric(
+          acknowledgedSecond, Metric.REPUBLISH_READ_PERCENT, Math.round(100 * ratio));
+      note = "read " + Formats.formatRatio(ratio) + " its bytes by the end of the run";
     } catch (RuntimeException failure) {
       run.recorder.recordFailure(Outcome.FAILED_SAMPLE, run.clock.getNanos(), failure);
     }

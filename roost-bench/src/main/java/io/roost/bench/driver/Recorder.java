@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the result of one driver. Thread-safe. */
 final class Recorder {
@@ -25,6 +26,8 @@ final class Recorder {
 
   private final RunSettings settings;
   private final List<Interval> seconds;
+  private final Interval idlePeriod = Interval.createEmpty();
+  private final Interval discarded = Interval.createEmpty();
   private final Map<Timing, Histogram> timings = new ConcurrentHashMap<>();
   private final Map<Outcome, Long> outcomes = new ConcurrentHashMap<>();
   private final Map<Outcome, Long> measuredOutcomes = new ConcurrentHashMap<>();
@@ -58,11 +61,27 @@ final class Recorder {
     }
   }
 
-  /** Ignores a {@code second} outside the run. */
-  void recordMetric(int second, Metric metric, long value) {
-    if (second >= 0 && second < seconds.size()) {
-      seconds.get(second).recordMetric(metric, value);
+  void recordEcho(long scheduledNanos, long answeredNanos, @Nullable Throwable failure) {
+    long micros = Math.ceilDiv(answeredNanos - scheduledNanos, 1_000);
+    if (failure != null) {
+      micros = Interval.FAILED_MICROS;
+      recordFailure(Outcome.FAILED_ECHO, scheduledNanos, failure);
     }
+    getInterval(RunClock.toSecond(scheduledNanos))
+        .echoLatencies()
+        .recordValue(Math.min(micros, Interval.FAILED_MICROS));
+  }
+
+  /** For a {@code second} outside the run, returns an interval that is not reported. */
+  Interval getInterval(int second) {
+    if (second < -settings.echoSeconds() || second >= seconds.size()) {
+      return discarded;
+    }
+    return second < 0 ? idlePeriod : seconds.get(second);
+  }
+
+  void recordMetric(int second, Metric metric, long value) {
+    getInterval(second).recordMetric(metric, value);
   }
 
   /** Ignores an operation that started during the warm-up. */
@@ -106,6 +125,14 @@ final class Recorder {
   /** Returns a view that is complete once every task has ended. */
   RunResult getResult(Instant start, List<Integer> checkShards) {
     return new RunResult(
-        settings, start.toEpochMilli(), checkShards, seconds, timings, outcomes, windows, problems);
+        settings,
+        start.toEpochMilli(),
+        checkShards,
+        idlePeriod,
+        seconds,
+        timings,
+        outcomes,
+        windows,
+        problems);
   }
 }

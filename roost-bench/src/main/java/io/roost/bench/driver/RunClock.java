@@ -30,7 +30,7 @@ final class RunClock {
   }
 
   static int toSecond(long timeNanos) {
-    return (int) TimeUnit.NANOSECONDS.toSeconds(timeNanos);
+    return (int) Math.floorDiv(timeNanos, TimeUnit.SECONDS.toNanos(1));
   }
 
   long getNanos() {

@@ -17,6 +17,7 @@ final class RunContext {
   final long endNanos;
 
   private final Queue<CompletableFuture<?>> tasks = new ConcurrentLinkedQueue<>();
+  private volatile long warmUpEndNanos;
 
   RunContext(RunSettings settings, Instant start) {
     this.settings = settings;
@@ -24,6 +25,20 @@ final class RunContext {
     recorder = new Recorder(settings);
     verifier = new Verifier(recorder);
     endNanos = TimeUnit.SECONDS.toNanos(settings.countSeconds());
+    warmUpEndNanos = TimeUnit.SECONDS.toNanos(settings.warmUpSeconds());
+  }
+
+  /** Returns false until the end of the warm-up, which an outage of all readers starts again. */
+  boolean isFleetWarm(long timeNanos) {
+    return timeNanos >= warmUpEndNanos;
+  }
+
+  void beginOutage() {
+    warmUpEndNanos = Long.MAX_VALUE;
+  }
+
+  void endOutage() {
+    warmUpEndNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(settings.warmUpSeconds());
   }
 
   /** Runs {@code task} on a platform thread. Its failure makes the run invalid. */

@@ -6,20 +6,30 @@ import io.roost.protocol.Arguments;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A disturbance that runs beside the traffic. */
-public record Scenario(Kind kind, int startSecond, int durationSeconds) {
-  private static final Pattern SYNTAX = Pattern.compile("([a-z-]+)(?:@(\\d+))?(?:\\+(\\d+))?");
+/**
+ * A disturbance that runs beside the traffic.
+ *
+ * @param target the affected readers, if {@link Kind#needsProcesses}
+ */
+public record Scenario(Kind kind, FaultTarget target, int startSecond, int durationSeconds) {
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(?<kind>[a-z-]+)(?::(?<readers>\\d+|zone|all))?(?:@(?<start>\\d+))?(?:\\+(?<duration>\\d+))?");
   private static final int DEFAULT_DURATION_SECONDS = 30;
 
   /** What a scenario does. */
   public enum Kind {
     /** Publishes a new version of {@code high-value}. */
     REPUBLISH,
-    /** Kills one reader, and starts it again after the duration. */
+    /** Kills readers, and starts them again after the duration. */
     KILL,
-    /** Pauses one reader for the duration. */
+    /** Pauses readers for the duration. */
     PAUSE,
-    /** Drains and restarts every reader in turn. */
+    /** Pauses readers for 80 of every 100 ms. */
+    STALL,
+    /** Drains readers together, and starts them again after the duration. */
+    RESTART,
+    /** Applies {@link #RESTART} to one reader at a time. */
     ROLLING_RESTART,
     /** Runs one count over three uncached segments as large as {@code high-value}. */
     COLD_COUNT,
@@ -28,7 +38,7 @@ public record Scenario(Kind kind, int startSecond, int durationSeconds) {
 
     /** Returns whether the driver must have started the readers itself. */
     public boolean needsProcesses() {
-      return this == KILL || this == PAUSE || this == ROLLING_RESTART;
+      return this != REPUBLISH && !needsColdSegments();
     }
 
     boolean needsColdSegments() {
@@ -37,28 +47,45 @@ public record Scenario(Kind kind, int startSecond, int durationSeconds) {
   }
 
   /**
-   * Parses {@code KIND[@START][+DURATION]}. By default it starts after a third of the measured
-   * period and lasts 30 s.
+   * Parses {@code KIND[:READERS][@START][+DURATION]}. By default it starts after a third of the
+   * measured period. Restarts default to all readers and 0 s, and the others to one reader and 30
+   * s.
    */
   public static Scenario parse(String text, RunSettings settings) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
       throw Arguments.createError(
-          "scenario must be KIND[@START][+DURATION], got " + Arguments.quoteValue(text));
+          "scenario must be KIND[:COUNT|zone|all][@START][+DURATION], got "
+              + Arguments.quoteValue(text));
     }
-    long start = settings.warmUpSeconds() + settings.measuredSeconds() / 3L;
-    if (matcher.group(2) != null) {
-      start =
-          Arguments.parseDecimal(
-              "scenario start", matcher.group(2), 0, settings.countSeconds() - 1L);
+    Kind kind = Formats.parseName("scenario", Kind.class, matcher.group("kind"));
+    boolean isRestart = kind == Kind.RESTART || kind == Kind.ROLLING_RESTART;
+    String readers = matcher.group("readers");
+    if (readers == null) {
+      readers = isRestart ? "all" : "1";
+    } else if (!kind.needsProcesses()) {
+      throw Arguments.createError(
+          "scenario "
+              + Formats.formatName(kind)
+              + " takes no readers, got "
+              + Arguments.quoteValue(text));
     }
-    long duration = DEFAULT_DURATION_SECONDS;
-    if (matcher.group(3) != null) {
-      duration =
-          Arguments.parseDecimal("scenario duration", matcher.group(3), 1, settings.countSeconds());
-    }
+    int secondCount = settings.countSeconds();
+    int defaultStart = settings.warmUpSeconds() + settings.measuredSeconds() / 3;
     return new Scenario(
-        Formats.parseName("scenario", Kind.class, matcher.group(1)), (int) start, (int) duration);
+        kind,
+        FaultTarget.parse(readers),
+        parseGroup(matcher, "start", defaultStart, 0, secondCount - 1),
+        isRestart
+            ? parseGroup(matcher, "duration", 0, 0, secondCount)
+            : parseGroup(matcher, "duration", DEFAULT_DURATION_SECONDS, 1, secondCount));
+  }
+
+  private static int parseGroup(Matcher matcher, String name, int defaultValue, int min, int max) {
+    String digits = matcher.group(name);
+    return digits == null
+        ? defaultValue
+        : (int) Arguments.parseDecimal("scenario " + name, digits, min, max);
   }
 
   int getEndSecond() {

@@ -4,6 +4,7 @@ import io.roost.bench.report.Outcome;
 import io.roost.bench.workload.CountOracle;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
+import io.roost.storage.StorageEnvironment;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
@@ -60,7 +61,8 @@ final class Verifier {
   }
 
   void finishCounts() {
-    deferredComparisons.parallelStream().forEach(Runnable::run);
+    StorageEnvironment.SYSTEM.forEachInParallel(
+        deferredComparisons, Runtime.getRuntime().availableProcessors(), Runnable::run);
   }
 
   private long[] verifyVersions(Query query, long sentNanos, Map<String, Long> versionsByName) {

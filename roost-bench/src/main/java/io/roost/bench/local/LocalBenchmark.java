@@ -1,6 +1,7 @@
 package io.roost.bench.local;
 
 import io.roost.bench.driver.DatasetLoader;
+import io.roost.bench.driver.FaultTarget;
 import io.roost.bench.driver.Fleet;
 import io.roost.bench.driver.LoadDriver;
 import io.roost.bench.driver.Scenario;
@@ -8,6 +9,8 @@ import io.roost.bench.driver.Shard;
 import io.roost.bench.driver.Task;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
+import io.roost.bench.stub.EchoHandler;
+import io.roost.bench.stub.StubServer;
 import io.roost.bench.workload.Dataset;
 import io.roost.bench.workload.Scale;
 import io.roost.devstore.StoreControlClient;
@@ -19,9 +22,11 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.storage.store.StoreLocation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scale selects the store's rate limits
  * @param readerOptions arguments of {@code roost reader}
+ * @param readerLauncher the {@code bin/roost} that starts the readers
  */
 public record LocalBenchmark(
     RunSettings settings,
@@ -39,6 +45,7 @@ public record LocalBenchmark(
     Scale scale,
     int readerCount,
     List<String> readerOptions,
+    Path readerLauncher,
     Consumer<String> progress) {
   /** Readers find each other within this time. */
   private static final Duration DISCOVERY_TIME = Duration.ofSeconds(5);
@@ -49,6 +56,15 @@ public record LocalBenchmark(
 
   public LocalBenchmark {
     Arguments.checkRange("readerCount", readerCount, 1, 1_000);
+    for (Scenario scenario : scenarios) {
+      if (scenario.target() instanceof FaultTarget.Count(int targetCount)) {
+        Arguments.checkRange("scenario readers", targetCount, 1, readerCount);
+      }
+    }
+    if (!Files.isRegularFile(readerLauncher) || !Files.isExecutable(readerLauncher)) {
+      throw Arguments.createError(
+          "readerLauncher must be an executable file, got " + readerLauncher);
+    }
   }
 
   /**
@@ -85,6 +101,7 @@ public record LocalBenchmark(
       }
       configureStore(store, getStoreSettings());
       progress.accept("Starting " + readerCount + " readers, with logs in " + logDirectory);
+      cluster.services.setLauncher(readerLauncher);
       return driveReaders(cluster.services.startReaders(readerCount, readerOptions), location);
     }
   }
@@ -92,10 +109,22 @@ public record LocalBenchmark(
   private RunResult driveReaders(List<ManagedProcess> readers, StoreLocation store) {
     List<HostPort> addresses =
         readers.stream().map(ManagedProcess::getAddress).map(HostPort::parse).toList();
-    var fleet = new Fleet(store, addresses, null, null);
-    try (var driver = new LoadDriver(settings, fleet, scenarios, progress)) {
-      Instant start = Instant.now().plus(DISCOVERY_TIME);
-      return driver.runTasks(EnumSet.allOf(Task.class), 0, start, readers);
+    Instant discovered = Instant.now().plus(DISCOVERY_TIME);
+    List<StubServer> echoServers =
+        readers.stream().map(_ -> EchoHandler.startServer(StubServer.ANY_LOOPBACK_PORT)).toList();
+    var fleet =
+        new Fleet(
+            store,
+            addresses,
+            echoServers.stream().map(StubServer::getAddress).toList(),
+            null,
+            null);
+    try (var driver =
+        new LoadDriver(settings, fleet, EnumSet.allOf(Task.class), 0, scenarios, progress)) {
+      return driver.runTasks(
+          Collections.max(List.of(discovered, driver.getEarliestStart())), readers);
+    } finally {
+      echoServers.forEach(StubServer::close);
     }
   }
 

@@ -11,10 +11,43 @@ public final class Formats {
 
   /** Returns a percentile of {@code micros} in milliseconds, or {@code inf} for a failed check. */
   public static String formatMillis(Histogram micros, double percentile) {
+    if (micros.getTotalCount() == 0) {
+      return "-";
+    }
     long value = micros.getValueAtPercentile(percentile);
     return value >= Interval.FAILED_MICROS
         ? "inf"
         : formatDecimal(value / 1e3, value < 10_000 ? 3 : 1);
+  }
+
+  /** Returns the p99 of {@code micros} as a multiple of that of {@code referenceMicros}. */
+  static String formatP99Ratio(Histogram micros, Histogram referenceMicros) {
+    long value = micros.getValueAtPercentile(99);
+    long reference = referenceMicros.getValueAtPercentile(99);
+    if (reference >= Interval.FAILED_MICROS) {
+      return "undefined";
+    }
+    return value >= Interval.FAILED_MICROS ? "inf" : formatRatio((double) value / reference);
+  }
+
+  public static String formatRatio(double ratio) {
+    return formatDecimal(ratio, 2) + "x";
+  }
+
+  /** Returns the main figures of a period. */
+  public static String formatInterval(Interval interval) {
+    return "p50 %s ms, p99 %s ms, %s over 10 ms, %s misses, %s failed (%s)"
+        .formatted(
+            formatMillis(interval.latencies(), 50),
+            formatMillis(interval.latencies(), 99),
+            formatPercent(interval.getTailShare()),
+            formatPercent(interval.getPerCheck(Metric.CACHE_MISSES)),
+            interval.getMetric(Metric.FAILED_CHECKS),
+            formatPercent(interval.getPerCheck(Metric.FAILED_CHECKS)));
+  }
+
+  static String formatRow(String label, String... values) {
+    return "%-31s%s\n".formatted(label, String.join(", ", values));
   }
 
   public static String formatPercent(double share) {

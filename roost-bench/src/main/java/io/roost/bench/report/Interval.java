@@ -6,14 +6,21 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What happened in one or more seconds. A check belongs to the second for which it was scheduled.
  * An interval from {@link #createEmpty} accepts concurrent updates.
  *
  * @param latencies check latencies in microseconds
+ * @param echoLatencies echo latencies in microseconds
+ * @param readerLoads the values of the load metrics by reader address
  */
-public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
+public record Interval(
+    Histogram latencies,
+    Histogram echoLatencies,
+    Map<Metric, Long> metrics,
+    Map<Metric, Map<String, Long>> readerLoads) {
   /** The latency that stands for a failed check, which is infinitely slow. */
   public static final long FAILED_MICROS = 1L << 30;
 
@@ -23,7 +30,8 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   public static Interval createEmpty() {
-    return new Interval(createHistogram(), new ConcurrentHashMap<>());
+    return new Interval(
+        createHistogram(), createHistogram(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
   }
 
   /** Returns a thread-safe histogram of microseconds, which rounds up by less than 1%. */
@@ -33,6 +41,29 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
 
   public void recordMetric(Metric metric, long value) {
     metrics.merge(metric, value, metric::combineValues);
+  }
+
+  /** Records a value of {@code reader}, or of another source if that is null. */
+  public void recordMetric(@Nullable String reader, Metric metric, long value) {
+    recordMetric(metric, value);
+    if (reader != null && metric.isReaderLoad()) {
+      addReaderLoad(reader, metric, value);
+    }
+  }
+
+  private void addReaderLoad(String reader, Metric metric, long value) {
+    readerLoads
+        .computeIfAbsent(metric, _ -> new ConcurrentHashMap<>())
+        .merge(reader, value, Long::sum);
+  }
+
+  /** Returns the highest value of one reader divided by the mean of the sampled readers. */
+  double computeImbalance(Metric metric) {
+    var loads =
+        readerLoads.getOrDefault(metric, Map.of()).values().stream()
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    return (double) loads.getMax() / loads.getAverage();
   }
 
   public long getMetric(Metric metric) {
@@ -63,8 +94,25 @@ public record Interval(Histogram latencies, Map<Metric, Long> metrics) {
     return (double) latencies.getCountBetweenValues(0, millis * 1_000L) / getCheckCount();
   }
 
+  /** Returns the share of the checks that failed or took over 10 ms. */
+  double getTailShare() {
+    return 1 - getShareWithin(10);
+  }
+
+  long getP99Micros() {
+    return latencies.getValueAtPercentile(99);
+  }
+
+  /** Returns a lower bound of the share of the checks that none of {@code counters} counts. */
+  double getShareWithout(Metric... counters) {
+    return Math.max(0, 1 - Arrays.stream(counters).mapToDouble(this::getPerCheck).sum());
+  }
+
   void addInterval(Interval other) {
     latencies.add(other.latencies);
+    echoLatencies.add(other.echoLatencies);
     other.metrics.forEach(this::recordMetric);
+    other.readerLoads.forEach(
+        (metric, loads) -> loads.forEach((reader, value) -> addReaderLoad(reader, metric, value)));
   }
 }

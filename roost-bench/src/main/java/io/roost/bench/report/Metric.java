@@ -21,7 +21,27 @@ public enum Metric {
   READER_CACHE_CAPACITY_BYTES,
   /** The number of monitored readers, running or not. */
   READER_COUNT,
-  LOAD_AVERAGE;
+  LOAD_AVERAGE,
+  /** Requests that a client sent because an earlier attempt of the check was slow. */
+  HEDGES,
+  /** Requests that a client sent because an earlier attempt of the check failed. */
+  RETRIES,
+  /** Requests that a client sent to a reader outside its zone. */
+  CROSS_ZONE_REQUESTS,
+  PEER_REQUESTS,
+  /** Checks for which a reader sent at least one request to a peer. */
+  FORWARDED_CHECKS,
+  /** Check requests that readers answered, from clients and from peers. */
+  READER_CHECK_REQUESTS,
+  /** Samples in which a reader's member count differs from its previous sample. */
+  MEMBER_COUNT_CHANGES,
+  /** The sum over all readers. It is meaningful only for a single second. */
+  FLEET_CACHED_BYTES,
+  /** Bytes read by the end of the run per 100 bytes of a global version published this second. */
+  REPUBLISH_READ_PERCENT,
+  /** The echo servers' totals, which only {@link RunResult#idlePeriod} has. */
+  ECHO_REQUESTS,
+  ECHO_CPU_MICROS;
 
   /** Returns the metric that counts checks of {@code kind} that failed or took over 5 ms. */
   public static Metric getSlowCheckMetric(CheckKind kind) {
@@ -33,16 +53,26 @@ public enum Metric {
     };
   }
 
-  /** Returns whether this is a level, of which the maximum is kept, and not a count. */
-  public boolean isGauge() {
+  /** Returns whether a source reports a running total, of which the increase is recorded. */
+  public boolean isCounter() {
+    return !isMaximum() && this != FLEET_CACHED_BYTES;
+  }
+
+  /** Returns whether each reader's own value is recorded too. */
+  boolean isReaderLoad() {
+    return this == READER_CHECK_REQUESTS || this == READER_CPU_MICROS;
+  }
+
+  private boolean isMaximum() {
     return this == READER_PEAK_RSS_BYTES
         || this == READER_CACHE_CAPACITY_BYTES
         || this == READER_COUNT
+        || this == REPUBLISH_READ_PERCENT
         || this == LOAD_AVERAGE;
   }
 
   /** Combines the values of two seconds, readers or shards. */
   long combineValues(long first, long second) {
-    return isGauge() ? Math.max(first, second) : first + second;
+    return isMaximum() ? Math.max(first, second) : first + second;
   }
 }

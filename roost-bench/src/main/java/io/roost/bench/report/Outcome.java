@@ -13,9 +13,14 @@ public enum Outcome {
   MEMORY_LIMIT_EXCEEDED(true),
   /** A scenario or another task of the driver failed, or a reader exited unexpectedly. */
   FAILED_TASK(true),
-  /** Overloaded readers shed counts first, and a cold fleet at the full rate is overloaded. */
+  /**
+   * Overloaded readers shed counts first, and a cold fleet at the full rate is overloaded. A fault
+   * that stops every reader starts another warm-up.
+   */
   FAILED_WARM_UP_COUNT(false),
   FAILED_CHECK(false),
+  /** An echo got no reply, and counts as infinitely slow. */
+  FAILED_ECHO(false),
   /** A reader answered a probe of a changed id. */
   ANSWERED_PROBE(false),
   /** A probe of a changed id failed, as expected while a scenario has stopped that reader. */

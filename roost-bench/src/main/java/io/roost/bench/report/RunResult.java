@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -16,6 +17,7 @@ import org.HdrHistogram.Histogram;
  *
  * @param startEpochMillis the wall-clock time of second 0
  * @param checkShards the indexes of the shards whose checks are included
+ * @param idlePeriod the measurement of the echo before second 0
  * @param seconds one interval for each second, warm-up included
  * @param problems a description of the first few violations and failures of each kind
  */
@@ -23,11 +25,13 @@ public record RunResult(
     RunSettings settings,
     long startEpochMillis,
     List<Integer> checkShards,
+    Interval idlePeriod,
     List<Interval> seconds,
     Map<Timing, Histogram> timings,
     Map<Outcome, Long> outcomes,
     List<Window> windows,
     List<String> problems) {
+  static final int WINDOW_SECONDS = 10;
 
   /**
    * Combines the results of the drivers of one run.
@@ -39,11 +43,13 @@ public record RunResult(
     RunResult first = shards.getFirst();
     List<Interval> seconds =
         Stream.generate(Interval::createEmpty).limit(first.seconds.size()).toList();
+    Interval idlePeriod = Interval.createEmpty();
     Map<Timing, Histogram> timings = new EnumMap<>(Timing.class);
     Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
     for (RunResult shard : shards) {
       checkEqual("settings", first.settings, shard.settings);
       checkEqual("startEpochMillis", first.startEpochMillis, shard.startEpochMillis);
+      idlePeriod.addInterval(shard.idlePeriod);
       for (int second = 0; second < seconds.size(); second++) {
         seconds.get(second).addInterval(shard.seconds.get(second));
       }
@@ -63,6 +69,7 @@ public record RunResult(
         first.settings,
         first.startEpochMillis,
         checkShards,
+        idlePeriod,
         seconds,
         timings,
         outcomes,
@@ -85,18 +92,12 @@ public record RunResult(
   /** Drops the seconds after the first {@code measuredSeconds} of the measured period. */
   public RunResult truncateMeasuredPeriod(int measuredSeconds) {
     Arguments.checkRange("measuredSeconds", measuredSeconds, 1, settings.measuredSeconds());
-    var truncated =
-        new RunSettings(
-            settings.dataset(),
-            settings.traffic(),
-            settings.client(),
-            settings.warmUpSeconds(),
-            measuredSeconds,
-            settings.shardCount());
+    RunSettings truncated = settings.withPeriods(settings.warmUpSeconds(), measuredSeconds);
     return new RunResult(
         truncated,
         startEpochMillis,
         checkShards,
+        idlePeriod,
         seconds.subList(0, truncated.countSeconds()),
         timings,
         outcomes,
@@ -113,6 +114,23 @@ public record RunResult(
       sum.addInterval(seconds.get(second));
     }
     return sum;
+  }
+
+  /**
+   * Returns the start of the 10 seconds inside {@code startSecond..endSecond - 1} with the highest
+   * {@code figure}. The window slides by one second, so that no boundary can split a bad period.
+   */
+  int findWorstWindowStart(int startSecond, int endSecond, ToDoubleFunction<Interval> figure) {
+    int worstStart = startSecond;
+    double worstValue = Double.NEGATIVE_INFINITY;
+    for (int start = startSecond; start + WINDOW_SECONDS <= endSecond; start++) {
+      double value = figure.applyAsDouble(sumSeconds(start, start + WINDOW_SECONDS));
+      if (value > worstValue) {
+        worstValue = value;
+        worstStart = start;
+      }
+    }
+    return worstStart;
   }
 
   /** Sums the seconds after the warm-up. */

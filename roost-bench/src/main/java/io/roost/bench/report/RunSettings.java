@@ -6,11 +6,17 @@ import io.roost.bench.workload.Traffic;
 import io.roost.bench.workload.TrafficSettings;
 import io.roost.protocol.Arguments;
 
-/** The settings on which all shards of a run must agree. */
+/**
+ * The settings on which all shards of a run must agree.
+ *
+ * @param echoSeconds how long the echo is measured before the warm-up
+ */
 public record RunSettings(
     DatasetSettings dataset,
     TrafficSettings traffic,
     ClientKind client,
+    int zoneCount,
+    int echoSeconds,
     int warmUpSeconds,
     int measuredSeconds,
     int shardCount) {
@@ -25,9 +31,23 @@ public record RunSettings(
   }
 
   public RunSettings {
+    Arguments.checkRange("zoneCount", zoneCount, 1, 16);
+    Arguments.checkRange("echoSeconds", echoSeconds, 1, 600);
     Arguments.checkRange("warmUpSeconds", warmUpSeconds, 0, MAX_SECONDS);
     Arguments.checkRange("measuredSeconds", measuredSeconds, 1, MAX_SECONDS);
     Arguments.checkRange("shardCount", shardCount, 1, 10_000);
+  }
+
+  public RunSettings withPeriods(int warmUpSeconds, int measuredSeconds) {
+    return new RunSettings(
+        dataset,
+        traffic,
+        client,
+        zoneCount,
+        echoSeconds,
+        warmUpSeconds,
+        measuredSeconds,
+        shardCount);
   }
 
   public int countSeconds() {

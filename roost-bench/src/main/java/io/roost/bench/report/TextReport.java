@@ -10,15 +10,17 @@ import io.roost.bench.workload.CheckKind;
 import io.roost.bench.workload.DatasetSettings;
 import io.roost.bench.workload.TrafficSettings;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalDouble;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Formats the figures of a run as a table. */
 public final class TextReport {
-  private static final int WINDOW_SECONDS = 10;
+  private static final int COLD_START_SECONDS = 30;
+  private static final double FULL_CACHE_SHARE = 0.95;
   private static final double SECONDS_PER_MONTH = 30 * 86_400;
   private static final double DOLLARS_PER_GET = 0.0004 / 1_000;
   private static final double DOLLARS_PER_OTHER_REQUEST = 0.005 / 1_000;
@@ -37,60 +39,24 @@ public final class TextReport {
     var report = new TextReport(result);
     report.appendSettings();
     report.appendLatency();
+    report.appendEcho();
+    report.appendRouting();
     report.appendResources(lowestMissRatio);
+    report.appendColdStart();
     report.appendTimings();
     report.appendVerdict();
+    report.appendWindows();
+    return report.text.toString();
+  }
+
+  private void appendWindows() {
     List<Window> windows = result.sortWindows();
-    return report.text + (windows.isEmpty() ? "" : "\n" + formatWindows(result, windows));
-  }
-
-  /** Returns one row for every 10 seconds of the run. */
-  public static String formatAllWindows(RunResult result) {
-    int warmUpSeconds = result.settings().warmUpSeconds();
-    return formatWindows(
-        result,
-        IntStream.iterate(
-                0, start -> start < result.seconds().size(), start -> start + WINDOW_SECONDS)
-            .mapToObj(start ->
-                new Window(
-                    start < warmUpSeconds ? "warm-up" : "measured", start, start + WINDOW_SECONDS))
-            .toList());
-  }
-
-  private static String formatWindows(RunResult result, List<Window> windows) {
-    var table =
-        new StringBuilder(
-            formatWindowRow(
-                "Window",
-                "Seconds",
-                "p99 ms",
-                "Max ms",
-                "In 5 ms",
-                "Misses",
-                "Failed",
-                "Throttled",
-                ""));
-    for (Window window : windows) {
-      Interval interval = result.sumSeconds(window.startSecond(), window.endSecond());
-      table.append(
-          formatWindowRow(
-              window.name(),
-              window.startSecond() + "-" + Math.min(window.endSecond(), result.seconds().size()),
-              formatMillis(interval.latencies(), 99),
-              formatMillis(interval.latencies(), 100),
-              formatPercent(interval.getFastShare()),
-              formatPercent(interval.getPerCheck(Metric.CACHE_MISSES)),
-              interval.getMetric(Metric.FAILED_CHECKS),
-              interval.getMetric(Metric.STORE_THROTTLED_REQUESTS),
-              window.note()));
+    if (!windows.isEmpty()) {
+      text.append('\n').append(WindowTable.formatWindows(result, windows));
     }
-    return table.toString();
-  }
-
-  private static String formatWindowRow(Object... cells) {
-    return String.format(Locale.ROOT, "%-26s %9s %8s %8s %9s %9s %8s %9s  %s", cells)
-            .stripTrailing()
-        + "\n";
+    windows.stream()
+        .filter(Window::isFault)
+        .forEach(fault -> text.append('\n').append(new FaultReport(result, fault).formatReport()));
   }
 
   private void appendSettings() {
@@ -103,6 +69,7 @@ public final class TextReport {
         formatName(traffic.variant()),
         formatDecimal(traffic.checksPerSecond(), 0) + " checks/s",
         formatName(settings.client()) + " client",
+        "zones " + settings.zoneCount(),
         "seed " + traffic.seed());
     appendRow(
         "Data",
@@ -129,7 +96,12 @@ public final class TextReport {
         IntStream.of(10, 20, 100)
             .mapToObj(millis -> millis + " ms " + formatPercent(measured.getShareWithin(millis)))
             .toArray(String[]::new));
-    appendWorstWindow();
+    appendWorstWindow(
+        "Worst 10-second window",
+        sum -> (double) sum.getP99Micros(),
+        sum -> "p99 " + formatMillis(sum.latencies(), 99) + " ms");
+    appendWorstWindow(
+        "Worst 10 s over 10 ms", Interval::getTailShare, sum -> formatPercent(sum.getTailShare()));
     appendRow(
         "Over 5 ms, of all checks",
         Stream.of(CheckKind.values())
@@ -140,23 +112,93 @@ public final class TextReport {
             .toArray(String[]::new));
   }
 
-  /** Slides the window one second at a time, so that no boundary can split a bad period. */
-  private void appendWorstWindow() {
-    int firstStart = result.settings().warmUpSeconds();
-    int lastStart = Math.max(firstStart, result.seconds().size() - WINDOW_SECONDS);
-    int worstStart = firstStart;
-    Histogram worst = Interval.createHistogram();
-    for (int start = firstStart; start <= lastStart; start++) {
-      Histogram latencies = result.sumSeconds(start, start + WINDOW_SECONDS).latencies();
-      if (latencies.getValueAtPercentile(99) > worst.getValueAtPercentile(99)) {
-        worst = latencies;
-        worstStart = start;
-      }
+  private void appendWorstWindow(
+      String label, ToDoubleFunction<Interval> figure, Function<Interval, String> format) {
+    int start =
+        result.findWorstWindowStart(
+            result.settings().warmUpSeconds(), result.seconds().size(), figure);
+    appendRow(
+        label,
+        format.apply(result.sumSeconds(start, start + RunResult.WINDOW_SECONDS)),
+        "from second " + start);
+  }
+
+  private void appendEcho() {
+    Interval idle = result.idlePeriod();
+    if (idle.echoLatencies().getTotalCount() == 0) {
+      return;
+    }
+    appendRow("Echo before the traffic", formatDistribution(idle.echoLatencies()));
+    appendRow("Echo under load", formatDistribution(measured.echoLatencies()));
+    if (idle.getMetric(Metric.ECHO_REQUESTS) > 0) {
+      double micros =
+          (double) idle.getMetric(Metric.ECHO_CPU_MICROS) / idle.getMetric(Metric.ECHO_REQUESTS);
+      appendRow("Echo servers", formatDecimal(micros, 1) + " us of CPU per request");
     }
     appendRow(
-        "Worst 10-second window",
-        "p99 " + formatMillis(worst, 99) + " ms",
-        "from second " + worstStart);
+        "p99 over the idle echo's",
+        Formats.formatP99Ratio(measured.latencies(), idle.echoLatencies()));
+  }
+
+  private void appendRouting() {
+    double hedges = measured.getPerCheck(Metric.HEDGES);
+    double retries = measured.getPerCheck(Metric.RETRIES);
+    double clientRequests = 1 + hedges + retries;
+    appendRow(
+        "Client requests",
+        "hedges add " + formatPercent(hedges),
+        "retries add " + formatPercent(retries),
+        formatPercent(1 - measured.getPerCheck(Metric.CROSS_ZONE_REQUESTS) / clientRequests)
+            + " go to the client's zone");
+    if (!measured.metrics().containsKey(Metric.PEER_REQUESTS)) {
+      return;
+    }
+    double peerRequests = measured.getPerCheck(Metric.PEER_REQUESTS);
+    appendRow(
+        "Round trips per check",
+        formatDecimal(clientRequests + peerRequests, 3),
+        formatDecimal(peerRequests, 3) + " of them between readers");
+    appendRow(
+        "Checks with one round trip",
+        "at least "
+            + formatPercent(
+                measured.getShareWithout(Metric.FORWARDED_CHECKS, Metric.HEDGES, Metric.RETRIES)));
+    if (result.settings().zoneCount() > 1) {
+      appendRow(
+          "Checks inside their zone",
+          "at least "
+              + formatPercent(
+                  measured.getShareWithout(Metric.FORWARDED_CHECKS, Metric.CROSS_ZONE_REQUESTS)));
+    }
+    appendRow(
+        "Busiest reader over the mean",
+        "requests " + Formats.formatRatio(measured.computeImbalance(Metric.READER_CHECK_REQUESTS)),
+        "CPU time " + Formats.formatRatio(measured.computeImbalance(Metric.READER_CPU_MICROS)));
+    appendRow(
+        "Member count changes",
+        measured.getMetric(Metric.MEMBER_COUNT_CHANGES) + " over all readers");
+  }
+
+  private void appendColdStart() {
+    appendRow("First 30 s", Formats.formatInterval(result.sumSeconds(0, COLD_START_SECONDS)));
+    double capacityBytes = (double) result.getFleetCacheBytes();
+    if (capacityBytes == 0) {
+      return;
+    }
+    double peakShare = 0;
+    for (int second = 0; second < result.seconds().size() - 1; second++) {
+      long cachedBytes = result.seconds().get(second).getMetric(Metric.FLEET_CACHED_BYTES);
+      peakShare = Math.max(peakShare, (double) cachedBytes / capacityBytes);
+      if (peakShare >= FULL_CACHE_SHARE) {
+        appendRow("Caches 95% full", "after " + (second + 1) + " s");
+        appendRow("  Until then", Formats.formatInterval(result.sumSeconds(0, second + 1)));
+        appendRow(
+            "  From then on",
+            Formats.formatInterval(result.sumSeconds(second + 1, result.seconds().size())));
+        return;
+      }
+    }
+    appendRow("Caches 95% full", "never", "at most " + formatPercent(peakShare));
   }
 
   private void appendResources(OptionalDouble lowestMissRatio) {
@@ -193,6 +235,12 @@ public final class TextReport {
         formatDecimal(requestCount / seconds, 0) + " requests/s",
         measured.getMetric(Metric.STORE_THROTTLED_REQUESTS) + " throttled",
         "$" + formatDecimal(dollars / seconds * SECONDS_PER_MONTH, 0) + " a month at S3's prices");
+    if (measured.metrics().containsKey(Metric.REPUBLISH_READ_PERCENT)) {
+      double ratio = measured.getMetric(Metric.REPUBLISH_READ_PERCENT) / 100.0;
+      appendRow(
+          "Republished global segments",
+          "read up to " + Formats.formatRatio(ratio) + " their bytes");
+    }
   }
 
   private void appendTimings() {
@@ -240,6 +288,6 @@ public final class TextReport {
   }
 
   private void appendRow(String label, String... values) {
-    text.append("%-31s%s\n".formatted(label, String.join(", ", values)));
+    text.append(Formats.formatRow(label, values));
   }
 }

@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
  * Seconds {@code startSecond..endSecond - 1} of a run, which the report summarizes in one row.
  *
  * @param note a figure that only this window has, or an empty string
+ * @param isFault whether the report also compares it with the seconds before and after it
  */
-public record Window(String name, int startSecond, int endSecond, String note) {
+public record Window(String name, int startSecond, int endSecond, String note, boolean isFault) {
   private static final Pattern SYNTAX =
       Pattern.compile("(\\P{Cntrl}+)@(\\d{1,6})\\+([1-9]\\d{0,5})");
 
@@ -17,7 +18,11 @@ public record Window(String name, int startSecond, int endSecond, String note) {
     this(name, startSecond, endSecond, "");
   }
 
-  /** Parses {@code NAME@START+SECONDS}. */
+  public Window(String name, int startSecond, int endSecond, String note) {
+    this(name, startSecond, endSecond, note, false);
+  }
+
+  /** Parses {@code NAME@START+SECONDS} as the window of a fault. */
   public static Window parse(String text) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
@@ -25,6 +30,7 @@ public record Window(String name, int startSecond, int endSecond, String note) {
           "window must be NAME@START+SECONDS, got " + Arguments.quoteValue(text));
     }
     int start = Integer.parseInt(matcher.group(2));
-    return new Window(matcher.group(1), start, start + Integer.parseInt(matcher.group(3)));
+    return new Window(
+        matcher.group(1), start, start + Integer.parseInt(matcher.group(3)), "", true);
   }
 }

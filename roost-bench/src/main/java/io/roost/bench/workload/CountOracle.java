@@ -37,14 +37,17 @@ public final class CountOracle {
             .sum();
   }
 
+  /** Counts outside the map's locks, which would block the threads that count other operands. */
   private long countIntersection(List<SyntheticSegment> operands) {
-    return intersectionCounts.computeIfAbsent(
-        operands.stream().sorted(CHEAPEST_FIRST).toList(),
-        sorted -> {
-          var counter = new IntersectionCounter(sorted.subList(1, sorted.size()));
-          sorted.getFirst().visitChunks(1, counter);
-          return counter.count;
-        });
+    List<SyntheticSegment> sorted = operands.stream().sorted(CHEAPEST_FIRST).toList();
+    Long knownCount = intersectionCounts.get(sorted);
+    if (knownCount != null) {
+      return knownCount;
+    }
+    var counter = new IntersectionCounter(sorted.subList(1, sorted.size()));
+    sorted.getFirst().visitChunks(1, counter);
+    intersectionCounts.put(sorted, counter.count);
+    return counter.count;
   }
 
   /** Counts the visited ids that version 1 of every filter contains. */

@@ -3,9 +3,11 @@ package io.roost.bench.workload;
 /** The standard sizes of a benchmark. */
 public enum Scale {
   /** Fits 2 cores and one minute. */
-  SMOKE(2, 512, 300, 500, Dataset.STANDARD_ID_COUNT / 100, 2_000, 4, 360),
-  LOCAL(8, 512, 40_000, 2_000, Dataset.STANDARD_ID_COUNT, 100_000, 8, 360),
-  FULL(200, 4_096, 40_000, 5_000_000, Dataset.STANDARD_ID_COUNT, 300_000, 200, 3_600);
+  SMOKE(2, 1, 512, 300, 500, Dataset.STANDARD_ID_COUNT / 100, 2_000, 4, 360),
+  LOCAL(8, 1, 512, 40_000, 2_000, Dataset.STANDARD_ID_COUNT, 100_000, 8, 360),
+  /** {@link #FULL} on one machine: 160 times less data, and the same rate per reader. */
+  RACK(24, 3, 512, 40_000, 31_250, Dataset.STANDARD_ID_COUNT / 160, 36_000, 200, 3_600),
+  FULL(200, 3, 4_096, 40_000, 5_000_000, Dataset.STANDARD_ID_COUNT, 300_000, 200, 3_600);
 
   private static final long LOW_ID_COUNT = 50_000_000;
   private static final long STANDARD_MIN_AUDIENCE_CARDINALITY = 1_000_000;
@@ -13,6 +15,7 @@ public enum Scale {
   private static final int BURST_START_SECONDS = 180;
 
   private final int readerCount;
+  private final int zoneCount;
   private final int readerMemoryMebibytes;
   private final int segmentCount;
   private final long medianCardinality;
@@ -23,6 +26,7 @@ public enum Scale {
 
   Scale(
       int readerCount,
+      int zoneCount,
       int readerMemoryMebibytes,
       int segmentCount,
       long medianCardinality,
@@ -31,6 +35,7 @@ public enum Scale {
       int campaignCount,
       int countsPerHour) {
     this.readerCount = readerCount;
+    this.zoneCount = zoneCount;
     this.readerMemoryMebibytes = readerMemoryMebibytes;
     this.segmentCount = segmentCount;
     this.medianCardinality = medianCardinality;
@@ -42,6 +47,10 @@ public enum Scale {
 
   public int getReaderCount() {
     return readerCount;
+  }
+
+  public int getZoneCount() {
+    return zoneCount;
   }
 
   public long getReaderMemoryBytes() {

@@ -19,12 +19,20 @@ class RunResultTest {
   @TempDir Path directory;
 
   /** Returns a result with 100 checks of 0.1 ms in every second. */
-  private static RunResult createResult(int shardIndex, Map<Outcome, Long> outcomes) {
+  static RunResult createResult(int shardIndex, Map<Outcome, Long> outcomes) {
     List<Interval> seconds =
         Stream.generate(Interval::createEmpty).limit(SETTINGS.countSeconds()).toList();
     seconds.forEach(second -> second.latencies().recordValueWithCount(100, 100));
     return new RunResult(
-        SETTINGS, 0, List.of(shardIndex), seconds, Map.of(), outcomes, List.of(), List.of());
+        SETTINGS,
+        0,
+        List.of(shardIndex),
+        Interval.createEmpty(),
+        seconds,
+        Map.of(),
+        outcomes,
+        List.of(),
+        List.of());
   }
 
   @Test

@@ -13,6 +13,8 @@ public final class TestSettings {
         Scale.SMOKE.createDatasetSettings(1, Variant.STANDARD),
         Scale.SMOKE.createTrafficSettings(1, Workload.SEND, Variant.STANDARD),
         RunSettings.ClientKind.JAVA,
+        /* zoneCount= */ 3,
+        /* echoSeconds= */ 2,
         warmUpSeconds,
         measuredSeconds,
         shardCount);
