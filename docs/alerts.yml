@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The reader cannot confirm the catalog.
+      - alert: RoostDataReadsFailing
+        expr: sum without (priority) (increase(roost_store_unavailable_reads_total[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The reader cannot read segment data, so cache misses and scans fail.
       - alert: RoostCorruptData
         expr: increase(roost_store_corrupt_reads_total[10m]) > 0
         for: 0m

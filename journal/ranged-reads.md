@@ -32,3 +32,37 @@ runs in fresh JVMs, at a load average of 40-75 on 32 cores:
 
 These reads reuse their signature; the first read of an object also pays for signing. TLS was not
 timed. [Scan execution](scan-execution.md) has the effect on cold counts.
+
+## What the direct path had left out
+
+It connected to the first DNS address only and signed with the local clock. The SDK, which polls the
+catalog, tries each address and corrects skew, so misses failed while `/readyz` passed. With a hosts file
+that lists a closed address first, f3adcc0 was ready, refused a miss and logged nothing about it.
+
+Both paths now rotate over the addresses, with half of the request timeout for each. The direct path
+puts a failed address last for 30 s, builds the SDK's exception from an error response so that one
+function classifies both, and takes the store's `Date` from a refusal for skew.
+
+## A burst of TLS handshakes
+
+A new 512 MiB reader got misses from 200 connections for 8 s, against the HTTPS test store (RSA 2048,
+20-80 ms). Another connection repeated a cached check, and a third sampled
+`roost_freshness_age_seconds`. At 1.9 s the reader refuses cached checks. Each cell lists the largest
+age of each run in seconds, with the refused cached checks in parentheses. Other cores were busy.
+
+| Design | Reader on one core | On two cores |
+| --- | --- | --- |
+| f3adcc0 | 1.9 (0), 4.7 (206), 3.4 (139) | 1.4 (0), 1.4 (0), 2.2 (28) |
+| Handshakes compute on one of the two carrier threads | 2.2 (29), 4.0 (155) | 2.7 (66), 1.6 (0) |
+| That, and polls on platform threads | 0.66, 0.67 (0) | 0.60, 0.55 (0) |
+| Only polls on platform threads (chosen) | 0.62, 0.63, 0.67 (0) | 0.59, 0.57, 0.58 (0) |
+
+The first and last rows ran alternately. The first guess blamed the handshakes, and gave them a
+permit that they released during each socket read (`HandshakeSocket`, commit 095ba9f). A flight
+recording then showed 1.6 s in which no poll's virtual thread started, while the carriers mostly read
+TLS bodies. Virtual threads are not preempted, so any computation on them can delay a poll. With
+polls on platform threads the permit did nothing for freshness and nothing consistent for misses, so
+it was removed. An interrupt no longer ends a poll's socket read; the 2 s request timeout does.
+
+The burst's own misses are no better: on one core 17-172 of them were still refused as unavailable,
+and the slowest took 4.6-5.7 s. On two cores the slowest took 1.8-2.9 s, against 1.5-2.6 s before.

@@ -15,6 +15,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.utils.SystemSetting;
@@ -68,7 +69,21 @@ final class CredentialSources {
     return isSet(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_RELATIVE_URI)
             || isSet(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_FULL_URI)
         ? ContainerCredentialsProvider::create
-        : InstanceProfileCredentialsProvider::create;
+        : CredentialSources::createInstanceProvider;
+  }
+
+  private static AwsCredentialsProvider createInstanceProvider() {
+    InstanceProfileCredentialsProvider provider = InstanceProfileCredentialsProvider.create();
+    return () -> {
+      try {
+        return provider.resolveCredentials();
+      } catch (SdkClientException failure) {
+        throw SdkClientException.create(
+            "neither AWS_ACCESS_KEY_ID, a profile nor a role is configured, and no EC2 instance role is available: "
+                + failure.getMessage(),
+            failure);
+      }
+    };
   }
 
   /** A developer's expired sign-in must not block a local store that needs no credentials. */

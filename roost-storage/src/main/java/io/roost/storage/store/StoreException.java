@@ -16,9 +16,12 @@ public final class StoreException extends RoostException {
     PRECONDITION_FAILED,
     /** 409: a concurrent conditional write interfered. Transient. */
     CONFLICT,
-    /** 503 SlowDown or 429. Transient. */
+    /** 503, 429 or a throttling code such as SlowDown. Transient. */
     THROTTLED,
-    /** A timeout, I/O error or 5xx. Transient; the outcome of a write is unknown. */
+    /**
+     * A timeout, I/O error, 5xx, damaged request or outdated signature. Transient; the outcome of a
+     * write is unknown.
+     */
     UNAVAILABLE,
     /** Bad credentials, a missing bucket or another error that a retry does not resolve. */
     REJECTED;
