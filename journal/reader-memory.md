@@ -74,8 +74,84 @@ The first two rows and the two removals used phases of 12 s instead of 20 s.
 At 512 MiB goodput can exceed the "peak". The peak phase sheds no connection, so it admits every miss and is itself
 limited by the collector. Against the peaks with a heap of 500 MiB, its 1.41-1.48 million checks/s are 74-87%.
 
+## TLS broke the cap
+
+600 TLS connections sent `SMISMEMBER` with 10,000 ids (170 KB), one at a time each, obeyed retry hints and checked every
+answer. The reader, an HTTPS test store and the Python client shared 4 cores of the same VM, at load averages up to 125.
+Each figure is one run. `.ci/checks/memory` is a short form of the test.
+
+At f3adcc0 a 512 MiB reader peaked at 650 MiB. Native memory tracking showed all categories steady except `Other`, which
+rose from 36 MiB to 203. Netty 4.2.21's `CleanerJava9` calls `ByteBuffer.allocateDirect` and only then compares its
+counter with `io.netty.maxDirectMemory`. So each refused 256 KiB chunk stayed resident until a collection, and closed a
+connection with a stack trace. `DirectCleaner` checks first, but Netty selects it only if it may open `java.nio`.
+Lowering `-XX:MaxDirectMemorySize` was not tried, since the JDK sleeps and retries before it fails an allocation.
+
+Allocations failed because the budget did not see the TLS handler's buffers: 1,000 connections with one partial record
+each took `Other` to 122 MiB. The heap estimate of 12,000 bytes a connection was about right: an established one takes
+5.9 KB, and one in mid-handshake 12.7 KB. These changes were measured only together:
+
+- Partial records move to a buffer of their size and are charged, as is the input of a handshake.
+- A connection reads the available rest of a record or of a large request in the same round.
+- A partial RESP or native request is refused alone, and its rest is skipped.
+- An evicted connection discards its input for 2 s. Closing at once reset it, which destroyed the refusal.
+
+The runs below had 8 s of misses, 15 s of these batches, and 20 s of mixed batches, misses, pages and counts over all
+three protocols, with a pre-touched heap. The counts are those of the 15 s.
+
+| Limit | Code | Peak, MiB | Answered | Refused | Connections closed | Log lines |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| 512 MiB | f3adcc0 | 654 | 12 | 78 | 3,620 | 128,295 |
+| 512 MiB | 9aadfb5 | 461 | 9,277 | 941 | 0 | 1 |
+| 4 GiB | f3adcc0 | 4,168 | 2,973 | 683 | 2,132 | 61,266 |
+| 4 GiB | 9aadfb5 | 4,000 | 13,475 | 758 | 0 | 1 |
+
+At 4 GiB the cache held only 512 MiB, so those peaks are the measured ones (1,154 and 1,042) plus the unused cache.
+Without TLS, `valkey-benchmark -c 50 -P 64 GETBIT` gave 3.13, 2.94 and 2.48 million checks/s before and 3.10, 2.73 and
+2.83 after, run alternately. The warm-up runs gave 2.75, 2.95 and 2.46 against 2.41, 2.48 and 2.50.
+
+### Loopback hid three more faults
+
+On loopback the rest of a request is nearly always available. Through a proxy that forwards 4,344 bytes per connection
+every 20 ms, the first fix (d72cb13) failed allocations again, although only half of Netty's limit can be charged.
+
+| Cumulative change, 512 MiB, 15 s | Answered | Connections closed | Allocations failed |
+| --- | ---: | ---: | --- |
+| Thread caches of 4 buffers a size instead of 256 | 315 | 582 | Not checked; the log had stack traces |
+| 16 MiB more buffers with TLS, as 600 partial records alone fill 6 MiB | 340 | 0 | Not checked; the log had stack traces |
+| Refuse the newest partial request unless the oldest has stalled | 839 | 0 | No, but 92 times without TLS |
+| Large partial requests leave the pool | 723 | 0 | No, nor without TLS |
+
+When all requests advance evenly, evicting the oldest discards the one nearest to completion. The first guess for the
+failed allocations was the thread caches, whose own effect was not isolated. What ended them was moving buffers of up to
+256 KiB out of a pool whose 256 KiB chunks small buffers can pin.
+
+### TLS in the plan
+
+With equal budgets, TLS on both sides raised the peak from 478 to 499 MiB, so the JVM's minimum outside the heap is 20 MiB
+higher with TLS. A heap histogram under misses suggests 35 KB for each TLS connection to the store, so the heap grows by
+16 MiB for 400 of them, and by 4 MiB for peers. Three readers with TLS between them peaked at 440-459 MiB; a large fleet
+was not measured. 9aadfb5 added the 20 MiB at every limit, which left 96 MiB unused at 4 GiB and a cache under 85%.
+
+## A JDK without Shenandoah
+
+The launcher starts a JVM with Shenandoah's options to see whether they work. No JDK without it was run: the tests wrap
+Temurin's `java` in a script that rejects those options. Without TLS, at 512 MiB, under misses and the mixed load:
+
+| Collector | Peak, MiB | Answered in 22 s | Longest collection pause, ms | Pauses over 50 ms |
+| --- | ---: | ---: | ---: | ---: |
+| Shenandoah | 478 | 12,527 | 0.4 | 0 |
+| G1 | 470 | 19,010 | 105 | 6 |
+| Serial | 475 | 17,634 | 107 | 20 |
+| ZGC | 462 | 11,489 | Not logged | Not logged |
+
+ZGC has no compressed references, so the heap budgets would understate its objects, and a full heap ends the process.
+G1 was chosen, with a pause target of 10 ms. In the three-phase run it peaked at 460 MiB with TLS and 479 without. Its
+safepoints took 8 and 6 ms at the median and at most 176 and 140 ms; Shenandoah's took 0.5 and 0.4, and at most 16 and 89.
+
 ## Not solved
 
+- An allocation that fails in Netty's own read or write path closes the connection without a refusal.
+- Over about 700 TLS connections that all hold a partial record exceed the budget at 512 MiB. Some are then refused and closed.
 - Kernel socket buffers are outside the resident set, and so outside the limit.
 - A shed connection loses its unanswered requests and gets one refusal for all of them. About 50-60% of the checks that the
   benchmark sends end that way.

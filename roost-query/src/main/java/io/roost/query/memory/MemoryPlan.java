@@ -11,7 +11,7 @@ import io.roost.protocol.RoostException;
  * @param runtimeBytes the JVM outside its heap: libraries, classes, compiled code, compiler arenas
  *     and thread stacks
  * @param networkBytes off-heap connection buffers
- * @param tlsBytes what TLS adds to {@code heapBytes} and {@code runtimeBytes}, or 0 without TLS
+ * @param tlsHeapBytes the heap beyond {@code heapBytes} for TLS sessions with the store and peers
  * @param fetchBytes off-heap buffers of store reads and scan windows
  * @param cacheBytes off-heap cached pages
  */
@@ -20,7 +20,7 @@ public record MemoryPlan(
     long heapBytes,
     long runtimeBytes,
     long networkBytes,
-    long tlsBytes,
+    long tlsHeapBytes,
     long fetchBytes,
     long cacheBytes) {
   private static final long MIB = 1 << 20;
@@ -54,11 +54,11 @@ public record MemoryPlan(
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
     // The minimum is the most that a fault run has needed, plus a margin of 14 MiB.
-    long runtimeBytes = Math.max(166 * MIB, 148 * MIB + limitBytes / 128);
+    long minRuntimeBytes = 166 * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
+    long runtimeBytes = Math.max(minRuntimeBytes, 148 * MIB + limitBytes / 128);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
     long heapBytes = maxHeapBytes - tlsHeapBytes;
-    long tlsBytes = tlsHeapBytes == 0 ? 0 : tlsHeapBytes + TLS_RUNTIME_BYTES;
-    long overheadBytes = heapBytes + runtimeBytes + networkBytes + tlsBytes + fetchBytes;
+    long overheadBytes = heapBytes + runtimeBytes + networkBytes + tlsHeapBytes + fetchBytes;
     if (limitBytes - overheadBytes < MIN_CACHE_BYTES) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -68,7 +68,7 @@ public record MemoryPlan(
     }
     long cacheBytes = Math.min(limitBytes - overheadBytes, cacheLimitBytes) / MIB * MIB;
     return new MemoryPlan(
-        limitBytes, heapBytes, runtimeBytes, networkBytes, tlsBytes, fetchBytes, cacheBytes);
+        limitBytes, heapBytes, runtimeBytes, networkBytes, tlsHeapBytes, fetchBytes, cacheBytes);
   }
 
   /** Returns the share of the heap that the cache's page directories and statistics may use. */

@@ -14,7 +14,13 @@ class MemoryPlanTest {
   private static final long MIB = 1 << 20;
 
   @ParameterizedTest
-  @ValueSource(strings = {"--memory-limit 4GiB", "--memory-limit=4096m", "--memory-limit 04G"})
+  @ValueSource(
+      strings = {
+        "--memory-limit 4GiB",
+        "--memory-limit=4096m",
+        "--memory-limit 04G",
+        "--memory-limit 4GiB --store s3://b --tls-certificate c.pem"
+      })
   void leaves85PercentOfFourGibibytesToCache(String arguments) throws Exception {
     MemoryPlan plan = createLauncherPlan(arguments);
     assertThat(plan.limitBytes()).isEqualTo(4096 * MIB);

@@ -245,7 +245,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   /** A partial record or a handshake message causes no {@link #channelRead}. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (tls != null && (isCharged || tls.getRetainedBytes() > 0)) {
+    if (tls != null && (isCharged || tls.getRetainedBytes() > 0) && !channel.isOutputShutdown()) {
       updateCharge(getRetainedBytes(), false);
     }
   }
