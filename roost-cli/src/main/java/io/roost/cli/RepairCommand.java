@@ -23,7 +23,7 @@ final class RepairCommand extends AdminCommand {
       names = "--object",
       paramLabel = "KEY",
       description =
-          "Give the damaged segment the ids of this object under data/."
+          "Give the damaged segment the ids of this object under data/; none deletes it."
               + " Default: those of the latest recorded version.")
   @Nullable String objectKey;
 

@@ -40,7 +40,11 @@ public final class Backoff {
             && failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
           throw failure;
         }
-        backoff.sleepOrThrow(failure);
+        // A write that lost every race may succeed later, so it is reported as transient.
+        backoff.sleepOrThrow(
+            failure.isTransient()
+                ? failure
+                : new StoreException(StoreException.Kind.CONFLICT, failure.getMessage(), failure));
       }
     }
   }

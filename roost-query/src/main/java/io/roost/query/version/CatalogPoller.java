@@ -7,7 +7,6 @@ import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
-import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.ConditionalRead;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
@@ -52,7 +51,7 @@ final class CatalogPoller {
   private final ReentrantLock followerLock = new ReentrantLock();
   private final CatalogFollower follower;
   private volatile @Nullable AppliedHead appliedHead;
-  private volatile boolean hasSeenPointer;
+  private volatile boolean hasSeenSegment;
   private volatile Timestamp lastWarningAt = Timestamp.NEVER;
 
   CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
@@ -140,12 +139,12 @@ final class CatalogPoller {
     }
   }
 
-  /** A missing head proves nothing, but the absence of pointers proves that no segment exists. */
+  /** A missing head or pointer proves nothing, but the absence of every segment key does. */
   private boolean isBucketEmpty() {
-    if (!hasSeenPointer && !store.listPage(Pointer.PREFIX, "").objects().isEmpty()) {
-      hasSeenPointer = true;
+    if (!hasSeenSegment && metadata.mayHaveSegments()) {
+      hasSeenSegment = true;
     }
-    return !hasSeenPointer;
+    return !hasSeenSegment;
   }
 
   private boolean applyHead(StoredObject object, @Nullable HeadGuard guard, Timestamp sentAt) {

@@ -5,6 +5,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.evidence.PointerDamageException;
 import io.roost.storage.evidence.PointerVerifier;
@@ -18,6 +19,7 @@ import io.roost.storage.store.StoreRetrier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +49,7 @@ public final class VersionResolver implements AutoCloseable {
   private final Thread pollScheduler;
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
+  private final Executor evidenceExecutor;
   private final SharedReads<String, PointerRead> pointerReads;
   private final SharedReads<VersionConstraint, CatalogEntry> historyReads;
   private final AtomicLong pointerReadCount = new AtomicLong();
@@ -91,6 +94,7 @@ public final class VersionResolver implements AutoCloseable {
       long maxCatalogBytes) {
     this.time = time;
     this.metadata = metadata;
+    this.evidenceExecutor = evidenceExecutor;
     this.verifier = new PointerVerifier(metadata, evidenceExecutor);
     this.state = new CatalogState(time, listener, maxCatalogBytes);
     this.poller = new CatalogPoller(catalogStore, time, state);
@@ -269,12 +273,21 @@ public final class VersionResolver implements AutoCloseable {
     long reloadCount = state.getReloadCount();
     CatalogEntry knownBefore = state.getLatestEntry(segment);
     Timestamp sentAt = Timestamp.read(time);
+    CompletableFuture<Optional<VersionRecord>> requestedRecord =
+        constraint.version() > knownBefore.version()
+            ? CompletableFuture.supplyAsync(
+                () -> metadata.findArchivedRecord(segment, constraint.version()), evidenceExecutor)
+            : CompletableFuture.completedFuture(Optional.empty());
     StoredPointer stored = metadata.readPointer(segment);
     var read = new PointerRead(stored, knownBefore, reloadCount, sentAt, sequence, false);
     String regression = read.describeRegression();
-    // The usual read, of a version that the next poll will show, must not wait for the history.
-    boolean hasVersion = stored.pointer().getVersion() >= Math.max(1, constraint.version());
-    if (regression == null && !(hasVersion && state.isCoveredByRecentPoll(segment))) {
+    // The usual read, of a version that the next poll will show, takes one round trip.
+    long version = stored.pointer().getVersion();
+    if (regression == null
+        && !(version >= Math.max(1, constraint.version())
+            && state.isCoveredByRecentPoll(segment)
+            && (version == knownBefore.version()
+                || isCurrentRecord(stored.pointer(), requestedRecord)))) {
       try {
         read = read.withVerifiedPointer(verifier.verifyServablePointer(stored));
       } catch (PointerDamageException damage) {
@@ -287,6 +300,13 @@ public final class VersionResolver implements AutoCloseable {
       throw new RoostException(ErrorCode.CORRUPT_DATA, regression);
     }
     return read;
+  }
+
+  /** A load that swapped a restored pointer has given an acknowledged number another object. */
+  private static boolean isCurrentRecord(
+      Pointer pointer, CompletableFuture<Optional<VersionRecord>> archived) {
+    StorageEnvironment.joinFuture(archived);
+    return archived.join().filter(pointer.history().getLast()::equals).isPresent();
   }
 
   private CatalogEntry readHistory(PointerRead read, long version) {

@@ -5,6 +5,7 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
@@ -14,6 +15,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,10 +27,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Wraps the real store, observes every applied write, and checks outcomes against that record. */
+/**
+ * Wraps the real store, observes every applied write, and checks outcomes against that record.
+ *
+ * <p>Damage to a pointer can undo a commit, and lets a stalled swap commit on an old copy. For such
+ * a segment the rules on commits therefore apply to acknowledged versions only.
+ */
 final class PromiseChecker extends InterceptingObjectStore {
   private static final long FRESHNESS_MILLIS = 2000;
   private static final long RETENTION_MILLIS = 600_000;
@@ -39,8 +49,11 @@ final class PromiseChecker extends InterceptingObjectStore {
   /** Everything that has happened to one segment. Times are indexed by version. */
   private static final class Timeline {
     final List<VersionRecord> commits = new ArrayList<>();
+    final List<byte[]> pointerCopies = new ArrayList<>();
+    final NavigableMap<Long, VersionRecord> acknowledged = new TreeMap<>();
     final NavigableMap<Long, Long> acknowledgedAt = new TreeMap<>();
     final NavigableMap<Long, Long> announcedAt = new TreeMap<>();
+    boolean wasDamaged;
   }
 
   private final ObjectStore store;
@@ -52,6 +65,7 @@ final class PromiseChecker extends InterceptingObjectStore {
   private final Set<String> committedLoads = new HashSet<>();
   private final Map<String, Long> lastResolvedAt = new HashMap<>();
   private final Set<String> unreadableKeys = new HashSet<>();
+  private boolean isRepaired;
 
   PromiseChecker(ObjectStore store, Scheduler scheduler) {
     super(store);
@@ -86,10 +100,83 @@ final class PromiseChecker extends InterceptingObjectStore {
     unreadableKeys.add(key);
   }
 
-  /** Checks the catalog after faults have ended and repairs have run: no version may be unknown. */
-  void checkRepairedCatalog() {
-    unreadableKeys.clear();
+  /** After faults and repairs, no version may be unknown and no acknowledged one may be lost. */
+  void checkRepairedStore() {
+    isRepaired = true;
     checkCatalog();
+    timelines.forEach((segment, timeline) -> {
+      Pointer pointer = metadata.readPointer(segment).pointer();
+      timeline.acknowledged.forEach((version, record) ->
+          check(
+              version <= pointer.getVersion()
+                  && metadata.readRecordOrLost(pointer, version).matchesVersion(record),
+              "P1",
+              record + " is not in the final history"));
+    });
+  }
+
+  /** Deletes or corrupts the pointer of a published segment, or restores any earlier copy. */
+  void damagePointer(String segment, RandomGenerator random) {
+    Timeline timeline = getTimeline(segment);
+    if (timeline.acknowledged.isEmpty()) {
+      return;
+    }
+    timeline.wasDamaged = true;
+    timeline.commits.stream()
+        .filter(record -> metadata.findArchivedRecord(segment, record.version()).isEmpty())
+        .forEach(record -> committedLoads.remove(record.loadId()));
+    String key = Pointer.getKey(segment);
+    List<byte[]> copies = timeline.pointerCopies.reversed();
+    switch (random.nextInt(4)) {
+      case 0 -> store.delete(key);
+      case 1 -> store.put(key, new byte[16], WriteCondition.NONE);
+      case 2 -> store.put(key, copies.get(1), WriteCondition.NONE);
+      default -> store.put(key, copies.get(random.nextInt(copies.size())), WriteCondition.NONE);
+    }
+  }
+
+  /**
+   * Returns the {@code --object} of a repair, or null if it must need none. It needs one if a
+   * stalled swap on a copy from before a fence committed an upload that had been deleted.
+   */
+  String selectRepairObject(String segment) {
+    List<VersionRecord> recorded =
+        metadata.listArchivedVersions(segment).reversed().stream()
+            .flatMap(version -> metadata.findArchivedRecord(segment, version).stream())
+            .filter(record -> !record.isLost())
+            .toList();
+    Predicate<VersionRecord> isStored =
+        record -> record.isDeleted() || store.get(record.data().getObjectKey()).isPresent();
+    if (isStored.test(recorded.getFirst())) {
+      return null;
+    }
+    SegmentVersion data = recorded.stream().filter(isStored).findFirst().orElseThrow().data();
+    return data == null ? PointerRepairer.TOMBSTONE_KEY : data.getObjectKey();
+  }
+
+  boolean wasDamaged(String segment) {
+    return getTimeline(segment).wasDamaged;
+  }
+
+  boolean isAcknowledged(VersionRecord record) {
+    return getTimeline(record.segment()).acknowledged.containsValue(record);
+  }
+
+  /** Returns whether {@code message} reports a damaged pointer, which must have been damaged. */
+  boolean checkDamageReport(String message) {
+    List<String> reported =
+        timelines.keySet().stream()
+            .filter(segment -> message.contains(Pointer.getKey(segment) + " is damaged"))
+            .toList();
+    check(reported.stream().allMatch(this::wasDamaged), "healthy pointer", message);
+    return !reported.isEmpty();
+  }
+
+  /** Returns whether a commit of at least {@code minimumVersion} has {@code data}. */
+  boolean hasCommit(String segment, long minimumVersion, SegmentVersion data) {
+    return getCommits(segment).stream()
+        .anyMatch(
+            record -> record.version() >= minimumVersion && Objects.equals(record.data(), data));
   }
 
   List<VersionRecord> getCommits(String segment) {
@@ -105,9 +192,16 @@ final class PromiseChecker extends InterceptingObjectStore {
         record.loadId().equals(loadId) && getCommits(record.segment()).contains(record),
         "P1",
         loadId + " was acknowledged but not committed");
-    getTimeline(record.segment())
-        .acknowledgedAt
-        .putIfAbsent(record.version(), scheduler.currentTimeMillis());
+    Timeline timeline = getTimeline(record.segment());
+    check(
+        timeline.acknowledged.computeIfAbsent(record.version(), _ -> record).matchesVersion(record),
+        "P3",
+        record.segment() + "@" + record.version() + " was acknowledged for two loads");
+    check(
+        hasContent(record) || timeline.announcedAt.higherKey(record.version()) != null,
+        "P1",
+        loadId + " was acknowledged without its content");
+    timeline.acknowledgedAt.putIfAbsent(record.version(), scheduler.currentTimeMillis());
     checkCatalog();
   }
 
@@ -122,12 +216,10 @@ final class PromiseChecker extends InterceptingObjectStore {
    */
   void checkResolution(String segment, long arrivalMillis, SegmentVersion resolved) {
     Timeline timeline = getTimeline(segment);
-    int floor = (int) getLatestVersionAt(timeline.acknowledgedAt, arrivalMillis - FRESHNESS_MILLIS);
+    long floor = getLatestVersionAt(timeline.acknowledgedAt, arrivalMillis - FRESHNESS_MILLIS);
     boolean isAllowed =
-        (resolved == null && floor == 0)
-            || timeline.commits.stream()
-                .skip(Math.max(0, floor - 1))
-                .anyMatch(record -> Objects.equals(record.data(), resolved));
+        Objects.equals(resolved, floor == 0 ? null : timeline.acknowledged.get(floor).data())
+            || hasCommit(segment, floor + 1, resolved);
     check(isAllowed, "P6", "resolved " + resolved + " after " + segment + "@" + floor + " was due");
     if (resolved != null) {
       lastResolvedAt.merge(resolved.getObjectKey(), arrivalMillis, Math::max);
@@ -141,7 +233,16 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   private void checkPointer(Pointer pointer) {
-    List<VersionRecord> commits = getCommits(pointer.segment());
+    Timeline timeline = getTimeline(pointer.segment());
+    List<VersionRecord> commits = timeline.commits;
+    timeline.pointerCopies.add(pointer.encode());
+    if (timeline.wasDamaged) {
+      pointer
+          .findRecord(pointer.getVersion())
+          .filter(record -> !record.isReconstructed() && !commits.contains(record))
+          .ifPresent(record -> addCommitAfterDamage(timeline, record));
+      return;
+    }
     if (pointer.getVersion() == commits.size() + 1L) {
       VersionRecord record = pointer.history().getLast();
       checkCommit(record);
@@ -170,23 +271,43 @@ final class PromiseChecker extends InterceptingObjectStore {
     }
   }
 
+  private void addCommitAfterDamage(Timeline timeline, VersionRecord record) {
+    if (record.source().equals("repair")) {
+      Map.Entry<Long, VersionRecord> replaced = timeline.acknowledged.lowerEntry(record.version());
+      Optional<VersionRecord> original =
+          Stream.concat(
+                  Stream.of(replaced.getValue()),
+                  timeline.commits.stream().filter(commit -> commit.version() > replaced.getKey()))
+              .filter(commit ->
+                  Objects.equals(
+                      record.notes().get("copy_of"),
+                      commit.isDeleted() ? null : commit.data().getObjectKey()))
+              .findFirst();
+      check(original.isPresent(), "P2", record + " has older content than " + replaced.getValue());
+      registerLoad(record.loadId(), original.map(this::getIds).orElse(new int[0]));
+    }
+    timeline.commits.add(record);
+  }
+
   private void checkCommit(VersionRecord record) {
     check(committedLoads.add(record.loadId()), "P3", record.loadId() + " won twice");
     check(!failedLoads.contains(record.loadId()), "P3", record.loadId() + " won after it failed");
+    check(hasContent(record), "P2", record.loadId() + " was committed without its content");
+  }
+
+  private boolean hasContent(VersionRecord record) {
     int[] ids = getIds(record);
     SegmentVersion data = record.data();
-    boolean isComplete =
-        data == null
-            ? ids.length == 0
-            : store
-                .get(data.getObjectKey())
-                .map(stored ->
-                    SegmentObject.parse(data.object(), MemorySegment.ofArray(stored.content())))
-                .filter(object ->
-                    object.getCardinality() == ids.length
-                        && IntStream.of(ids).allMatch(object::contains))
-                .isPresent();
-    check(isComplete, "P2", record.loadId() + " was committed without its content");
+    return data == null
+        ? ids.length == 0
+        : store
+            .get(data.getObjectKey())
+            .map(stored ->
+                SegmentObject.parse(data.object(), MemorySegment.ofArray(stored.content())))
+            .filter(object ->
+                object.getCardinality() == ids.length
+                    && IntStream.of(ids).allMatch(object::contains))
+            .isPresent();
   }
 
   private void checkCatalog() {
@@ -202,13 +323,19 @@ final class PromiseChecker extends InterceptingObjectStore {
       if (version == CatalogEntry.createUnknown(segment).version()) {
         // Readers then use the pointer, which checkResolution verifies.
         check(
-            unreadableKeys.contains(Pointer.getKey(segment)),
+            !isRepaired
+                && (timeline.wasDamaged
+                    || unreadableKeys.stream()
+                        .anyMatch(key -> (key + "/").contains("/" + segment + "/"))),
             "P1",
             "the version of " + segment + " is unknown although its pointer was readable");
         return;
       }
       timeline.announcedAt.putIfAbsent(version, scheduler.currentTimeMillis());
-      check(version <= timeline.commits.size(), "P2", segment + " was announced before its commit");
+      check(
+          version == 0 || timeline.commits.stream().anyMatch(record -> record.version() == version),
+          "P2",
+          segment + " was announced before its commit");
       check(
           timeline.acknowledgedAt.higherKey(version) == null,
           "P1",
@@ -227,7 +354,10 @@ final class PromiseChecker extends InterceptingObjectStore {
     }
     Timeline timeline = getTimeline(parsed.segment());
     if (timeline.commits.stream()
-        .anyMatch(record -> !record.isDeleted() && record.data().getObjectKey().equals(key))) {
+        .anyMatch(record ->
+            (!timeline.wasDamaged || isAcknowledged(record))
+                && !record.isDeleted()
+                && record.data().getObjectKey().equals(key))) {
       long cutoffMillis = scheduler.currentTimeMillis() - RETENTION_MILLIS;
       check(
           getLatestVersionAt(timeline.announcedAt, cutoffMillis) > parsed.version(),

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /**
  * Runs blocking code deterministically on a virtual clock.
@@ -42,7 +43,7 @@ final class Scheduler implements TimeSource {
   }
 
   /** Returns a view whose wall clock is ahead by {@code skewMillis}. */
-  TimeSource createSkewedClock(long skewMillis) {
+  TimeSource createSkewedClock(LongSupplier skewMillis) {
     return new TimeSource() {
       @Override
       public long nanoTime() {
@@ -51,7 +52,7 @@ final class Scheduler implements TimeSource {
 
       @Override
       public long currentTimeMillis() {
-        return nowMillis + skewMillis;
+        return nowMillis + skewMillis.getAsLong();
       }
 
       @Override

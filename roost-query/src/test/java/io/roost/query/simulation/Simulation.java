@@ -12,8 +12,10 @@ import io.roost.query.version.VersionResolver;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.AnnouncementHint;
@@ -38,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,7 +49,8 @@ import java.util.stream.IntStream;
  * One seeded run of the real publisher, catalog, collector and version resolver under faults.
  *
  * <p>Processes work in short bursts at the start of each round, so that they race, and rounds are
- * minutes apart, so that retention times and grace periods expire.
+ * minutes apart, so that retention times and grace periods expire. Odd seeds damage pointers. In a
+ * run, either the store's clock or the clocks of the processes are wrong.
  */
 final class Simulation {
   private static final long ROUND_MILLIS = 240_000;
@@ -59,15 +63,18 @@ final class Simulation {
   private final List<String> segments;
   private final double faultProbability;
   private final long endMillis;
+  private final boolean hasPointerDamage;
+  private final boolean hasStoreClockJumps;
+  private long clockJumpMillis;
   private int loadCount;
 
   Simulation(long seed) {
-    ObjectStore strictStore =
-        new InMemoryObjectStore(
-            () -> Instant.ofEpochMilli(scheduler.currentTimeMillis() / 1000 * 1000));
+    ObjectStore strictStore = new InMemoryObjectStore(this::getStoreTime);
     store = seed % 3 == 2 ? new KeyCreatingObjectStore(strictStore) : strictStore;
     checker = new PromiseChecker(store, scheduler);
     random = new SplittableRandom(seed);
+    hasPointerDamage = seed % 2 == 1;
+    hasStoreClockJumps = random.nextInt(3) == 0;
     // A wide run announces enough changes for the head to be trimmed and compacted.
     boolean isWide = random.nextInt(10) == 0;
     segments =
@@ -84,6 +91,8 @@ final class Simulation {
     startProcesses(random.nextInt(1, 4), this::createCollectorProcess);
     startProcesses(2, this::createReaderProcess);
     startProcesses(2, () -> this::runOperatorAction);
+    startProcesses(2, () -> this::runRepair);
+    startProcesses(1, () -> this::injectFault);
     scheduler.runTasks();
     scheduler.startTask(this::checkConvergence);
     scheduler.runTasks();
@@ -122,13 +131,22 @@ final class Simulation {
     String loadId = "load-" + ++loadCount;
     List<VersionRecord> commits = checker.getCommits(segment);
     VersionRecord old = commits.isEmpty() ? null : commits.get(random.nextInt(commits.size()));
-    boolean isRollback = old != null && !old.isDeleted() && random.nextInt(10) == 0;
+    boolean isRollback =
+        old != null
+            && (!hasPointerDamage || checker.isAcknowledged(old))
+            && !old.isDeleted()
+            && random.nextInt(10) == 0;
     int[] ids =
         isRollback
             ? checker.getIds(old)
             : random.nextInt(8) == 0 ? new int[0] : new int[] {loadCount, -loadCount};
     checker.registerLoad(loadId, ids);
-    Publisher publisher = new Publisher(connectStore(true), createEnvironment());
+    ObjectStore connection = connectStore(true);
+    boolean isEarlierRelease = !hasPointerDamage && random.nextInt(4) == 0;
+    Publisher publisher =
+        new Publisher(
+            isEarlierRelease ? new EvidenceDroppingStore(connection) : connection,
+            createEnvironment());
     LoadOptions options =
         LoadOptions.DEFAULT.withLoadId(loadId).withOverridePolicy(random.nextBoolean());
     long baseVersion = commits.size();
@@ -145,12 +163,14 @@ final class Simulation {
         return;
       } catch (OutcomeUnknownException unknown) {
         countEvent("load_outcome_unknown");
+        checkDamageReport(unknown.getMessage());
         options = options.withBaseVersion(unknown.getBaseVersion());
       } catch (RoostException failure) {
         countEvent("load_" + failure.getCode().getWireName());
+        checkDamageReport(failure.getMessage());
         boolean isConflict = failure.getCode() == ErrorCode.CONFLICT;
         checker.check(
-            !isConflict || commits.size() > baseVersion,
+            !isConflict || commits.size() > baseVersion || checker.wasDamaged(segment),
             "P3",
             loadId + " got a conflict without a competing load");
         checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
@@ -171,11 +191,58 @@ final class Simulation {
             new CollectorOptions(CollectorOptions.MIN_RETENTION, gracePeriod),
             createEnvironment());
     return () ->
-        runFallibleStep(() ->
-            collector
-                .collectGarbage()
-                .actions()
-                .forEach(action -> countEvent(action.kind().name().toLowerCase(Locale.ROOT))));
+        runFallibleStep(() -> {
+          CollectionReport report = collector.collectGarbage();
+          report
+              .actions()
+              .forEach(action -> countEvent(action.kind().name().toLowerCase(Locale.ROOT)));
+          report.problems().forEach(this::checkDamageReport);
+        });
+  }
+
+  private void injectFault() {
+    scheduler.sleep(Duration.ofMillis(random.nextInt(2000)));
+    if (hasPointerDamage && random.nextInt(3) == 0) {
+      checker.damagePointer(drawSegment(), random);
+    }
+    if (random.nextInt(5) == 0) {
+      clockJumpMillis = drawClockOffset();
+      countEvent(hasStoreClockJumps ? "store_clock_jump" : "process_clock_jump");
+    }
+  }
+
+  /** Also runs on healthy segments, which neither command may find damaged. */
+  private void runRepair() {
+    String segment = drawSegment();
+    runFallibleStep(() -> {
+      switch (random.nextInt(hasPointerDamage ? 3 : 8)) {
+        case 0 -> repairPointer(connectStore(true), segment, null);
+        case 1 ->
+            new StoreInspector(connectStore(true), createEnvironment())
+                .verifySegments(List.of(segment))
+                .errors()
+                .forEach(this::checkDamageReport);
+        default -> {}
+      }
+    });
+  }
+
+  private void repairPointer(ObjectStore connection, String segment, String objectKey) {
+    PointerRepairer.Outcome outcome =
+        new PointerRepairer(connection, createEnvironment())
+            .repairPointer(segment, objectKey)
+            .outcome();
+    countEvent("repair_" + outcome.name().toLowerCase(Locale.ROOT));
+    checker.check(
+        outcome == PointerRepairer.Outcome.INTACT || checker.wasDamaged(segment),
+        "healthy pointer",
+        segment + " was repaired");
+  }
+
+  private void checkDamageReport(String message) {
+    if (checker.checkDamageReport(message)) {
+      countEvent("damage_report");
+    }
   }
 
   private void runOperatorAction() {
@@ -218,6 +285,10 @@ final class Simulation {
             scheduler.startTask(resolver::pollCatalog);
             scheduler.sleep(Duration.ofMillis(random.nextInt(1500)));
             sendQuery(resolver);
+            checker.check(
+                hasPointerDamage || resolver.getStatistics().regressionCount() == 0,
+                "healthy pointer",
+                "a reader reported a regression");
           });
     };
   }
@@ -226,8 +297,13 @@ final class Simulation {
     String segment = drawSegment();
     List<VersionRecord> commits = checker.getCommits(segment);
     int kind = commits.isEmpty() ? 0 : random.nextInt(4);
-    int minimum = kind == 1 ? commits.size() : 0;
-    VersionRecord pinned = kind == 2 ? commits.get(random.nextInt(commits.size())) : null;
+    VersionRecord named =
+        kind == 1
+            ? commits.getLast()
+            : kind == 2 ? commits.get(random.nextInt(commits.size())) : null;
+    long minimum = kind == 1 ? named.version() : 0;
+    VersionRecord pinned = kind == 2 ? named : null;
+    boolean isNamedVersionDurable = named == null || checker.isAcknowledged(named);
     String query =
         segment + (minimum > 0 ? "@>=" + minimum : pinned != null ? "@" + pinned.version() : "");
     long arrivalMillis = scheduler.currentTimeMillis();
@@ -238,6 +314,12 @@ final class Simulation {
               ErrorCode code = failure == null ? null : RoostException.from(failure).getCode();
               SegmentVersion resolved = failure == null ? versions.getVersion(0) : null;
               countEvent(code == null ? "query_resolved" : "query_" + code.getWireName());
+              if (failure != null) {
+                checkDamageReport(failure.getMessage());
+              }
+              if (!isNamedVersionDurable && checker.wasDamaged(segment)) {
+                return; // The damage may have undone that commit.
+              }
               if (code != null && code != ErrorCode.SEGMENT_NOT_FOUND) {
                 checker.check(
                     code.isRetryable() || code == ErrorCode.CORRUPT_DATA,
@@ -247,11 +329,7 @@ final class Simulation {
                 checker.check(
                     Objects.equals(resolved, pinned.data()), "P4", query + " gave " + resolved);
               } else {
-                boolean isRecent =
-                    minimum == 0
-                        || commits.stream()
-                            .skip(minimum - 1L)
-                            .anyMatch(record -> Objects.equals(record.data(), resolved));
+                boolean isRecent = minimum == 0 || checker.hasCommit(segment, minimum, resolved);
                 checker.check(isRecent, "P7", query + " gave " + resolved);
                 checker.checkResolution(segment, arrivalMillis, resolved);
               }
@@ -260,15 +338,19 @@ final class Simulation {
 
   /** Once the faults have stopped, a few collections must leave only what is in use. */
   private void checkConvergence() {
+    scheduler.sleep(Duration.ofDays(2)); // The store's clock passes every time that it has shown.
+    segments.stream()
+        .filter(checker::wasDamaged)
+        .forEach(segment -> repairPointer(checker, segment, checker.selectRepairObject(segment)));
     GarbageCollector collector =
         new GarbageCollector(checker, CollectorOptions.DEFAULT, createEnvironment());
     repeatAction(
-        4,
+        5,
         () -> {
           scheduler.sleep(Duration.ofHours(2));
           assertThat(collector.collectGarbage().problems()).isEmpty();
         });
-    checker.checkRepairedCatalog();
+    checker.checkRepairedStore();
     StoreInspector inspector = new StoreInspector(store, createEnvironment());
     StoreInspector.VerificationReport report = inspector.verifySegments(List.of());
     assertThat(report.errors()).isEmpty();
@@ -287,8 +369,9 @@ final class Simulation {
   private void runFallibleStep(Runnable step) {
     try {
       step.run();
-    } catch (RoostException _) {
+    } catch (RoostException failure) {
       countEvent("failed_maintenance");
+      checkDamageReport(failure.getMessage());
     }
   }
 
@@ -297,12 +380,25 @@ final class Simulation {
   }
 
   private StorageEnvironment createEnvironment() {
-    long skewMillis = random.nextInt(4) == 0 ? random.nextLong(-86_400_000, 86_400_000) : 0;
+    long offsetMillis = drawClockOffset();
+    LongSupplier skewMillis =
+        !hasStoreClockJumps && random.nextInt(4) == 0
+            ? () -> offsetMillis + clockJumpMillis
+            : () -> 0;
     return new StorageEnvironment(
         scheduler.createSkewedClock(skewMillis),
         random,
         Runnable::run,
         Duration.ofSeconds(30L * random.nextInt(2)));
+  }
+
+  private Instant getStoreTime() {
+    return Instant.ofEpochSecond(
+        (scheduler.currentTimeMillis() + (hasStoreClockJumps ? clockJumpMillis : 0)) / 1000);
+  }
+
+  private long drawClockOffset() {
+    return random.nextLong(-86_400_000, 86_400_000);
   }
 
   private String drawSegment() {

@@ -37,7 +37,15 @@ class StorageSimulationTest {
               "delete_expired_version",
               "delete_fenced_upload",
               "delete_snapshot",
-              "trimmed_log");
+              "trimmed_log",
+              "record_evidence",
+              "restart_retention",
+              "store_clock_jump",
+              "process_clock_jump",
+              "damage_report",
+              "repair_intact",
+              "repair_restored",
+              "repair_republished");
     }
   }
 

@@ -5,11 +5,14 @@ import static io.roost.protocol.ErrorCode.VERSION_NOT_FOUND;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +46,26 @@ class StoreRegressionTest {
     assertThat(resolveOperand("other").version()).isOne();
     assertThat(fixture.countRequests(Pointer.PREFIX)).isEqualTo(2);
     assertThat(fixture.resolver.getStatistics().regressionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void newReaderDoesNotTakeABucketWithoutHeadAndPointersForEmpty() {
+    List.of(CatalogHead.KEY, Pointer.getKey("vip"), Pointer.getKey("other"))
+        .forEach(fixture.store::delete);
+    ResolverFixture started = new ResolverFixture(fixture.store, Long.MAX_VALUE);
+
+    assertFailsWith(CORRUPT_DATA, () -> started.pollAndResolve("vip"));
+  }
+
+  @Test
+  void refusesAnUnpolledNumberThatALoadReusedOnARestoredPointer() {
+    Runnable restorePointer = fixture.createBackup(Pointer.getKey("vip"));
+    Load load = fixture.publisher.beginLoad("vip", LoadOptions.DEFAULT);
+    fixture.publishIds("vip", 2);
+    restorePointer.run();
+    assertFailsWith(ErrorCode.OUTCOME_UNKNOWN, () -> load.publishIds(IdSet.of(3)));
+
+    assertFailsWith(CORRUPT_DATA, () -> resolveOperand("vip@>=2"));
   }
 
   @ParameterizedTest
@@ -125,7 +148,7 @@ class StoreRegressionTest {
   }
 
   @Test
-  void readsNoHistoryForANewVersionAndSoNeedsThePollAsItsProof() {
+  void readsOnlyTheRecordOfANewVersionAndSoNeedsThePollAsItsProof() {
     fixture.publishIds("vip", 2);
     Runnable restorePointers = fixture.createBackup(Pointer.PREFIX);
     fixture.publishIds("vip", 3);
@@ -133,7 +156,7 @@ class StoreRegressionTest {
     fixture.store.delete(CatalogHead.KEY);
     fixture.advanceMillis(1000);
     assertThat(resolveOperand("vip@>=2").version()).isEqualTo(2);
-    assertThat(fixture.countRequests("history/")).isZero();
+    assertThat(fixture.countRequests("history/")).isOne();
 
     fixture.advanceMillis(1000);
     fixture.resolver.pollCatalog();

@@ -161,11 +161,13 @@ class VersionResolverTest {
   void doesNotDenyAVersionOnAReadSentBeforeTheRequestArrived() {
     fixture.delayedKeyPrefix = SECOND_RECORD_KEY;
     List<CompletableFuture<ResolvedVersions>> lateRequests = new ArrayList<>();
-    fixture.responseDelay =
+    Runnable publishAndRequest =
         () -> {
           fixture.publishIds("vip", 2);
           lateRequests.add(startResolution("vip@>=2"));
         };
+    // The record is read beside the pointer, and again to verify that pointer.
+    fixture.responseDelay = () -> fixture.responseDelay = publishAndRequest;
     assertFailsWith(VERSION_NOT_FOUND, () -> resolveVersion("vip@>=2"));
     assertThat(lateRequests.getFirst().join().getVersionNumber(0)).isEqualTo(2);
   }
@@ -178,8 +180,9 @@ class VersionResolverTest {
     var request = startResolution("vip@3");
     fixture.runPendingReads();
     assertThat(request.join().getVersion(0).object().cardinality()).isEqualTo(3);
+    long historyReadCount = fixture.countRequests("history/");
     assertThat(resolveVersion("vip@3")).isEqualTo(3);
-    assertThat(fixture.countRequests("history/")).isEqualTo(1);
+    assertThat(fixture.countRequests("history/")).isEqualTo(historyReadCount).isEqualTo(4);
     assertFailsWith(VERSION_NOT_FOUND, () -> resolveVersion("vip@21"));
   }
 

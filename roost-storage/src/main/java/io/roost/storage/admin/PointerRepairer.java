@@ -30,6 +30,7 @@ import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,6 +39,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,11 @@ public final class PointerRepairer {
 
   /** The outcome of a repair and the resulting pointer. */
   public record RepairResult(Outcome outcome, Pointer pointer) {}
+
+  /** The object key that selects a tombstone. */
+  public static final String TOMBSTONE_KEY = "none";
+
+  private static final int MAX_CANDIDATE_COUNT = 10;
 
   private final ObjectStore store;
   private final StorageEnvironment environment;
@@ -213,26 +220,35 @@ public final class PointerRepairer {
 
     /** Returns the object to publish again, or null if the latest version is a tombstone. */
     private @Nullable SegmentVersion selectContent(RepairPlan plan, SegmentListing listing) {
+      if (TOMBSTONE_KEY.equals(objectKey)) {
+        return null;
+      }
       if (objectKey != null) {
         return loader.describeObject(
             ObjectKey.parse(objectKey)
                 .filter(listing.objects()::contains)
                 .orElseThrow(() ->
                     Arguments.createError(
-                        "--object must be the key of an object under "
+                        "--object must be none or the key of an object under "
                             + ObjectKey.getSegmentPrefix(segment))));
       }
       if (!plan.isLatestVersionUnknown()) {
         return plan.getKnownData();
       }
-      if (plan.getCandidateKeys().isEmpty()) {
+      if (listing.objects().isEmpty()) {
         return null;
       }
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
-          "no record shows which upload of %s after version %d was published last; select one with --object: %s"
+          "the latest record of %s is version %d, but its object is missing or a later version has no record; select the content with --object: %s, or none for a deleted segment"
               .formatted(
-                  segment, plan.getKnownVersion(), String.join(", ", plan.getCandidateKeys())));
+                  segment,
+                  plan.getKnownVersion(),
+                  listing.objects().stream()
+                      .sorted(Comparator.comparingLong(ObjectKey::version).reversed())
+                      .limit(MAX_CANDIDATE_COUNT)
+                      .map(ObjectKey::format)
+                      .collect(Collectors.joining(", "))));
     }
 
     private VersionRecord copyVersion(

@@ -1,6 +1,5 @@
 package io.roost.storage.admin;
 
-import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.metadata.CatalogEntry;
@@ -90,7 +89,10 @@ final class RepairPlan {
         : VersionRecord.createLost(pointer.segment(), version);
   }
 
-  /** Returns whether a version after the known one may have been acknowledged. */
+  /**
+   * Returns whether a version after the known one may have been acknowledged, or its object is
+   * missing.
+   */
   boolean isLatestVersionUnknown() {
     // An interrupted repair may have uploaded its copy after the numbers that it skipped.
     long skippedVersion =
@@ -98,21 +100,12 @@ final class RepairPlan {
             + records.tailMap(knownVersion).values().stream()
                 .filter(VersionRecord::isSkipped)
                 .count();
-    if (archivedVersion > skippedVersion
-        || listing.provesReplacement(skippedVersion, getKnownData())) {
-      return true;
-    }
     boolean hasOrphanedObject =
         knownVersion == 0 && pointer.revision() == 0 && !listing.objects().isEmpty();
-    return announced.isUnknown() && (hasOrphanedObject || listing.lacksObject(getKnownData()));
-  }
-
-  /** Returns the keys of the objects that may hold the latest version. */
-  List<String> getCandidateKeys() {
-    return listing.objects().stream()
-        .filter(key -> key.version() > knownVersion)
-        .map(ObjectKey::format)
-        .toList();
+    return archivedVersion > skippedVersion
+        || listing.provesReplacement(skippedVersion, getKnownData())
+        || listing.lacksObject(getKnownData())
+        || (hasOrphanedObject && announced.isUnknown());
   }
 
   /** Returns the highest version number that any pointer can have held. */

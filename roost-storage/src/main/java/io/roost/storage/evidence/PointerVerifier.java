@@ -125,7 +125,7 @@ public final class PointerVerifier {
             ? SegmentListing.listSegment(metadata, segment)
             : SegmentListing.EMPTY;
     StorageEnvironment.joinFuture(CompletableFuture.allOf(successor, settings, announced));
-    successor.join().ifPresent(records::add);
+    successor.join().ifPresent(records::addFirst);
     return new Evidence(records, settings.join(), listing, announced.join());
   }
 

@@ -190,7 +190,8 @@ public final class GarbageCollector {
           etagHash.equals(recordedEtagHashes.get(entry.segment()))
               || metadata
                   .findArchivedRecord(entry.segment(), entry.version())
-                  .filter(record -> Objects.equals(record.data(), entry.data()))
+                  .filter(record ->
+                      !record.isReconstructed() && Objects.equals(record.data(), entry.data()))
                   .isPresent();
       if (isRecorded) {
         recordedEtagHashes.put(entry.segment(), etagHash);
@@ -217,6 +218,7 @@ public final class GarbageCollector {
         unannounced.add(stored.toCatalogEntry());
       } else if (!isDryRun) {
         catalog.updateEtagHash(stored.toCatalogEntry());
+        recordedEtagHashes.put(entry.segment(), stored.toCatalogEntry().pointerEtagHash());
       }
       Set<CollectorAction> plan =
           new SegmentPlanner(inventory, entry.version(), stored.pointer(), options)

@@ -29,6 +29,8 @@ import java.util.function.Supplier;
  */
 public final class MetadataReader {
   private static final int MAX_CORRUPT_READ_COUNT = 4;
+  private static final List<String> SEGMENT_PREFIXES =
+      List.of(Pointer.PREFIX, PointerSettings.PREFIX, ObjectKey.PREFIX);
 
   private final ObjectStore store;
   private final StoreRetrier retrier;
@@ -95,7 +97,7 @@ public final class MetadataReader {
   /** Returns the names that have a pointer, a copy of its settings or an object. */
   public NavigableSet<String> listSegmentNames(Runnable progressListener) {
     NavigableSet<String> segments = new TreeSet<>();
-    for (String prefix : List.of(Pointer.PREFIX, PointerSettings.PREFIX, ObjectKey.PREFIX)) {
+    for (String prefix : SEGMENT_PREFIXES) {
       store.forEachObject(
           prefix,
           retrier,
@@ -105,6 +107,16 @@ public final class MetadataReader {
           });
     }
     return segments;
+  }
+
+  /** Returns false only if {@link #listSegmentNames} is empty. It lists one page per prefix. */
+  public boolean mayHaveSegments() {
+    return SEGMENT_PREFIXES.stream()
+        .map(prefix -> retrier.call(() -> store.listPage(prefix, "")))
+        .anyMatch(page ->
+            page.isTruncated()
+                || page.objects().stream()
+                    .anyMatch(object -> parseSegment(object.key()).isPresent()));
   }
 
   /** Returns the numbers of all of a segment's records in the history. */

@@ -24,6 +24,7 @@ import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -286,11 +287,15 @@ final class PointerTransaction {
     }
   }
 
-  /** Indexes the record that the CAS drops by load id. Concurrent loads write identical bytes. */
+  /** Concurrent loads write identical bytes to these keys, so the writes need no condition. */
   private void archiveHistory() {
     for (VersionRecord record : getPointer().getRecordsToArchive()) {
-      String key = VersionRecord.getLoadKey(segment, record.loadId());
-      retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE));
+      List<String> keys =
+          List.of(record.getKey(), VersionRecord.getLoadKey(segment, record.loadId()));
+      environment.forEachInParallel(
+          keys,
+          keys.size(),
+          key -> retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE)));
     }
   }
 

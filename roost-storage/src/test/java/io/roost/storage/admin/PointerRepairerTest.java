@@ -146,6 +146,16 @@ class PointerRepairerTest extends DamageFixture {
     assertRepair(Outcome.INTACT, 4, 2);
   }
 
+  @Test
+  void requiresAnObjectKeyIfTheLatestObjectIsMissing() {
+    publishVersions(2);
+    store.delete(readPointer().getData().getObjectKey());
+    store.delete(POINTER_KEY);
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", listKeys(ObjectKey.PREFIX).getFirst());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"settings/vip", "history/vip/versions/1", "history/vip/versions/2"})
   void rewritesCorruptEvidenceFromThePointer(String key) {
