@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,8 +24,13 @@ final class BlockWorkers {
    * Virtual threads that wait for a codec's class initializer also pin their carriers, which can
    * deadlock.
    */
-  private static final Executor EXECUTOR =
-      task -> Thread.ofPlatform().daemon().name("roost-input").start(task);
+  private static final ThreadFactory THREAD_FACTORY = Thread.ofPlatform().daemon().name("roost-input").factory();
+
+/** Releases a task's thread-local buffers when the task ends. */
+static final Executor THREAD_PER_TASK = task -> THREAD_FACTORY.newThread(task).start();
+
+/** Saves a thread start for each of many small parts. */
+static final Executor THREAD_POOL = Executors.newCachedThreadPool(THREAD_FACTORY);
 
   /** The state of one thread. */
   interface Worker {
@@ -53,10 +60,10 @@ final class BlockWorkers {
   }
 
   /** Applies a CPU-bound {@code action} to all items, {@code parallelism} at a time. */
-  static <T> void processEach(List<T> items, int parallelism, Consumer<T> action) {
+  static <T> void processEach(List<T> items, int parallelism, Executor executor, Consumer<T> action) {
     StorageEnvironment system = StorageEnvironment.SYSTEM;
 
-    new StorageEnvironment(system.time(), system.random(), EXECUTOR, system.retryTimeout())
+    new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout())
         .forEachInParallel(items, parallelism, action);
   }
 
@@ -78,7 +85,7 @@ final class BlockWorkers {
   private void startThread() {
     if (!isFinished && THREAD_PERMITS.tryAcquire()) {
       threads.add(
-          CompletableFuture.runAsync(() -> runWorker(() -> {}), EXECUTOR)
+          CompletableFuture.runAsync(() -> runWorker(() -> {}), THREAD_PER_TASK)
               .whenComplete((_, _) -> THREAD_PERMITS.release()));
     }
   }

@@ -133,6 +133,10 @@ final class HeaderReader {
     }
     Boolean declaredHeader = options.hasHeader();
     boolean isHeader = declaredHeader == null ? inferHeader(row, value) : declaredHeader;
+    if (!isHeader && value.contains(" ")) {
+      throw rows.createError(
+          0, Fields.describeInvalidLine(value) + "; if the line is a title, pass --skip-lines N");
+    }
     boolean isConfirmed = isHeader && (declaredHeader != null || Fields.isIdName(value));
     boolean hasIndexColumn = isHeader && fields.size() == 2 && Columns.findBesideIndex(fields) == 1;
     var layout =
@@ -170,7 +174,7 @@ final class HeaderReader {
       if (number < 1 || number > fields.size()) {
         throw rows.createError(
             0,
-            "%s; a number is an index from 1 to %d, and a header of numbers needs --header"
+            "%s; a number is an index from 1 to %d; if the line is a title, pass --skip-lines N"
                 .formatted(Columns.describeMissing(fields, column), fields.size()));
       }
       return (int) number - 1;

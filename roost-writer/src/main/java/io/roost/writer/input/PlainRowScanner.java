@@ -6,12 +6,14 @@ import io.roost.protocol.Ids;
  * Reads the ids of plain CSV rows without creating strings. Not thread-safe.
  *
  * <p>A plain row is one line that ends in LF or CRLF, uses quotes as RFC 4180 requires and has no
- * backslash before a quote or the line break. Its id has only digits. Invariant: the scanner
- * consumes whole plain rows only, and reports no errors. {@link TableReader} reads every other row.
+ * backslash before a quote or the line break. Its id has only digits and is no total. Invariant:
+ * the scanner consumes whole plain rows only, and reports no errors. {@link TableReader} reads
+ * every other row.
  */
 final class PlainRowScanner {
   private static final int MAX_DIGIT_COUNT = 10;
 
+  private final ColumnTotal total;
   private final byte delimiter;
   private final int columnIndex;
   private final int columnCount;
@@ -26,7 +28,8 @@ final class PlainRowScanner {
   /** The last scanned row's id, or -1 if it is not plain. */
   private long id;
 
-  PlainRowScanner(TableLayout layout) {
+  PlainRowScanner(TableLayout layout, ColumnTotal total) {
+    this.total = total;
     delimiter = (byte) layout.delimiter();
     columnIndex = layout.columnIndex();
     columnCount = layout.columnCount();
@@ -47,9 +50,10 @@ final class PlainRowScanner {
     int index = startIndex;
     while (index < ids.length) {
       int end = scanRow();
-      if (end < 0 || fieldCount != columnCount || id < 0) {
+      if (end < 0 || fieldCount != columnCount || id < 0 || total.isTotal(id)) {
         break;
       }
+      total.addId(id);
       ids[index++] = (int) id;
       position = end;
     }

@@ -7,8 +7,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.ArrayList;
+import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,8 @@ final class RowBuffer {
   /**
    * One reading of a row.
    *
-   * @param fields the values without surrounding quotes and spaces; escapes are not decoded
+   * @param fields the values without surrounding quotes and spaces; escapes are not decoded. The
+   *     list may be a view that is valid only until the next bytes are consumed.
    * @param end the offset of the line break that ends the row
    */
   record Row(List<String> fields, int end) {
@@ -41,6 +44,36 @@ final class RowBuffer {
         valueCount += field.isEmpty() ? 0 : 1;
       }
       return valueCount;
+    }
+  }
+
+  /** Decodes a field only when it is read. */
+  private final class FieldList extends AbstractList<String> {
+    /** Field i lies between the offsets at i and i + 1, both exclusive. */
+    private int[] boundaries = new int[8];
+
+    private int fieldCount;
+
+    FieldList(int start) {
+      boundaries[0] = start - 1;
+    }
+
+    void addField(int end) {
+      if (++fieldCount == boundaries.length) {
+        boundaries = Arrays.copyOf(boundaries, 2 * fieldCount);
+      }
+      boundaries[fieldCount] = end;
+    }
+
+    @Override
+    public String get(int index) {
+      Objects.checkIndex(index, fieldCount);
+      return Fields.unquote(decodeText(boundaries[index] + 1, boundaries[index + 1]));
+    }
+
+    @Override
+    public int size() {
+      return fieldCount;
     }
   }
 
@@ -90,11 +123,7 @@ final class RowBuffer {
 
   /** Returns the offset of the first line break from {@code offset}, or of the end of input. */
   int findLineEnd(int offset) throws IOException {
-    int end = offset;
-    while (!isFieldEnd(peekByte(end), '\n')) {
-      end++;
-    }
-    return end;
+    return findByte(offset, '\n', '\r', '\r');
   }
 
   int findNextLine(int offset) throws IOException {
@@ -103,12 +132,10 @@ final class RowBuffer {
     return lineBreak < 0 ? end : end + (lineBreak == '\r' && peekByte(end + 1) == '\n' ? 2 : 1);
   }
 
-  /**
-   * Returns whether a backslash or a line break precedes {@code end}, which was already scanned.
-   */
-  boolean hasBackslashOrLineBreak(int end) {
+  /** Returns whether a backslash precedes {@code end}, which was already scanned. */
+  boolean hasBackslash(int end) {
     for (int index = position; index < position + end; index++) {
-      if (buffer[index] == '\\' || buffer[index] == '\n' || buffer[index] == '\r') {
+      if (buffer[index] == '\\') {
         return true;
       }
     }
@@ -146,7 +173,7 @@ final class RowBuffer {
    */
   @Nullable Row peekRow(int offset, char delimiter, Quoting quoting, int maxFieldCount)
       throws IOException {
-    List<String> fields = new ArrayList<>();
+    var fields = new FieldList(offset);
     int end = offset - 1;
     do {
       int start = end + 1;
@@ -154,35 +181,69 @@ final class RowBuffer {
       if (end < 0 || peekByte(end) == OVER_LIMIT) {
         return null;
       }
-      fields.add(Fields.unquote(decodeText(start, end)));
+      fields.addField(end);
     } while (peekByte(end) == delimiter && fields.size() < maxFieldCount);
     return new Row(fields, end);
+  }
+
+  /**
+   * Returns the id column of the row at {@code offset}, or null if the row is malformed or too
+   * short.
+   */
+  @Nullable String peekField(int offset, TableLayout layout, Quoting quoting) throws IOException {
+    Row row = peekRow(offset, layout.delimiter(), quoting, layout.columnCount());
+    return row == null || row.fields().size() < layout.columnCount()
+        ? null
+        : row.fields().get(layout.columnIndex());
   }
 
   /** Returns -1 if the field is malformed. */
   private int findFieldEnd(int start, char delimiter, Quoting quoting) throws IOException {
     int offset = skipSpaces(start, delimiter);
     if (!quoting.hasQuotes() || peekByte(offset) != '"') {
-      while (!isFieldEnd(peekByte(offset), delimiter)) {
-        offset = skipCharacter(offset, quoting);
+      int end = findByte(offset, delimiter, '\n', '\r');
+      while (quoting.hasEscapes() && hasByte(end) && isEscaped(offset, end)) {
+        end = findByte(end + 1, delimiter, '\n', '\r');
       }
-      return offset;
+      return end;
     }
-    for (offset++; hasByte(offset); offset = skipCharacter(offset, quoting)) {
-      if (peekByte(offset) == '"') {
-        offset++;
-        if (quoting != Quoting.STANDARD || peekByte(offset) != '"') {
-          int end = skipSpaces(offset, delimiter);
-          return isFieldEnd(peekByte(end), delimiter) ? end : -1;
-        }
+    for (int end = findQuote(offset + 1); hasByte(end); end = findQuote(end + 1)) {
+      if (quoting == Quoting.STANDARD && peekByte(end + 1) == '"') {
+        end++;
+      } else if (!quoting.hasEscapes() || !isEscaped(offset, end)) {
+        end = skipSpaces(end + 1, delimiter);
+        return isFieldEnd(peekByte(end), delimiter) ? end : -1;
       }
     }
     return -1;
   }
 
-  private int skipCharacter(int offset, Quoting quoting) throws IOException {
-    boolean isEscape = quoting.hasEscapes() && peekByte(offset) == '\\' && hasByte(offset + 1);
-    return offset + (isEscape ? 2 : 1);
+  private int findQuote(int start) throws IOException {
+    return findByte(start, '"', '"', '"');
+  }
+
+  /** Returns whether an odd number of backslashes after {@code start} precedes {@code offset}. */
+  private boolean isEscaped(int start, int offset) {
+    int count = 0;
+    while (offset - count > start && buffer[position + offset - count - 1] == '\\') {
+      count++;
+    }
+    return count % 2 == 1;
+  }
+
+  /** Returns the offset of the first of three characters, or the first offset without a byte. */
+  private int findByte(int start, char first, char second, char third) throws IOException {
+    int offset = start;
+    while (hasByte(offset)) {
+      for (int index = position + offset; index < limit; index++) {
+        byte value = buffer[index];
+        if (value == first || value == second || value == third) {
+          return index - position;
+        }
+      }
+      offset = limit - position;
+    }
+    return offset;
   }
 
   private int skipSpaces(int start, char delimiter) throws IOException {

@@ -12,19 +12,26 @@ import java.util.List;
  */
 record TableLayout(
     char delimiter, int columnIndex, int columnCount, List<String> header, int maxValueCount) {
+  private static final List<Quoting> QUOTINGS_WITHOUT_ESCAPES =
+      List.of(Quoting.STANDARD, Quoting.NONE);
+
+  TableLayout {
+    header = List.copyOf(header);
+  }
+
   /**
    * Returns the offset of the first line before {@code end} that some quoting convention reads as a
    * row with an id other than {@code knownId}, or -1. Such a line must not be skipped on a guess.
    */
   int findOtherRow(RowBuffer rows, int end, long knownId) throws IOException {
+    List<Quoting> quotings =
+        rows.hasBackslash(end) ? List.of(Quoting.values()) : QUOTINGS_WITHOUT_ESCAPES;
     for (int offset = 0; offset < end; offset = rows.findNextLine(offset)) {
-      for (Quoting quoting : Quoting.values()) {
-        RowBuffer.Row row = rows.peekRow(offset, delimiter, quoting, columnCount);
-        if (row != null && row.fields().size() == columnCount) {
-          long id = Fields.findId(row.fields().get(columnIndex));
-          if (id != Fields.NO_ID && id != knownId) {
-            return offset;
-          }
+      for (Quoting quoting : quotings) {
+        String field = rows.peekField(offset, this, quoting);
+        long id = field == null ? Fields.NO_ID : Fields.findId(field);
+        if (id != Fields.NO_ID && id != knownId) {
+          return offset;
         }
       }
     }

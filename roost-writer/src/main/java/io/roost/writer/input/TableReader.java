@@ -22,6 +22,7 @@ final class TableReader {
   private final TableLayout layout;
   private final List<Quoting> quotings;
   private final IdCollector collector;
+  private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
 
   TableReader(TableLayout layout, List<Quoting> quotings, IdCollector collector) {
@@ -31,7 +32,7 @@ final class TableReader {
   }
 
   void readRows(RowBuffer rows) throws IOException {
-    var scanner = new PlainRowScanner(layout);
+    var scanner = new PlainRowScanner(layout, total);
     boolean canScan =
         quotings.contains(Quoting.STANDARD) && layout.maxValueCount() == layout.columnCount();
     int idCount = 0;
@@ -61,16 +62,28 @@ final class TableReader {
       rows.consumeLines(row.end());
       return id;
     }
-    if (quotings.size() > 1
-        && (row == null || id == Fields.NO_ID || rows.hasBackslashOrLineBreak(row.end()))) {
+    if (quotings.size() == 1) {
+      if (row == null || id == Fields.NO_ID) {
+        throw rows.createError(0, describeInvalidRow(row));
+      }
+    } else if (row == null || id == Fields.NO_ID || rows.hasBackslash(row.end())) {
       row = compareQuotings(rows, row);
       id = findId(row);
-    } else if (row == null || id == Fields.NO_ID) {
-      throw rows.createError(0, describeInvalidRow(row));
+    } else {
+      // Without a backslash, another valid reading can differ only by ending at a line break.
+      layout.checkSpannedLines(rows, row.end(), id);
     }
-    if (row.countValues() > layout.maxValueCount()) {
+    if (layout.maxValueCount() < layout.columnCount()
+        && row.countValues() > layout.maxValueCount()) {
       throw rows.createError(0, Columns.describeAmbiguous(row.fields()));
     }
+    if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
+      throw rows.createError(
+          0,
+          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row"
+              .formatted(id));
+    }
+    total.addId(id);
     rows.consumeLines(row.end());
     return id;
   }

@@ -62,6 +62,7 @@ class TextReaderTest {
         "id,n\n1,\"a\n2,\"b\"\n",
         "n,id\n\"a\\\",b\",1\n\"C:\\\",2\n",
         "# Export, 2027\n\nid;n\n1;a\n\uFEFF\"id\";n\n2;b",
+        "n,id\na,1\ntotal,1\nb,2\n",
         "1\n2"
       })
   void selectsTheNamedColumn(String text) throws IOException {
@@ -138,6 +139,12 @@ class TextReaderTest {
         Arguments.of("oops,DE\n1,DE", "1", "line 1: 'oops' is not an id"),
         Arguments.of("oops,5\n1,6", "1", "line 1: 'oops' is not an id"),
         Arguments.of("id,a,b\n1,,\n3,a\\,\\\n7,a\\,\n", "id", "line 3: a field includes line 4"),
+        Arguments.of(
+            "n,id\na,11\nb,22\nTotal,33\n\n", "id", "line 4: the row is labelled as a total"),
+        Arguments.of(
+            "n,id\na,11\nb,22\nCount:,2\n", "id", "line 4: the row is labelled as a total"),
+        Arguments.of("# Export\n# January\nid\n1\n", null, "--skip-lines"),
+        Arguments.of("Export\na,1\n", "2", "--skip-lines"),
         Arguments.of("1,5;7\n", "1", "the delimiter could be"));
   }
 
