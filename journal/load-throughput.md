@@ -98,5 +98,5 @@ buffers per thread, and each of the 8 part threads had decoded a page. Short-liv
 ### Remaining headroom
 
 - In a 3.6 s text load, the 8 workers waited 3.5 s in all for `LineReader`'s sequential read.
-- One CSV file with several columns uses one core. After its first unusual row, such as one with a line break in a
-  field, it continues at FastCSV's 6 million rows/s.
+- One CSV file with several columns uses one core. An unusual row, such as one with a line break in a field, takes
+  the slower general parser: see [input-validation.md](input-validation.md).

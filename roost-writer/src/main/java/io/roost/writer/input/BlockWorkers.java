@@ -24,13 +24,14 @@ final class BlockWorkers {
    * Virtual threads that wait for a codec's class initializer also pin their carriers, which can
    * deadlock.
    */
-  private static final ThreadFactory THREAD_FACTORY = Thread.ofPlatform().daemon().name("roost-input").factory();
+  private static final ThreadFactory THREAD_FACTORY =
+      Thread.ofPlatform().daemon().name("roost-input").factory();
 
-/** Releases a task's thread-local buffers when the task ends. */
-static final Executor THREAD_PER_TASK = task -> THREAD_FACTORY.newThread(task).start();
+  /** Releases a task's thread-local buffers when the task ends. */
+  static final Executor THREAD_PER_TASK = task -> THREAD_FACTORY.newThread(task).start();
 
-/** Saves a thread start for each of many small parts. */
-static final Executor THREAD_POOL = Executors.newCachedThreadPool(THREAD_FACTORY);
+  /** Saves a thread start for each of many small parts. */
+  static final Executor THREAD_POOL = Executors.newCachedThreadPool(THREAD_FACTORY);
 
   /** The state of one thread. */
   interface Worker {
@@ -60,7 +61,8 @@ static final Executor THREAD_POOL = Executors.newCachedThreadPool(THREAD_FACTORY
   }
 
   /** Applies a CPU-bound {@code action} to all items, {@code parallelism} at a time. */
-  static <T> void processEach(List<T> items, int parallelism, Executor executor, Consumer<T> action) {
+  static <T> void processEach(
+      List<T> items, int parallelism, Executor executor, Consumer<T> action) {
     StorageEnvironment system = StorageEnvironment.SYSTEM;
 
     new StorageEnvironment(system.time(), system.random(), executor, system.retryTimeout())

@@ -49,7 +49,9 @@ public final class InputReader {
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
     BlockWorkers.processEach(
         parts,
-        MAX_OPEN_PARTS, BlockWorkers.THREAD_POOL, part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
+        MAX_OPEN_PARTS,
+        BlockWorkers.THREAD_POOL,
+        part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
     for (Input input : inputs) {
       FirstRow.checkParts(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
@@ -100,7 +102,10 @@ public final class InputReader {
     ContentReader headerReader =
         (content, _) -> cardinality.set(RoaringDecoder.open(() -> content).getCardinality());
     BlockWorkers.processEach(
-        List.of(file), 1, BlockWorkers.THREAD_POOL, part -> openContent(part, InputFormat.ROARING, headerReader));
+        List.of(file),
+        1,
+        BlockWorkers.THREAD_POOL,
+        part -> openContent(part, InputFormat.ROARING, headerReader));
     listener.addRows(cardinality.get());
     var ids =
         new IdSet() {

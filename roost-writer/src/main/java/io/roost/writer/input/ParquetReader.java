@@ -113,7 +113,9 @@ final class ParquetReader {
     // Even one row group gets a new thread: Hardwood keeps page-sized buffers until a thread ends.
     BlockWorkers.processEach(
         Collections.nCopies(MAX_DECODER_COUNT, chunks),
-        MAX_DECODER_COUNT, BlockWorkers.THREAD_PER_TASK, queue -> {
+        MAX_DECODER_COUNT,
+        BlockWorkers.THREAD_PER_TASK,
+        queue -> {
           collector.decoderBytes.acquireUninterruptibly(decoderBytes);
           try {
             var pages = new ParquetPages(queue);
