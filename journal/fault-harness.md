@@ -38,7 +38,7 @@ real processes, by code written apart from the product, on a 32-core machine wit
 
 **The run ended as FAILED, with one finding.** A paused writer drained and exited when it was resumed, 99 s in. Its log
 shows the shutdown hook, and the trace has no drain at that time, so the signal came from outside the harness. The
-machine was shared, and the sender is unknown. No response violated a promise. The run was not repeated.
+likely [cause](#a-paused-writer-exited-again) was found later. No response violated a promise. The run was not repeated.
 
 The memory margin is thin: the reader with a full cache came within 6 MiB of its limit.
 
@@ -170,3 +170,66 @@ RESP. All 90 checks passed at cd17ca6 and again at 2a4ba74. They ran without que
 
 Neither the script nor the harness covers Amazon S3 or MinIO, power loss, more than three readers, other memory limits,
 CSV and Parquet input, `publish-all`, the writer's memory, per-segment retention, store permissions or the alert rules.
+
+## TLS, tokens, restores and query loads
+
+Release f3adcc0 passed every run above and still gave wrong answers. The rules for P1-P10 were sufficient for most of
+them. The workload was not: it had only process and network faults, every load named its base, and no query named a
+segment under two constraints.
+
+### What is checked
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3 | Publishers' responses, compared with the final history |
+| P2, P4-P8, P10, retry hints, cursors, complete exports, deleted segments | Clients' responses; also direct pointer reads and listings |
+| P9 | The kernel's peak resident size, exits and logs, which no client sees |
+| New: a repeated load id keeps its version, also while another attempt is in progress | Publishers' responses |
+| New: `--from-query` is exact for its `source_versions`, fresh, and confined to its readers' store | A full export of each result from every reader, and all later queries |
+| New: mixed pins and requests without their token are refused | Clients' responses |
+| New: a damaged pointer or a restored catalog loses nothing, and a healthy segment is not reported as damaged | The rules for P1-P10; `corrupt_data` needs an injected cause, now for publishes too |
+
+Not checked: guards, policies, file formats other than Roaring, `publish-all`, listings, a restore of the whole bucket, a
+store that ignores conditions, damage that only a collector reports, and whether an overloaded reader sends its refusal
+before it closes a connection. A load that names no base may get `conflict`, as it does today.
+
+### Decisions
+
+- **A pointer is damaged only while its version is acknowledged.** The harness waits for the segment's loads first. A
+  version that is committed but has no other record can vanish in a restore, and the checker would have to accept two
+  contents for one number.
+- **Pointer faults overlap all others.** That found the one violation that no single fault produces: with a deleted pointer
+  and an unusable head, a new reader answered `segment_not_found` 242 times. ff03593 checks such a pointer against the history.
+- **The backup client is exempt from the store's fault rules.** A restore that was applied late, after the repair, would
+  look like a fault of the product.
+- **The catalog is restored every 0.5 s while a reader starts.** The writers repair it faster than a JVM starts.
+- **Short runs now speed up the collectors' clocks too**, because retention needs both clocks. One jump of the store's clock
+  alone, by 660 s, comes before any writer's clock jumps and excuses nothing for 12 s. After that it counts, because two wrong
+  clocks may shorten retention. So it happens once: each jump ends the P10 check of the versions replaced before it.
+- **Wrong first attempt:** speeding up the clock of every command expired the launcher's lock on its ahead-of-time cache.
+  Each command then started another training JVM, and 17 ran at once. Only `gc` and `rebuild-catalog` get the fast clock.
+
+### The harness against f3adcc0
+
+`bin/roost fault-test --duration 45s --rate 3000 --tls --seed 2`, with f3adcc0's product code and the new harness and test
+store, broke 26 rules. Damage cascades there, since nothing repairs a pointer, so each fault was identified by its segment
+and time.
+
+| Fault or request | Reported |
+| --- | --- |
+| Restored and deleted pointers | 8 second winners on one base, 797 wrong answers, 1 missing object of a current version |
+| Restored `catalog/head` | Stale answers from the reader that had just started |
+| Restored `catalog/` (seed 1) | Stale answers from a running reader, within a second of the restore |
+| Upload bodies damaged after TLS | 2 corrupt pointers |
+| Jump of the store's clock | 12 objects missing within 10 minutes of their replacement |
+| Mixed pins | 166 queries and 2 query loads that were not refused |
+| Overlapping repeats (seed 1) | 3 additions and 2 query loads refused as other content |
+| `--from-query` to another store | Published |
+| A writer with only the read token | Published with it |
+| 600 TLS connections with large batches | `OutOfDirectMemoryError`; resident memory stayed under the limit |
+
+### A paused writer exited again
+
+In a 7-minute run a paused writer drained and exited, as in the first 30-minute run. The harness was a background job, and the
+drain began in the second in which the shell that had started it exited. Two `sleep` processes in such a job reproduced it:
+the stopped one was terminated, and the other survived. Run the harness in the foreground.
