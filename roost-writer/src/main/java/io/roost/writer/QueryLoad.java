@@ -51,11 +51,12 @@ public final class QueryLoad {
     LoadOptions annotated =
         options
             .withBaseVersion(Objects.requireNonNullElse(options.baseVersion(), target.getVersion()))
-            .withNote("query", query);
+            .withNote(SegmentLoader.QUERY_NOTE, query);
     Optional<VersionRecord> published =
         Optional.ofNullable(options.loadId())
             .flatMap(loadId -> metadata.findLoad(target, loadId))
-            .filter(record -> query.equals(record.notes().get("query")) && !record.isDeleted());
+            .filter(record ->
+                query.equals(record.notes().get(SegmentLoader.QUERY_NOTE)) && !record.isDeleted());
     SegmentChange change;
     if (published.isPresent()) {
       // A repeated load id has its original result, although the operands may have changed since.
@@ -77,8 +78,8 @@ public final class QueryLoad {
           POINTER_READ_PARALLELISM,
           operand -> checkSourceObject(metadata, result, operand));
       change =
-          new SegmentChange.Replace(
-              listener -> InputReader.readResult(result.getValue(), listener));
+          new SegmentChange.Query(
+              query, listener -> InputReader.readResult(result.getValue(), listener));
       annotated =
           annotated.withNote(
               "source_versions",

@@ -11,6 +11,9 @@ public sealed interface SegmentChange {
   /** The new version is the base version plus {@code added}, then minus {@code removed}. */
   record Update(@Nullable IdSource added, @Nullable IdSource removed) implements SegmentChange {}
 
+  /** The new version is the result of {@code expression}, which {@code source} reads. */
+  record Query(String expression, IdSource source) implements SegmentChange {}
+
   /**
    * The load id has already won with this content.
    *

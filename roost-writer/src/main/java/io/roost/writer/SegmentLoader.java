@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
  * Share one instance in a process: large loads wait for each other to fit in the heap.
  */
 public final class SegmentLoader {
-  /** Identifies the ids that an update added and removed, after its base has been collected. */
+  static final String QUERY_NOTE = "query";
+
+  /** Identifies the ids that an update added and removed, whatever its base. */
   private static final String UPDATE_NOTE = "update";
 
-  private record Content(IdSet ids, long rowCount, Map<String, String> notes) {
+  /** See {@link Load#publishIds(IdSet, Map)} for {@code derivation}. */
+  private record Content(IdSet ids, long rowCount, Map<String, String> derivation) {
     Content(InputIds input) {
       this(input.ids(), input.rowCount(), Map.of());
     }
@@ -58,14 +61,10 @@ public final class SegmentLoader {
       }
       Content content = readContent(request, load, reservation);
       checkRowCount(request, content.rowCount());
-      if (request.change() instanceof SegmentChange.Update && hasExpiredBase(load)) {
-        return load.repeatVersion(
-            original -> original.notes().entrySet().containsAll(content.notes().entrySet()));
-      }
       if (load.getPolicy().maxRemovedShare() < 1) {
         reserveBase(load, reservation);
       }
-      return load.publishIds(content.ids(), content.notes());
+      return load.publishIds(content.ids(), content.derivation());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -113,6 +112,10 @@ public final class SegmentLoader {
     return switch (request.change()) {
       case SegmentChange.Replace(IdSource source) -> new Content(source.readIds(listener));
       case SegmentChange.Repeat repeat -> new Content(repeat.source().readIds(listener));
+      case SegmentChange.Query(String expression, IdSource source) -> {
+        InputIds result = source.readIds(listener);
+        yield new Content(result.ids(), result.rowCount(), Map.of(QUERY_NOTE, expression));
+      }
       case SegmentChange.Update update -> {
         SegmentVersion base = load.getBaseData();
         if (base == null && request.options().baseVersion() == null) {

@@ -61,6 +61,17 @@ class SegmentLoaderTest {
   }
 
   @Test
+  void anUpdateSucceedsWhenAnOverlappingRepeatWinsOnANewerBase() {
+    assertThat(publishDuringRepeat("3 4", "4 3").version()).isEqualTo(3);
+  }
+
+  @Test
+  void anUpdateFailsWhenItsLoadIdWinsWithOtherIds() {
+    assertFails(
+        () -> publishDuringRepeat("3 4", "3 5"), ErrorCode.INVALID_ARGUMENT, "other content");
+  }
+
+  @Test
   void aRepeatedQueryLoadSucceedsAfterItsResultIsCollected() {
     LoadOptions options = LoadOptions.DEFAULT.withLoadId("query");
     VersionRecord original =
@@ -161,6 +172,17 @@ class SegmentLoaderTest {
   private VersionRecord publishWithLoadId(SegmentChange change) {
     return loader.publishSegment(
         new LoadRequest("a", change, LoadOptions.DEFAULT.withLoadId("update"), null));
+  }
+
+  /** While the first update reads its input, the base is replaced and a second update wins. */
+  private VersionRecord publishDuringRepeat(String firstIds, String secondIds) {
+    IdSource source =
+        listener -> {
+          publisher.publishSegment("a", IdSet.of(9));
+          publishWithLoadId(new SegmentChange.Update(createSource(secondIds), null));
+          return createSource(firstIds).readIds(listener);
+        };
+    return publishWithLoadId(new SegmentChange.Update(source, null));
   }
 
   private void replaceAndCollectVersions() {

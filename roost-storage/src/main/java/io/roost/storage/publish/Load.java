@@ -87,11 +87,16 @@ public final class Load {
     return publishIds(ids, Map.of());
   }
 
-  /** As above, with {@code extraNotes} for the history that were unknown when the load began. */
-  public VersionRecord publishIds(IdSet ids, Map<String, String> extraNotes) {
+  /**
+   * As above, for ids that were computed from stored versions.
+   *
+   * @param derivation notes for the history that describe the computation. They identify a repeat
+   *     of the load id, whose ids differ if it reads newer versions.
+   */
+  public VersionRecord publishIds(IdSet ids, Map<String, String> derivation) {
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
-    notes.putAll(extraNotes);
-    return transaction.publishVersion(ids, notes, () -> checkGuards(ids));
+    notes.putAll(derivation);
+    return transaction.publishVersion(ids, notes, () -> checkGuards(ids), derivation);
   }
 
   /** Returns whether this load id has already won a version. */
@@ -122,7 +127,8 @@ public final class Load {
                     + (getBaseVersion() == 0 ? " does not exist" : " is already deleted"));
           }
           checkRemovedCount(IdSet.of());
-        });
+        },
+        Map.of());
   }
 
   private Map<String, String> collectNotes(boolean isEmpty) {

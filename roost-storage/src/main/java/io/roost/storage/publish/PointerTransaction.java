@@ -122,10 +122,19 @@ final class PointerTransaction {
    * Commits and announces {@code ids}, or a tombstone if they are null.
    *
    * @param guard throws to refuse the load; it runs again whenever the policy changes
+   * @param derivation the notes that identify a repeat, or none to identify it by {@code ids}
    */
-  VersionRecord publishVersion(@Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
+  VersionRecord publishVersion(
+      @Nullable IdSet ids,
+      Map<String, String> notes,
+      Runnable guard,
+      Map<String, String> derivation) {
     return finishLoad(
-        () -> commitVersion(ids, notes, guard), record -> hasContent(record.data(), ids));
+        () -> commitVersion(ids, notes, guard),
+        record ->
+            derivation.isEmpty()
+                ? hasContent(record.data(), ids)
+                : record.notes().entrySet().containsAll(derivation.entrySet()));
   }
 
   /** Returns the version that this load id is known to have won. */
