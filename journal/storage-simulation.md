@@ -64,6 +64,6 @@ The last one was reported past the 200 seeds that a normal build runs. Run a few
 ## Not covered
 
 Objects are tiny, so multipart uploads are covered only by `PublisherTest`. Each simulated process runs one operation
-at a time, so the group commit is covered by `CatalogTest` and `ConcurrentPublishTest`. The store's clock
-never jumps; a forward jump would shorten retention. Readers query too rarely to
-delay a version switch.
+at a time, so the group commit is covered by `CatalogTest` and `ConcurrentPublishTest`.
+Readers query too rarely to delay a version switch. Runs with [damaged pointers](pointer-damage.md) have no publisher
+that omits records as f3adcc0 does; `PointerDamageTest` covers that.

@@ -1,0 +1,63 @@
+# Deleted and restored pointers
+
+## Problem
+
+In f3adcc0 a segment's last 8 versions were recorded only in its pointer, and a missing pointer meant a new segment.
+After a deletion at version 3, a publish was acknowledged as version 1. After a restore by one version, a second
+version 3 was acknowledged and the collector deleted the first one's object. A catalog rebuild erased the last trace.
+
+## Evidence
+
+| Option | Result |
+| --- | --- |
+| The catalog alone | Not enough: it is rebuilt from the pointers. It stays as the evidence for versions of f3adcc0. |
+| A listing of the objects | Not enough: an object of version V + 1 may be an abandoned upload, and a tombstone has none. Used when the current version has no record. |
+| A listing of the history | Not built. It grows without bound, and its keys do not sort numerically. |
+| A record of every version, without gaps | Chosen. One GET of record V + 1 shows whether a pointer is behind. |
+
+The record is written before the announcement, not beside it, although that costs a round trip. A restored copy has
+its old ETag, so a load in flight can swap it. The record's `If-None-Match` then keeps its object out of the catalog.
+
+Version records hold neither the policy nor the epoch. A repair would have dropped an opt-out list's grow-only policy,
+and a restore could undo a fence whose upload was already deleted. `settings/<segment>` copies both. It has its own
+prefix, so that a rebuild finds a deleted segment without a pointer and does not list the history.
+
+Reading the catalog only for suspicious segments was rejected: a tombstone that f3adcc0 published leaves no other
+trace. So every publisher reads the snapshot once, and the head with each load.
+
+An object without a pointer is not always damage, because f3adcc0 uploads version 1 first. It counts as damage unless
+a complete catalog lacks the segment.
+
+## What the simulation found
+
+Odd seeds delete, corrupt or restore pointers while loads, collectors and repairs run.
+
+| Seed | Fault | Change |
+| ---: | --- | --- |
+| 727 | A load swapped a restored pointer, and a reader served that object for `@>=2` before its next poll. | The reader reads the requested version's record in parallel with the pointer. |
+| 3573 | With the head and the only pointer deleted, a new reader took the bucket for empty. | It also lists `settings/` and `data/`. |
+| 1833, 5919 | A restore undid a fence, and a stalled load committed its deleted upload without being acknowledged. The repair then published a tombstone, or named the missing object. | The repair requires `--object`. |
+| 328 | A write that lost every race was reported as `internal`. | It is `store_unavailable`. |
+
+Seeds 87 and 19 were errors of the checker: a repeated swap has another timestamp, and damage can undo a commit that
+has no record. Seeds 0 to 9,999 then passed in 56 s on 4 cores, with 237,949 acknowledged loads, 112,803 damage
+reports, none of them for an undamaged segment, 10,516 repairs, 34,390 repairs that found nothing and 25,927 clock jumps.
+
+| Planted bug | Reported as | Failing seeds of 200 |
+| --- | --- | ---: |
+| Report damage without reading the pointer again | Damage of a healthy pointer | 81 |
+| Acknowledge without the record | P3 | 10 |
+| Age marks by the store's clock alone | P10 | 13 |
+
+## Cost
+
+A publish adds two sequential round trips, and a segment's first one three. `roost publish-all` of 10,000 files of 100
+ids ran alternately against the test store at 20-80 ms. Both shared 4 cores of a busy machine, so CPU time dominated.
+
+| Seconds | f3adcc0 | With evidence |
+| --- | --- | --- |
+| New segments | 33.9, 28.0, 33.5 | 51.2, 44.1, 50.5 |
+| Second versions, one run | 25.8 | 40.0 |
+| `rebuild-catalog`, one run | 9.4 | 23.7 |
+
+The second column includes the head guard. One more pair, 23.9 and 62.7, is invalid: the launcher ran a build.
