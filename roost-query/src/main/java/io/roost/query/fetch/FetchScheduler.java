@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
 
 /**
  * Runs ranged GETs by priority, within a fixed buffer pool and adaptive concurrency limits.
@@ -48,7 +49,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final RateLimitedLogger logger = new RateLimitedLogger(FetchScheduler.class);
+  private final RateLimitedLogger logger = new RateLimitedLogger(FetchScheduler.class, Level.WARN);
   private final ObjectStore store;
   private final long bufferPoolBytes;
   private final Thread timer;
@@ -174,7 +175,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     if (failure instanceof RoostException error
         && error.getCode() != ErrorCode.OVERLOADED
         && error.getCode() != ErrorCode.VERSION_EXPIRED) {
-      logger.logWarning("A data read failed: " + error.getMessage());
+      logger.logMessage("A data read failed: " + error.getMessage());
     }
     synchronized (lock) {
       return deactivateFetch(fetch);

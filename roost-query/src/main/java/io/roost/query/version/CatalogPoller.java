@@ -9,6 +9,7 @@ import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ConditionalRead;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.RateLimitedLogger;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Polls the catalog head and applies its changes to a {@link CatalogState}.
@@ -35,8 +37,6 @@ final class CatalogPoller {
   /** The delay before a hedge. After a timely answer, the next poll starts after twice this. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
-  private static final long WARNING_INTERVAL_MILLIS = 10_000;
-
   /** The answers to one poll. The guard, if the store has one, was read first. */
   private record PollResponse(@Nullable HeadGuard guard, ConditionalRead head) {}
 
@@ -50,9 +50,10 @@ final class CatalogPoller {
   private final Map<Thread, Timestamp> requestsInFlight = new ConcurrentHashMap<>();
   private final ReentrantLock followerLock = new ReentrantLock();
   private final CatalogFollower follower;
+  private final RateLimitedLogger warningLogger =
+      new RateLimitedLogger(CatalogPoller.class, Level.WARN);
   private volatile @Nullable AppliedHead appliedHead;
   private volatile boolean hasSeenSegment;
-  private volatile Timestamp lastWarningAt = Timestamp.NEVER;
 
   CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
     this.store = store;
@@ -198,12 +199,10 @@ final class CatalogPoller {
   private void recordFailure(RoostException failure) {
     failureCount.incrementAndGet();
     Timestamp now = Timestamp.read(time);
-    if (state.getConfirmedAt().isYoungerThan(CatalogState.FRESHNESS_MILLIS, now)
-        || lastWarningAt.isYoungerThan(WARNING_INTERVAL_MILLIS, now)) {
+    if (state.getConfirmedAt().isYoungerThan(CatalogState.FRESHNESS_MILLIS, now)) {
       LOGGER.debug("Catalog poll failed", failure);
     } else {
-      lastWarningAt = now;
-      LOGGER.warn("The catalog is stale because polls fail: {}", failure.getMessage());
+      warningLogger.logMessage("The catalog is stale because polls fail: " + failure.getMessage());
     }
   }
 }

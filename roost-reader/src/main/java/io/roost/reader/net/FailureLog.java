@@ -1,50 +1,27 @@
 package io.roost.reader.net;
 
 import io.netty.handler.codec.DecoderException;
+import io.roost.storage.store.RateLimitedLogger;
 import java.io.IOException;
 import java.net.SocketAddress;
-import java.time.Duration;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/**
- * Logs the failures of one event loop's connections, with at most one warning in {@code
- * INTERVAL_NANOS}, because one cause can fail thousands of them. Only the event loop uses an
- * instance.
- */
+/** Logs the failures of connections at a limited rate, because one cause can fail thousands. */
 final class FailureLog {
-  private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
-  private final Logger logger;
-  private final LongSupplier nanoClock;
-  private long nextWarningNanos;
-  private long suppressedCount;
-
-  FailureLog(Logger logger, LongSupplier nanoClock) {
-    this.logger = logger;
-    this.nanoClock = nanoClock;
-    this.nextWarningNanos = nanoClock.getAsLong();
-  }
+  private final RateLimitedLogger warningLogger =
+      new RateLimitedLogger(Connection.class, Level.WARN);
 
   void logFailure(SocketAddress client, Throwable failure) {
     if (failure instanceof IOException || failure instanceof DecoderException) {
-      logger.debug("Closing the connection from {}", client, failure);
-      return;
+      LOGGER.debug("Closing the connection from {}", client, failure);
+    } else {
+      warningLogger.logMessage(
+          "Closing the connection from " + client + ": " + failure,
+          failure instanceof OutOfMemoryError ? null : failure);
     }
-    long nowNanos = nanoClock.getAsLong();
-    if (nowNanos - nextWarningNanos < 0) {
-      suppressedCount++;
-      return;
-    }
-    logger
-        .atWarn()
-        .setCause(failure instanceof OutOfMemoryError ? null : failure)
-        .log(
-            "Closing the connection from {} ({} earlier warnings were suppressed): {}",
-            client,
-            suppressedCount,
-            failure.toString());
-    nextWarningNanos = nowNanos + INTERVAL_NANOS;
-    suppressedCount = 0;
   }
 }

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Accepts connections on one port and bounds their number. */
 public final class Listener implements AutoCloseable {
@@ -106,7 +105,7 @@ public final class Listener implements AutoCloseable {
               budget,
               new BacklogShedder(eventLoop, System::nanoTime, onSaturation),
               new FlushBatch(eventLoop),
-              new FailureLog(LoggerFactory.getLogger(Connection.class), System::nanoTime),
+              new FailureLog(),
               sessionFactories.get()));
     }
     serverChannel.config().setAutoRead(true);

@@ -7,13 +7,13 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.store.RateLimitedLogger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Latency histograms and error counters of all front ends. Thread-safe. The buckets are kept here
@@ -28,8 +28,6 @@ public final class RequestMetrics {
     OTHER
   }
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(RequestMetrics.class);
-  private static final long LOG_INTERVAL_NANOS = 1_000_000_000;
   private static final double[] UPPER_BOUND_SECONDS = {
     0.0001, 0.0005, 0.001, 0.002, 0.005, 0.02, 0.05, 0.1, 0.3, 1, 5, 30, Double.POSITIVE_INFINITY
   };
@@ -38,7 +36,7 @@ public final class RequestMetrics {
       createCounters(Operation.values().length * UPPER_BOUND_SECONDS.length);
   private final LongAdder[] totalNanos = createCounters(Operation.values().length);
   private final LongAdder[] errorCounts = createCounters(ErrorCode.values().length);
-  private volatile long nextLogNanos = System.nanoTime();
+  private final RateLimitedLogger logger = new RateLimitedLogger(RequestMetrics.class, Level.ERROR);
 
   /** Records {@code requestCount} answered requests that were decoded at {@code startNanos}. */
   public void recordLatency(Operation operation, long startNanos, int requestCount) {
@@ -51,12 +49,11 @@ public final class RequestMetrics {
     totalNanos[operation.ordinal()].add(elapsedNanos * requestCount);
   }
 
-  /** Counts an error reply, and logs at most one server-side failure a second. */
+  /** Counts an error reply, and logs a server-side failure. */
   public void recordError(RoostException error) {
     errorCounts[error.getCode().ordinal()].increment();
-    if (error.getCode().getHttpStatus() == 500 && System.nanoTime() - nextLogNanos >= 0) {
-      nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
-      LOGGER.error("A request failed with {}", error.getCode().getWireName(), error);
+    if (error.getCode().getHttpStatus() == 500) {
+      logger.logMessage("A request failed with " + error.getCode().getWireName(), error);
     }
   }
 

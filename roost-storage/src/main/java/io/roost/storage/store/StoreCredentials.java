@@ -7,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -25,7 +26,8 @@ final class StoreCredentials implements AutoCloseable {
 
   private static final Duration FIRST_LOAD_TIMEOUT = Duration.ofSeconds(60);
 
-  private final RateLimitedLogger logger = new RateLimitedLogger(StoreCredentials.class);
+  private final RateLimitedLogger logger =
+      new RateLimitedLogger(StoreCredentials.class, Level.WARN);
   private final CountDownLatch firstLoad = new CountDownLatch(1);
   private final Supplier<AwsCredentialsProvider> source;
   private final Thread loader;
@@ -120,7 +122,7 @@ final class StoreCredentials implements AutoCloseable {
       // Some providers keep a failure to read their configuration permanently.
       closeProvider();
       if (credentials != null && !isClosed) {
-        logger.logWarning("Cannot refresh the AWS credentials: " + failure.getMessage());
+        logger.logMessage("Cannot refresh the AWS credentials: " + failure.getMessage());
       }
     }
   }

@@ -13,11 +13,11 @@ class RateLimitedLoggerTest {
   void countsTheWarningsThatItDrops() {
     List<String> lines = new ArrayList<>();
     var nanos = new AtomicLong();
-    var logger = new RateLimitedLogger(lines::add, nanos::get);
+    var logger = new RateLimitedLogger((line, _) -> lines.add(line), nanos::get);
 
-    List.of("a", "b", "c").forEach(logger::logWarning);
+    List.of("a", "b", "c").forEach(logger::logMessage);
     nanos.set(Duration.ofSeconds(10).toNanos());
-    logger.logWarning("d");
+    logger.logMessage("d");
 
     assertThat(lines).containsExactly("a", "d (2 more since the last warning)");
   }
