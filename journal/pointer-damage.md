@@ -26,7 +26,14 @@ Reading the catalog only for suspicious segments was rejected: a tombstone that 
 trace. So every publisher reads the snapshot once, and the head with each load.
 
 An object without a pointer is not always damage, because f3adcc0 uploads version 1 first. It counts as damage unless
-a complete catalog lacks the segment.
+a complete catalog lacks the segment. At first nothing stored that finding, and a rebuild has no catalog, so
+`rebuild-catalog` turned an abandoned first upload into damage that blocked the segment's publishes. Collections and
+rebuilds now store it as initial settings. A version 0 pointer was rejected: the object would then be collected, and it
+may be the only trace of a version 1 that a rebuild by f3adcc0 dropped.
+
+Two gaps remain while f3adcc0 publishes. If a pointer and the catalog are both lost before the next collection, a repair
+skips that release's last version, because the store then looks as it does after an abandoned upload. And a load that
+read a pointer before f3adcc0 replaced it can swap a restored copy and reuse that number, since no record stops it.
 
 ## What the simulation found
 

@@ -288,8 +288,12 @@ public final class VersionResolver implements AutoCloseable {
             && state.isCoveredByRecentPoll(segment)
             && (version == knownBefore.version()
                 || isCurrentRecord(stored.pointer(), requestedRecord)))) {
+      CatalogEntry announced =
+          state.isCoveredByRecentPoll(segment) && state.getLatestEntry(segment).version() == 0
+              ? CatalogEntry.createAbsent(segment)
+              : CatalogEntry.createUnknown(segment);
       try {
-        read = read.withVerifiedPointer(verifier.verifyServablePointer(stored));
+        read = read.withVerifiedPointer(verifier.verifyServablePointer(stored, announced));
       } catch (PointerDamageException damage) {
         regression = damage.getMessage();
       }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadGuard;
@@ -14,6 +15,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.WriteCondition;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,15 @@ class StoreRegressionTest {
     ResolverFixture started = new ResolverFixture(fixture.store, Long.MAX_VALUE);
 
     assertFailsWith(CORRUPT_DATA, () -> started.pollAndResolve("vip"));
+  }
+
+  @Test
+  void firstUploadOfAnEarlierReleaseIsNoRegression() {
+    fixture.store.put(new ObjectKey("added", 1, 0, 7).format(), new byte[1], WriteCondition.NONE);
+
+    assertFailsWith(ErrorCode.SEGMENT_NOT_FOUND, () -> fixture.pollAndResolve("added@>=1"));
+    assertFailsWith(ErrorCode.SEGMENT_NOT_FOUND, () -> fixture.pollAndResolve("added"));
+    assertThat(fixture.resolver.getStatistics().regressionCount()).isZero();
   }
 
   @Test

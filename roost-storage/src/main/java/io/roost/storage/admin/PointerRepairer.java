@@ -15,6 +15,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerDamageException;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.PointerVerifier.Scope;
 import io.roost.storage.evidence.SegmentListing;
@@ -137,7 +138,10 @@ public final class PointerRepairer {
       return MetadataReader.ignoreCorruption(() -> {
         VerifiedPointer verified = verifier.readPointer(segment, () -> announced, Scope.ALL);
         if (verified.stored().isMissing()) {
-          throw MetadataReader.createNotFoundError(segment);
+          // A rebuild by an earlier release leaves only the object of a deleted version 1 pointer.
+          throw objectKey == null || objectKey.equals(TOMBSTONE_KEY)
+              ? MetadataReader.createNotFoundError(segment)
+              : new PointerDamageException(segment, "it is missing");
         }
         return new EvidenceWriter(store, environment).recordPointer(verified);
       });

@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
+import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -76,6 +78,7 @@ public final class CatalogTable {
 
   /**
    * Copies the catalog's entries for damaged pointers to the history, before a rebuild drops them.
+   * An object without a pointer or an entry gets initial settings, which show that it is no damage.
    */
   static void preserveEvidence(ObjectStore store, StorageEnvironment environment) {
     MetadataReader metadata = new MetadataReader(store, environment.createRetrier());
@@ -83,21 +86,26 @@ public final class CatalogTable {
     if (catalog.refreshEntries().isEmpty()) {
       return;
     }
+    Set<String> segments = metadata.listSegmentNames(() -> {});
+    segments.addAll(catalog.entries.keySet());
     Map<String, String> etags = metadata.listPointerEtags();
     PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     EvidenceWriter evidence = new EvidenceWriter(store, environment);
     environment.forEachInParallel(
-        catalog.entries.values().stream()
+        segments.stream()
+            .map(catalog::getEntry)
             .filter(entry -> !entry.matchesEtag(etags.get(entry.segment())))
             .toList(),
         POINTER_READ_PARALLELISM,
         entry -> {
-          if (MetadataReader.ignoreCorruption(
-                  () ->
-                      verifier.readPointer(
-                          entry.segment(), () -> entry, PointerVerifier.Scope.VERSION))
-              .isEmpty()) {
+          Optional<VerifiedPointer> verified =
+              MetadataReader.ignoreCorruption(() ->
+                  verifier.readPointer(
+                      entry.segment(), () -> entry, PointerVerifier.Scope.VERSION));
+          if (verified.isEmpty()) {
             evidence.recordCatalogEntry(entry);
+          } else if (verified.get().stored().isMissing()) {
+            evidence.recordSettings(verified.get().getPointer());
           }
         });
   }

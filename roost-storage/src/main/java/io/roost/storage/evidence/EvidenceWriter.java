@@ -84,8 +84,9 @@ public final class EvidenceWriter {
     if (entry.isUnknown() || entry.version() == 0) {
       return;
     }
-    recordSettings(Pointer.createInitial(entry.segment()));
+    // Initial settings without any record would mean that no version was acknowledged.
     createRecord(VersionRecord.createRecovered(entry));
+    recordSettings(Pointer.createInitial(entry.segment()));
     // Every release records the versions before the short history.
     long firstVersion = Math.max(1, entry.version() - Pointer.MAX_HISTORY_LENGTH + 1);
     for (long version = entry.version() - 1; version >= firstVersion; version--) {

@@ -59,13 +59,17 @@ public final class PointerVerifier {
 
   /** Reads a pointer whose version may be served without a catalog. */
   public StoredPointer readServablePointer(String segment) {
-    return verifyServablePointer(metadata.readPointer(segment));
+    return verifyServablePointer(
+        metadata.readPointer(segment), CatalogEntry.createUnknown(segment));
   }
 
-  /** Like {@link #readServablePointer}, after its first read. It may return a later pointer. */
-  public StoredPointer verifyServablePointer(StoredPointer stored) {
-    CatalogEntry unknown = CatalogEntry.createUnknown(stored.pointer().segment());
-    return verifyPointer(stored, completedFuture(unknown), Scope.VERSION).stored();
+  /**
+   * Like {@link #readServablePointer}, after its first read. It may return a later pointer.
+   *
+   * @param announced the catalog's entry, as in {@link #readPointer}
+   */
+  public StoredPointer verifyServablePointer(StoredPointer stored, CatalogEntry announced) {
+    return verifyPointer(stored, completedFuture(announced), Scope.VERSION).stored();
   }
 
   /**
@@ -111,7 +115,7 @@ public final class PointerVerifier {
     CompletableFuture<Optional<VersionRecord>> successor =
         supplyAsync(() -> metadata.findArchivedRecord(segment, pointer.getVersion() + 1), executor);
     CompletableFuture<Optional<PointerSettings>> settings =
-        scope == Scope.VERSION
+        scope == Scope.VERSION && pointer.revision() > 0
             ? completedFuture(Optional.empty())
             : supplyAsync(() -> metadata.findSettings(segment), executor);
     List<VersionRecord> records = new ArrayList<>();
@@ -184,9 +188,12 @@ public final class PointerVerifier {
     Pointer pointer = stored.pointer();
     SegmentListing listing = evidence.listing();
     // Earlier releases upload version 1 before they create the pointer. Only a complete catalog
-    // shows that such an object was never acknowledged.
+    // shows that such an object was never acknowledged, or the initial settings that record this.
     boolean hasOrphanedObject =
-        stored.isMissing() && !listing.objects().isEmpty() && evidence.announced().isUnknown();
+        stored.isMissing()
+            && !listing.objects().isEmpty()
+            && evidence.announced().isUnknown()
+            && evidence.settings().isEmpty();
     return hasOrphanedObject
             || listing.provesReplacement(pointer.getVersion(), pointer.getData())
             || listing.getMaxEpoch() > pointer.epoch()

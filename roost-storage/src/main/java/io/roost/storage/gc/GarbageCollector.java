@@ -206,13 +206,13 @@ public final class GarbageCollector {
         hasRestoredPointer = true;
         return;
       }
-      if (stored.isMissing()) {
-        return; // An earlier release is uploading version 1, or has abandoned that upload.
-      }
       if (!verified.isRecorded()) {
         applyAction(
             new CollectorAction(Kind.RECORD_EVIDENCE, Pointer.getKey(entry.segment())),
             () -> evidence.recordPointer(verified));
+      }
+      if (stored.isMissing()) {
+        return; // An earlier release is uploading version 1, or has abandoned that upload.
       }
       if (stored.pointer().getVersion() > entry.version()) {
         unannounced.add(stored.toCatalogEntry());

@@ -18,6 +18,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,21 @@ class PointerRepairerTest extends DamageFixture {
     // Version 3 may have been a tombstone.
     assertThat(repairer.repairPointer("vip", key).pointer().getVersion()).isEqualTo(4);
     assertRepair(Outcome.INTACT, 4, 2);
+  }
+
+  @Test
+  void recoversAnObjectThatAnEarlierReleaseDroppedFromTheCatalog() {
+    publishVersions(1);
+    String key = readPointer().getData().getObjectKey();
+    byte[] content = store.get(key).orElseThrow().content();
+    listKeys("").forEach(store::delete);
+    catalogWriter.rebuildCatalog();
+    store.put(key, content, WriteCondition.NONE);
+    runCollections(1);
+
+    assertThat(repairer.repairPointer("vip", key).outcome()).isEqualTo(Outcome.REPUBLISHED);
+
+    assertRepair(Outcome.INTACT, 2, 1);
   }
 
   @Test

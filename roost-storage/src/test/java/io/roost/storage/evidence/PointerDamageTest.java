@@ -174,15 +174,26 @@ class PointerDamageTest extends DamageFixture {
 
   @Test
   void firstUploadOfAnEarlierReleaseIsNeitherDamageNorGarbage() {
-    publisher.publishSegment("other", IdSet.of(1));
-    String key = new ObjectKey("vip", 1, 0, 7).format();
-    store.put(key, new byte[1], WriteCondition.NONE);
+    assertUploadIsNeitherDamageNorGarbage(abandonFirstUpload());
+  }
 
-    runCollections(3);
+  @Test
+  void rebuildDoesNotTurnAnAbandonedFirstUploadIntoDamage() {
+    String key = abandonFirstUpload();
 
-    assertVerifies();
-    assertThat(store.get(key)).isPresent();
-    assertThat(publisher.publishSegment("vip", IdSet.of(1)).version()).isEqualTo(1);
+    catalogWriter.rebuildCatalog();
+
+    assertUploadIsNeitherDamageNorGarbage(key);
+  }
+
+  @Test
+  void abandonedFirstUploadThatACollectorSawIsNotDamageWithoutACatalog() {
+    String key = abandonFirstUpload();
+    runCollections(1);
+
+    store.delete(CatalogHead.KEY);
+
+    assertUploadIsNeitherDamageNorGarbage(key);
   }
 
   @Test
@@ -201,6 +212,21 @@ class PointerDamageTest extends DamageFixture {
         .isEmpty();
     new CatalogWriter(publishAfterFirstPointerRead(), environment).rebuildCatalog();
     assertThat(readCatalog()).containsEntry("vip", 8L);
+  }
+
+  /** Stores an object without a pointer, as release f3adcc0 does, and returns its key. */
+  private String abandonFirstUpload() {
+    publisher.publishSegment("other", IdSet.of(1));
+    String key = new ObjectKey("vip", 1, 0, 7).format();
+    store.put(key, new byte[1], WriteCondition.NONE);
+    return key;
+  }
+
+  private void assertUploadIsNeitherDamageNorGarbage(String key) {
+    runCollections(3);
+    assertVerifies();
+    assertThat(store.get(key)).isPresent();
+    assertThat(publisher.publishSegment("vip", IdSet.of(1)).version()).isEqualTo(1);
   }
 
   private ObjectStore publishAfterFirstPointerRead() {
