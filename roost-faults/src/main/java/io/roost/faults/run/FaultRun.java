@@ -163,9 +163,14 @@ public final class FaultRun {
       faults.startTask("first-pointer-fault", firstPointerFault);
       startFaults(
           faults,
-          "pointer-faults",
+          "pointer-restores",
           () -> {},
-          new PointerFaults(testbed, publishes, queries, pointerRandom).listFaults());
+          new PointerFaults(testbed, publishes, queries, pointerRandom.split()).listRestores());
+      startFaults(
+          faults,
+          "pointer-losses",
+          () -> {},
+          new PointerFaults(testbed, publishes, queries, pointerRandom).listLosses());
       faults.awaitStop(settings.duration());
     }
   }

@@ -33,12 +33,17 @@ record PointerFaults(
 
   private static final int MAX_LOAD_COUNT = 20;
 
-  List<FaultAction> listFaults() {
+  List<FaultAction> listRestores() {
     return List.of(
         testbed.nameFault("pointer-restored-by-1", duration -> restorePointer(1, duration)),
         testbed.nameFault(
             "pointer-restored-by-10",
-            duration -> restorePointer(LONG_RESTORE_VERSION_COUNT, duration)),
+            duration -> restorePointer(LONG_RESTORE_VERSION_COUNT, duration)));
+  }
+
+  /** These use other segments than {@link #listRestores}, so one of each can be active at once. */
+  List<FaultAction> listLosses() {
+    return List.of(
         testbed.nameFault(
             "pointer-deleted", duration -> destroyPointer(testbed.backups::deleteObject, duration)),
         testbed.nameFault(
@@ -64,8 +69,9 @@ record PointerFaults(
             .injectFault(Testbed.TWO_COLLECTIONS_DURATION);
   }
 
-  private Segment chooseSegment() {
-    return Segment.ALL.get(random.nextInt(FIRST_DELETED_INDEX + 1, Segment.HOT_COUNT));
+  private Segment chooseSegment(int indexParity) {
+    return Segment.ALL.get(
+        (random.nextInt(FIRST_DELETED_INDEX + 1, Segment.HOT_COUNT) & ~1) | indexParity);
   }
 
   private static String getKey(Segment segment) {
@@ -74,7 +80,7 @@ record PointerFaults(
 
   private void restorePointer(int versionCount, Duration duration)
       throws IOException, InterruptedException {
-    Segment segment = chooseSegment();
+    Segment segment = chooseSegment(0);
     List<String> keys = List.of(getKey(segment));
     long restoredVersion;
     long startMicros;
@@ -93,7 +99,7 @@ record PointerFaults(
 
   private void destroyPointer(Consumer<String> damage, Duration duration)
       throws IOException, InterruptedException {
-    Segment segment = chooseSegment();
+    Segment segment = chooseSegment(1);
     long startMicros;
     try (var _ = publishes.lockSegment(segment)) {
       publishVersion(segment);
