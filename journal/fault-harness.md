@@ -233,3 +233,16 @@ and time.
 In a 7-minute run a paused writer drained and exited, as in the first 30-minute run. The harness was a background job, and the
 drain began in the second in which the shell that had started it exited. Two `sleep` processes in such a job reproduced it:
 the stopped one was terminated, and the other survived. Run the harness in the foreground.
+
+### Runs after the fixes
+
+Each ran once, on part of a shared 32-core machine.
+
+| Commit | Cores | `bin/roost fault-test` arguments | Result |
+| --- | ---: | --- | --- |
+| a74a41a | 7 | `--duration 7m --rate 5000 --tls --seed 3` | **Failed:** the writer above, and a repeated query load refused as other content, which 55dbfec fixed |
+| 7cc6857 | 9 | `--scenario lossy --duration 1m --tls` | Passed: 0 of 331,191 and 0 of 332,258 checks failed |
+| 38413d4 | 14 | `--duration 5m --rate 30000 --tls --seed 4` | Passed: 8,814,895 queries, 671 publishes, visibility within 1,569 ms, peak RSS 475 MiB |
+
+`.ci/checks/faults` runs a plain and a TLS cluster at once. On 14 cores it passed in 212 s with one pointer fault at a time,
+and in 193 s with restores and losses in parallel.
