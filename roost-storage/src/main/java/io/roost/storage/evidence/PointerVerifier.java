@@ -163,7 +163,11 @@ public final class PointerVerifier {
         .map(held -> key + " does not record its load " + held.loadId());
   }
 
-  private static Optional<String> compareCatalog(Pointer pointer, CatalogEntry announced) {
+  /**
+   * Returns how the catalog's entry contradicts {@code pointer}, if it does. A concurrent publish
+   * can cause that too, so only {@link #readPointer} proves damage.
+   */
+  public static Optional<String> compareCatalog(Pointer pointer, CatalogEntry announced) {
     if (!announced.isUnknown() && announced.version() > pointer.getVersion()) {
       return Optional.of("the catalog is at version " + announced.version());
     }

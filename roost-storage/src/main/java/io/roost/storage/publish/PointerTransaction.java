@@ -13,6 +13,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -56,6 +57,7 @@ final class PointerTransaction {
   private final MetadataReader metadata;
   private final Announcer announcer;
   private final EvidenceWriter evidence;
+  private final CatalogView catalog;
   private final Supplier<VerifiedPointer> pointerReader;
   private final String segment;
   private final String loadId;
@@ -77,6 +79,7 @@ final class PointerTransaction {
       ConditionCheckingStore store,
       StorageEnvironment environment,
       Announcer announcer,
+      CatalogView catalog,
       Supplier<VerifiedPointer> pointerReader,
       LoadOptions options) {
     this.store = store;
@@ -84,6 +87,7 @@ final class PointerTransaction {
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
     this.announcer = announcer;
+    this.catalog = catalog;
     this.evidence = new EvidenceWriter(store, environment);
     this.pointerReader = pointerReader;
     this.source = options.source();
@@ -248,9 +252,17 @@ final class PointerTransaction {
         hasUnresolvedWrite = true;
         throw failure;
       }
+      checkCatalog();
       evidence.recordCurrentVersion(getPointer());
     }
     return committed;
+  }
+
+  /** Fails if the CAS reused a number that an earlier release announced without a record. */
+  private void checkCatalog() {
+    if (PointerVerifier.compareCatalog(getPointer(), catalog.readEntry(segment)).isPresent()) {
+      var _ = pointerReader.get();
+    }
   }
 
   /** Creates a version 0 pointer before the first upload, so that no object lacks a pointer. */

@@ -61,7 +61,8 @@ public final class Publisher implements AutoCloseable {
   public Load beginLoad(String segment, LoadOptions options) {
     SegmentNames.checkName(segment);
     return new Load(
-        new PointerTransaction(store, environment, announcer, () -> readPointer(segment), options),
+        new PointerTransaction(
+            store, environment, announcer, catalog, () -> readPointer(segment), options),
         loader,
         options);
   }

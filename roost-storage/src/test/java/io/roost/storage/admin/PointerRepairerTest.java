@@ -66,6 +66,19 @@ class PointerRepairerTest extends DamageFixture {
   }
 
   @Test
+  void loadThatSpansARestoreDoesNotReplaceAVersionThatOnlyTheCatalogKnows() {
+    publishVersions(2);
+    var load = publisher.beginLoad("vip", LoadOptions.DEFAULT);
+    byte[] pointerCopy = store.get(POINTER_KEY).orElseThrow().content();
+    store.delete(publisher.publishSegment("vip", IdSet.of(3)).getKey());
+    store.put(POINTER_KEY, pointerCopy, WriteCondition.NONE);
+
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> load.publishIds(IdSet.of(99)));
+
+    assertRepair(Outcome.REPUBLISHED, 4, 3);
+  }
+
+  @Test
   void versionWithoutAnyRecordIsLost() {
     publishVersions(3);
     deleteEvidence();
