@@ -31,9 +31,11 @@ a complete catalog lacks the segment. At first nothing stored that finding, and 
 rebuilds now store it as initial settings. A version 0 pointer was rejected: the object would then be collected, and it
 may be the only trace of a version 1 that a rebuild by f3adcc0 dropped.
 
-Two gaps remain while f3adcc0 publishes. If a pointer and the catalog are both lost before the next collection, a repair
-skips that release's last version, because the store then looks as it does after an abandoned upload. And a load that
-read a pointer before f3adcc0 replaced it can swap a restored copy and reuse that number, since no record stops it.
+A load that read a pointer before f3adcc0 replaced it could swap a restored copy and reuse that number, since no record
+stopped it. The publisher therefore reads the catalog again between its swap and its record.
+
+One gap remains while f3adcc0 publishes. If a pointer and the catalog are both lost before the next collection, a repair
+skips that release's last version, because the store then looks as it does after an abandoned upload.
 
 ## What the simulation found
 
@@ -49,6 +51,10 @@ Odd seeds delete, corrupt or restore pointers while loads, collectors and repair
 Seeds 87 and 19 were errors of the checker: a repeated swap has another timestamp, and damage can undo a commit that
 has no record. Seeds 0 to 9,999 then passed in 56 s on 4 cores, with 237,949 acknowledged loads, 112,803 damage
 reports, none of them for an undamaged segment, 10,516 repairs, 34,390 repairs that found nothing and 25,927 clock jumps.
+
+Seed 9,100,325, the only failure in 30,000 new seeds, was the case of seed 1833 with a load that crashed before its
+record. The repair asked for `--object` as intended, and every acknowledged version was intact. The checker had looked
+only at records to predict that request. It now reads the pointer too, and fails if the missing object was acknowledged.
 
 | Planted bug | Reported as | Failing seeds of 200 |
 | --- | --- | ---: |

@@ -147,9 +147,17 @@ final class PromiseChecker extends InterceptingObjectStore {
             .toList();
     Predicate<VersionRecord> isStored =
         record -> record.isDeleted() || store.get(record.data().getObjectKey()).isPresent();
-    if (isStored.test(recorded.getFirst())) {
+    // That load may also have crashed before it wrote its record.
+    VersionRecord latest =
+        MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment).pointer())
+            .filter(
+                pointer -> pointer.getVersion() > metadata.listArchivedVersions(segment).getLast())
+            .map(pointer -> pointer.history().getLast())
+            .orElse(recorded.getFirst());
+    if (isStored.test(latest)) {
       return null;
     }
+    check(!isAcknowledged(latest), "P1", "the object of " + latest + " was deleted");
     SegmentVersion data = recorded.stream().filter(isStored).findFirst().orElseThrow().data();
     return data == null ? PointerRepairer.TOMBSTONE_KEY : data.getObjectKey();
   }
