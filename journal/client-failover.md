@@ -44,3 +44,16 @@ asserts five at every fleet size. Fleets beyond 1,000 readers would need more sl
 ## Retries under overload
 
 Backoff and the limit on the retry rate came from a failed benchmark: see [cold-start-collapse.md](cold-start-collapse.md).
+
+## A failed hedge cancelled the first attempt
+
+A round ended at its first refusal and cancelled all its attempts, on the reasoning that a silent reader may never
+answer. A short pause of the owner then cost the hedge's whole retry hint, or failed the query.
+
+| Option | Result |
+| --- | --- |
+| Ignore a hedge's failure and wait for the first attempt | Not built: a stopped owner would cost the 5 s until the reconnect. |
+| Keep the attempt and schedule the next round as well, without the readers that still have an attempt | Chosen. At most one attempt per reader is in flight. |
+
+`internal`, `corrupt_data` and `unauthenticated` can be one reader's fault, so they wait for the other attempts too.
+Readers do not hedge their peer checks: they abandon a silent peer, and pass on a refusal of the next choice.
