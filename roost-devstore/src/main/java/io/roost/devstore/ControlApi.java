@@ -47,13 +47,13 @@ final class ControlApi {
           switch (route) {
             case "GET " + SETTINGS_PATH -> injector.getSettings();
             case "PATCH " + SETTINGS_PATH -> patchSettings(json);
-            case "GET " + FAULTS_PATH -> rules;
+            case "GET " + FAULTS_PATH -> List.copyOf(rules);
             case "POST " + FAULTS_PATH -> {
               if (rules.size() >= MAX_RULE_COUNT) {
                 throw new IllegalArgumentException("the limit is " + MAX_RULE_COUNT + " rules");
               }
               rules.add(parseRule(json));
-              yield rules;
+              yield List.copyOf(rules);
             }
             case "DELETE " + FAULTS_PATH -> {
               if (json.length == 0) {
@@ -61,7 +61,7 @@ final class ControlApi {
               } else {
                 rules.remove(parseRule(json));
               }
-              yield rules;
+              yield List.copyOf(rules);
             }
             case "GET " + STATISTICS_PATH ->
                 Map.of("counters", counters.getStatistics().counters());
