@@ -9,6 +9,14 @@ public final class SingleFlight {
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> activeRun =
       new AtomicReference<>();
 
+  /** Waits for the run in progress, if any, so that the next one starts after this call. */
+  public void awaitActiveRun() {
+    CompletableFuture<Boolean> run = activeRun.get();
+    if (run != null) {
+      StorageEnvironment.joinFuture(run.exceptionally(_ -> false));
+    }
+  }
+
   /** Runs {@code task} on the calling thread, or waits for the run that is in progress. */
   public void runOrJoin(Runnable task) {
     CompletableFuture<Boolean> candidate = new CompletableFuture<>();

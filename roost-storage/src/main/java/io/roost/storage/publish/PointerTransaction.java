@@ -260,7 +260,8 @@ final class PointerTransaction {
 
   /** Fails if the CAS reused a number that an earlier release announced without a record. */
   private void checkCatalog() {
-    if (PointerVerifier.compareCatalog(getPointer(), catalog.readEntry(segment)).isPresent()) {
+    var announced = catalog.readLatestEntry(segment);
+    if (PointerVerifier.compareCatalog(getPointer(), announced).isPresent()) {
       var _ = pointerReader.get();
     }
   }
