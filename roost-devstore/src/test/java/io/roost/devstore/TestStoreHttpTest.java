@@ -13,6 +13,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +37,24 @@ class TestStoreHttpTest {
   @BeforeEach
   void startStore() {
     store = TestStore.start(directory);
+  }
+
+  @Test
+  void concurrentClientsAddAndRemoveFaultRules() throws Exception {
+    try (var executor = Executors.newFixedThreadPool(4)) {
+      IntStream.range(0, 1000)
+          .mapToObj(index -> FaultRule.of(Fault.THROTTLE, 1).withKeyPrefix("key-" + index))
+          .map(rule ->
+              CompletableFuture.runAsync(
+                  () -> {
+                    store.getControl().addFault(rule);
+                    store.getControl().removeFault(rule);
+                  },
+                  executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    assertThat(send("GET", "/_roost/faults", "").body()).isEqualTo("[]");
   }
 
   private HttpResponse<String> send(String method, String target, String body, String... headers)
