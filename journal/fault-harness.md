@@ -246,3 +246,9 @@ Each ran once, on part of a shared 32-core machine.
 
 `.ci/checks/faults` runs a plain and a TLS cluster at once. On 14 cores it passed in 212 s with one pointer fault at a time,
 and in 193 s with restores and losses in parallel.
+
+## A race in the test store ended a long run
+
+`--tls --duration 30m --rate 30000 --seed 810227` at 07512bb stopped after 1,058 s and failed. The harness removed two
+fault rules at once, and the test store's control API serialized its live rule list while that shrank. In isolation 415
+of 40,000 requests from two threads failed. The API now serializes a copy. The trace up to then had no other violation.

@@ -65,3 +65,22 @@ because a count of two global segments would otherwise read them from the store 
 are 8 MiB rather than 16 because the 100 MB opt-out list, which a third of all checks probe, would lie
 on only 10 readers. The threshold moves in steps of 16 MiB at 33, 41, ... 121 readers, and the segments
 of one step then change owners without a handover.
+
+## One owner per partition at `rack` scale
+
+`roost bench --scale rack --seed 52 --warm-up 120 --duration 70 --scenario stall:2@160+20 --reader-launcher LAUNCHER`,
+alternating on an idle 32-core AMD EPYC VM. Both columns use the driver and client of 49abd6d, and have the same placement.
+No answer was wrong or stale, and no check failed after the warm-up.
+
+| Readers of | f3adcc0 | 49abd6d |
+| --- | --- | --- |
+| p99 before the stall, ms | 3.26, 3.46, 3.87 | 3.36, 3.34, 3.60 |
+| p99 of the idle echo, ms | 2.91, 2.53, 2.34 | 2.82, 2.59, 2.62 |
+| p99 while 2 of 24 readers stall, ms | 68, 67, 72 | 69, 64, 76 |
+| Rise of the share over 10 ms in the worst 10 s, points | 4.8, 4.4, 6.9 | 5.2, 3.8, 10.7 |
+| Round trips per check | 1.58, 1.57, 1.57 | 1.57, 1.57, 1.57 |
+| Requests of the busiest reader over the mean | 10.1, 10.2, 10.1 | 10.2, 10.1, 10.1 |
+| Client requests that go to the client's zone, % | 33, 33, 33 | 33, 33, 33 |
+| Misses, %; the lowest possible is 0.347 | 0.440, 0.443, 0.438 | 0.437, 0.438, 0.439 |
+| Bytes read of a republished global segment over its size, at most | 24.5, 25.6, 25.4 | 25.2, 24.5, 25.4 |
+| Reader CPU per check, µs | 174, 183, 191 | 173, 174, 185 |

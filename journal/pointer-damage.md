@@ -34,8 +34,12 @@ may be the only trace of a version 1 that a rebuild by f3adcc0 dropped.
 A load that read a pointer before f3adcc0 replaced it could swap a restored copy and reuse that number, since no record
 stopped it. The publisher therefore reads the catalog again between its swap and its record.
 
-One gap remains while f3adcc0 publishes. If a pointer and the catalog are both lost before the next collection, a repair
-skips that release's last version, because the store then looks as it does after an abandoned upload.
+Two gaps remain, both only around a publish of f3adcc0:
+
+- If its pointer and the catalog are both lost before the next collection, a repair skips its version, because the store
+  then looks as it does after an abandoned upload.
+- If the pointer is restored between its swap and its announcement, a new load can take the same number first. f3adcc0
+  compares only numbers when it announces, so it acknowledges its load too.
 
 ## What the simulation found
 
@@ -64,7 +68,8 @@ only at records to predict that request. It now reads the pointer too, and fails
 
 ## Cost
 
-A publish adds two sequential round trips, and a segment's first one three. `roost publish-all` of 10,000 files of 100
+The evidence adds two sequential round trips to a publish, or three to a segment's first, and the later catalog check
+adds another read of the guard and the head. Before that check, `roost publish-all` of 10,000 files of 100
 ids ran alternately against the test store at 20-80 ms. Both shared 4 cores of a busy machine, so CPU time dominated.
 
 | Seconds | f3adcc0 | With evidence |
@@ -74,3 +79,18 @@ ids ran alternately against the test store at 20-80 ms. Both shared 4 cores of a
 | `rebuild-catalog`, one run | 9.4 | 23.7 |
 
 The second column includes the head guard. One more pair, 23.9 and 62.7, is invalid: the launcher ran a build.
+
+`tools/loading/run benchmark.py`, with the publisher on 8 cores of a shared VM. The `segments` runs alternated, beside a
+fault run and a build on other cores. The others ran three times per commit in turn.
+
+| Seconds | f3adcc0 | 07512bb |
+| --- | --- | --- |
+| `segments --runs 1`: 40,000 new segments | 49, 47, 79 | 115, 137, 134 |
+| Its user CPU time | 139, 132, 147 | 265, 262, 282 |
+| `text --size 1` | 1.25, 1.24, 1.29 | 1.96, 1.98, 1.97 |
+| `roaring` | 2.29, 2.04, 2.15 | 3.22, 3.11, 2.76 |
+| `text` | 3.52, 3.50, 3.93 | 5.35, 4.99, 5.04 |
+| `parquet` | 4.88, 4.55, 4.64 | 5.63, 4.93, 4.55 |
+| `csv` | 5.18, 5.22, 5.02 | 5.72, 6.28, 5.94 |
+
+A new segment now takes five PUTs instead of two, plus the reads of its evidence. Nothing has been tried to reduce that.
