@@ -252,3 +252,6 @@ and in 193 s with restores and losses in parallel.
 `--tls --duration 30m --rate 30000 --seed 810227` at 07512bb stopped after 1,058 s and failed. The harness removed two
 fault rules at once, and the test store's control API serialized its live rule list while that shrank. In isolation 415
 of 40,000 requests from two threads failed. The API now serializes a copy. The trace up to then had no other violation.
+
+The same command passed at 3ca2a50 with no violation: 52.5 million verified answers, 3,973 acknowledged publishes,
+visibility within 1,733 ms, and a peak RSS of 483 of 512 MiB.
