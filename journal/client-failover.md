@@ -57,3 +57,11 @@ answer. A short pause of the owner then cost the hedge's whole retry hint, or fa
 
 `internal`, `corrupt_data` and `unauthenticated` can be one reader's fault, so they wait for the other attempts too.
 Readers do not hedge their peer checks: they abandon a silent peer, and pass on a refusal of the next choice.
+
+## A timeout had two codes
+
+A call that expired in the send queue failed with `overloaded`, and one that expired after sending with
+`reader_unavailable`. A retry that is due just before the deadline can start after it, so a query to a broken reader
+sometimes reported overload. `failsOnMalformedReplyAndThenReconnects` failed once for this reason, and delaying the
+retry in the attempt listener reproduces it. Both timeouts now have the documented code. Reporting the failure that
+caused the retry was not built: it would blame an old refusal for a reader that went silent afterwards.

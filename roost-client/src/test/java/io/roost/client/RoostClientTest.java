@@ -10,6 +10,7 @@ import io.roost.protocol.RoostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -101,9 +102,31 @@ class RoostClientTest {
   void timesOutAndCancelsTheRequest() throws InterruptedException {
     reader.fault = Fault.STALLED;
     try (var shortTimeoutClient =
-        reader.createClientBuilder().setCheckTimeout(Duration.ofMillis(50)).connect()) {
+        reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
       assertThatThrownBy(() -> shortTimeoutClient.contains("a", 0)).hasMessageContaining("timeout");
       reader.cancellations.acquire();
+    }
+  }
+
+  @Test
+  void reportsReaderUnavailableWhenARetryStartsAfterTheDeadline() {
+    reader.fault = Fault.TRUNCATES_REPLIES;
+    Duration timeout = Duration.ofMillis(500);
+    AttemptListener retryDelayer =
+        (address, kind) -> {
+          long resumeNanos = System.nanoTime() + timeout.toNanos();
+          while (kind == AttemptListener.Kind.RETRY && resumeNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(resumeNanos - System.nanoTime());
+          }
+        };
+    try (var delayedClient =
+        reader
+            .createClientBuilder()
+            .setCheckTimeout(timeout)
+            .setAttemptListener(retryDelayer)
+            .connect()) {
+      assertThatThrownBy(() -> delayedClient.contains("a", 0))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.READER_UNAVAILABLE);
     }
   }
 

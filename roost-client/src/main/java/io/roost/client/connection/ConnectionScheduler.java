@@ -1,8 +1,6 @@
 package io.roost.client.connection;
 
 import io.netty.channel.EventLoop;
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -99,8 +97,8 @@ final class ConnectionScheduler {
         call.connection.send(call);
       } else {
         call.onFailure(
-            new RoostException(
-                ErrorCode.OVERLOADED, "the request timed out in the client's send queue"));
+            call.connection.createError(
+                "was not sent the request, whose timeout expired in the client's send queue"));
       }
     }
     unflushedConnections.forEach(ReaderConnection::flush);

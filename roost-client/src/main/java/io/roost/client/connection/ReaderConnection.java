@@ -269,7 +269,7 @@ final class ReaderConnection {
     return createError("is unreachable: the client is closed");
   }
 
-  private RoostException createError(String problem) {
+  RoostException createError(String problem) {
     return new UnreachableException(endpoint.getAddress(), problem, null);
   }
 
