@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
@@ -62,12 +61,22 @@ class FailoverTest {
         .allSatisfy(result -> assertThat(result.join().getVersion(segment)).isEqualTo(2));
   }
 
-  @ParameterizedTest
-  @CsvSource({"PAUSED,HEDGE", "DISCONNECTS,RETRY"})
-  void reportsEachAttemptToTheListener(Fault fault, AttemptListener.Kind expectedKind) {
+  @Test
+  void reportsAHedgeToTheListener() {
+    owner.fault = Fault.PAUSED;
+    assertReportedAttempts(AttemptListener.Kind.HEDGE);
+  }
+
+  @Test
+  void reportsARetryToTheListener() {
+    // The kernel refuses the connection at once. A disconnect that took 50 ms would be hedged.
+    owner.close();
+    assertReportedAttempts(AttemptListener.Kind.RETRY);
+  }
+
+  private void assertReportedAttempts(AttemptListener.Kind expectedKind) {
     List<String> attempts = new CopyOnWriteArrayList<>();
     AttemptListener listener = (reader, kind) -> attempts.add(kind + " " + reader);
-    owner.fault = fault;
     try (var observed = nextChoice.createClientBuilder().setAttemptListener(listener).connect()) {
       observed.contains(segment, 0);
     }

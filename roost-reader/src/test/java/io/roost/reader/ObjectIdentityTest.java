@@ -36,6 +36,7 @@ class ObjectIdentityTest {
     var memberStore = new InMemoryObjectStore();
     reader = startReader(memberStore, 0);
     peer = startReader(memberStore, 1);
+    ReaderFleet.waitForMemberCount(reader, 2);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.roost.devstore.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
 import io.roost.bitmap.IdSet;
+import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
 import io.roost.query.memory.MemoryPlan;
@@ -122,6 +123,15 @@ final class ReaderFleet implements AutoCloseable {
     readers.add(reader);
     waitUntil(reader::isReady);
     return reader;
+  }
+
+  /** A reader lists a ready peer only at its next tick, and a client adopts any reader's list. */
+  static void waitForMemberCount(ReaderServer reader, int expectedCount) {
+    waitUntil(() -> {
+      try (var client = RoostClient.builder(reader.getAddress().toString()).connect()) {
+        return client.getReaders().size() == expectedCount;
+      }
+    });
   }
 
   @Override

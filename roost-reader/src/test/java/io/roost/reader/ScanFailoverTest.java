@@ -1,6 +1,5 @@
 package io.roost.reader;
 
-import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
@@ -44,8 +43,7 @@ class ScanFailoverTest {
       fleet.publish("wide", IntStream.range(0, idCount).map(index -> 16 * index).toArray());
       ReaderServer stopped = fleet.startReader();
       String address = fleet.startReader().getAddress().toString();
-      // A peer lists a ready reader only at its next tick, and a client adopts any reader's list.
-      waitUntil(() -> getMemberCount(stopped) == 2);
+      ReaderFleet.waitForMemberCount(stopped, 2);
       try (var client =
               RoostClient.builder(address).setCheckTimeout(Duration.ofMinutes(1)).connect();
           var ids = client.iterateMembers("wide EXCLUDING opted-out").getValue()) {
@@ -64,12 +62,6 @@ class ScanFailoverTest {
         assertThat(ids.hasNext()).isFalse();
         assertThat(count.join().getValue()).isEqualTo(idCount);
       }
-    }
-  }
-
-  private static int getMemberCount(ReaderServer reader) {
-    try (var client = RoostClient.builder(reader.getAddress().toString()).connect()) {
-      return client.getReaders().size();
     }
   }
 

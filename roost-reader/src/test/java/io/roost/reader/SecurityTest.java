@@ -17,7 +17,6 @@ import io.roost.server.ServerTls;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,8 +109,7 @@ class SecurityTest {
         assertThat(client.count(ReaderFleet.AUDIENCE).getValue())
             .isEqualTo(ReaderFleet.AUDIENCE_SIZE);
       }
-      var plain =
-          RoostClient.builder(address).setToken(TOKEN).setConnectTimeout(Duration.ofMillis(500));
+      var plain = RoostClient.builder(address).setToken(TOKEN);
       assertThatThrownBy(plain::connect)
           .isInstanceOf(RoostException.class)
           .hasMessageContaining("TLS");

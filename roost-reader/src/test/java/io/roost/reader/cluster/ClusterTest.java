@@ -60,7 +60,8 @@ class ClusterTest {
   void answersThroughACrashAndRestoresThePlacementAfterTheRestart() throws InterruptedException {
     int memberListHash = first.cluster.getPlacement().getMemberListHash();
     assertAllAnswers(first);
-    assertThat(third.cache.getStatistics().missCount()).as("forwarded checks").isPositive();
+    // A peer that was bypassed during a pause handles its forwarded checks after their answers.
+    waitUntil(() -> third.cache.getStatistics().missCount() > 0);
     third.crash();
     assertAllAnswers(first);
     waitForMembers(first, "a", "b");
