@@ -254,4 +254,5 @@ fault rules at once, and the test store's control API serialized its live rule l
 of 40,000 requests from two threads failed. The API now serializes a copy. The trace up to then had no other violation.
 
 The same command passed at 3ca2a50 with no violation: 52.5 million verified answers, 3,973 acknowledged publishes,
-visibility within 1,733 ms, and a peak RSS of 483 of 512 MiB.
+visibility within 1,733 ms, and a peak RSS of 483 of 512 MiB. It passed again at 3030271, after a change to the
+client's timeout code: 51.5 million answers, 3,736 publishes, 1,747 ms and 483 MiB.
