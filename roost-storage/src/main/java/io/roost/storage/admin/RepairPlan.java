@@ -110,8 +110,7 @@ final class RepairPlan {
 
   /** Returns the highest version number that any pointer can have held. */
   long getLastUsedVersion() {
-    long listedVersion = Math.max(listing.getUploadedVersion(), listing.markedVersion());
-    long lastVersion = Math.max(listedVersion, Math.max(archivedVersion, knownVersion));
+    long lastVersion = Math.max(listing.getMaxVersion(), Math.max(archivedVersion, knownVersion));
     if (!isLatestVersionUnknown()) {
       return lastVersion;
     }

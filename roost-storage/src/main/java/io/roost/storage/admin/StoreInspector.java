@@ -89,10 +89,8 @@ public final class StoreInspector {
   /** Returns a segment's latest {@code limit} versions, newest first. */
   public List<HistoryEntry> readHistory(String segment, int limit) {
     Arguments.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-    Pointer pointer = verifier.readServablePointer(SegmentNames.checkName(segment)).pointer();
-    if (pointer.getVersion() == 0) {
-      throw MetadataReader.createNotFoundError(segment);
-    }
+    Pointer pointer =
+        verifier.readServablePointer(SegmentNames.checkName(segment)).getPublishedPointer();
     Set<String> storedKeys = new HashSet<>();
     store.forEachObject(
         ObjectKey.getSegmentPrefix(segment),

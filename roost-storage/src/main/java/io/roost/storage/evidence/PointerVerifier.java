@@ -152,7 +152,7 @@ public final class PointerVerifier {
 
   /** Returns how the history's {@code record} contradicts {@code pointer}, if it does. */
   static Optional<String> compareRecord(Pointer pointer, VersionRecord record) {
-    String key = VersionRecord.getKey(record.segment(), record.version());
+    String key = record.getKey();
     if (record.version() > pointer.getVersion()) {
       return Optional.of(key + " exists");
     }
@@ -205,7 +205,7 @@ public final class PointerVerifier {
             "the objects under %s and their marks reach version %d and epoch %d"
                 .formatted(
                     ObjectKey.getSegmentPrefix(pointer.segment()),
-                    Math.max(listing.getUploadedVersion(), listing.markedVersion()),
+                    listing.getMaxVersion(),
                     listing.getMaxEpoch()))
         : Optional.empty();
   }

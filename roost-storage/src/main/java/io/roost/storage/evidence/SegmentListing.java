@@ -28,8 +28,13 @@ public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
   }
 
   /** Returns the highest version that was uploaded, whether or not it was committed. */
-  public long getUploadedVersion() {
+  private long getUploadedVersion() {
     return objects.stream().mapToLong(ObjectKey::version).max().orElse(0);
+  }
+
+  /** Returns the highest version that an object or a mark names, or 0. */
+  public long getMaxVersion() {
+    return Math.max(getUploadedVersion(), markedVersion);
   }
 
   public long getMaxEpoch() {

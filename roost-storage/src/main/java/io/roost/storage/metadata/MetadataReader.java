@@ -73,16 +73,6 @@ public final class MetadataReader {
         .orElseGet(() -> new StoredPointer(Pointer.createInitial(segment), null));
   }
 
-  /** Reads the pointer of a segment that has at least one version, which may be a tombstone. */
-  public StoredPointer readExistingPointer(String segment) {
-    SegmentNames.checkName(segment);
-    StoredPointer stored = readPointer(segment);
-    if (stored.pointer().getVersion() == 0) {
-      throw createNotFoundError(segment);
-    }
-    return stored;
-  }
-
   /** Returns the ETag of every pointer by segment name. */
   public NavigableMap<String, String> listPointerEtags() {
     NavigableMap<String, String> etags = new TreeMap<>();

@@ -13,6 +13,14 @@ public record StoredPointer(Pointer pointer, @Nullable String etag) {
     return etag == null;
   }
 
+  /** Fails with {@code segment_not_found} unless there is a version, which may be a tombstone. */
+  public Pointer getPublishedPointer() {
+    if (pointer.getVersion() == 0) {
+      throw MetadataReader.createNotFoundError(pointer.segment());
+    }
+    return pointer;
+  }
+
   /** Returns the condition under which a write replaces exactly this state. */
   public WriteCondition getWriteCondition() {
     return etag == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(etag);

@@ -87,7 +87,7 @@ public final class Publisher implements AutoCloseable {
         beginLoad(
             segment, options.withAllowEmpty(true).withNote("rollback_of", Long.toString(version)));
     SegmentVersion data =
-        metadata.readRecord(metadata.readExistingPointer(segment).pointer(), version).data();
+        metadata.readRecord(metadata.readPointer(segment).getPublishedPointer(), version).data();
     if (data == null) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -113,10 +113,7 @@ public final class Publisher implements AutoCloseable {
             environment,
             () -> {
               StoredPointer stored = readPointer(segment).stored();
-              Pointer current = stored.pointer();
-              if (current.getVersion() == 0) {
-                throw MetadataReader.createNotFoundError(segment);
-              }
+              Pointer current = stored.getPublishedPointer();
               Pointer next = current.withPolicy(change.apply(current.policy()));
               if (next.policy().equals(current.policy())) {
                 return current;
