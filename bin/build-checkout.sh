@@ -3,17 +3,17 @@
 # ROOST_LIB_DIRECTORY as an immutable copy of the jars, so that a later build cannot break a running
 # process. Child processes inherit the variable and run the same build as their parent.
 
-cli_jar=$ROOST_HOME/roost-cli/target/roost-cli.jar
+tools_jar=$ROOST_HOME/roost-tools/target/roost-tools.jar
 builds_directory=$ROOST_HOME/.roost/builds
 
 is_build_stale() {
-  [[ -f $cli_jar ]] || return 0
+  [[ -f $tools_jar ]] || return 0
   [[ -z ${ROOST_SKIP_BUILD:-} &&
-    -n $(find "$ROOST_HOME"/pom.xml "$ROOST_HOME"/roost-*/{pom.xml,src/main} -newer "$cli_jar" -print -quit) ]]
+    -n $(find "$ROOST_HOME"/pom.xml "$ROOST_HOME"/roost-*/{pom.xml,src/main} -newer "$tools_jar" -print -quit) ]]
 }
 
 get_build_directory() {
-  echo "$builds_directory/$(date -r "$cli_jar" +%s)"
+  echo "$builds_directory/$(date -r "$tools_jar" +%s)"
 }
 
 update_build() {
@@ -21,7 +21,7 @@ update_build() {
   if command -v flock >/dev/null; then flock 9; fi
   if is_build_stale; then
     echo "Building Roost..." >&2
-    rm -rf "$ROOST_HOME/roost-cli/target/lib" "$cli_jar"
+    rm -rf "$ROOST_HOME/roost-tools/target/lib" "$tools_jar"
     if ! build_output=$("$ROOST_HOME/bin/mvn" -B -q -T1C -Dquick package 2>&1); then
       echo "$build_output" >&2
       exit 1
@@ -30,8 +30,8 @@ update_build() {
   directory=$(get_build_directory)
   [[ ! -d $directory ]] || return 0
   rm -rf "$directory.partial"
-  cp -R "$ROOST_HOME/roost-cli/target/lib" "$directory.partial"
-  cp "$cli_jar" "$directory.partial"
+  cp -R "$ROOST_HOME/roost-tools/target/lib" "$directory.partial"
+  cp "$tools_jar" "$directory.partial"
   old_builds=("$builds_directory"/*)
   if ((${#old_builds[@]} > 8)); then rm -rf "${old_builds[0]%.partial}"; fi
   mv "$directory.partial" "$directory"

@@ -17,9 +17,9 @@ get_option() {
 get_memory_limit_mib() {
   local value
   value=$(get_option --memory-limit "${ROOST_MEMORY_LIMIT:-}" "$@")
-  if [[ $value =~ ^([0-9]{1,7})[Gg]([Ii][Bb])?$ ]]; then
+  if [[ $value =~ ^([0-9]{1,7})[Gg]([Ii][Bb]?)?$ ]]; then
     echo $((10#${BASH_REMATCH[1]} * 1024))
-  elif [[ $value =~ ^([0-9]{1,7})[Mm]([Ii][Bb])?$ ]]; then
+  elif [[ $value =~ ^([0-9]{1,7})[Mm]([Ii][Bb]?)?$ ]]; then
     echo $((10#${BASH_REMATCH[1]}))
   else
     echo 1024

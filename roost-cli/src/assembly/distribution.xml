@@ -10,6 +10,8 @@
       <fileMode>0755</fileMode>
       <excludes>
         <exclude>mvn</exclude>
+        <exclude>jmh</exclude>
+        <exclude>check-durability.py</exclude>
         <exclude>build-checkout.sh</exclude>
       </excludes>
     </fileSet>

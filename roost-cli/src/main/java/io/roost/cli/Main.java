@@ -1,5 +1,8 @@
 package io.roost.cli;
 
+import io.roost.cli.query.ExportCommand;
+import io.roost.cli.query.QueryCommand;
+import io.roost.cli.query.StandardOutput;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
@@ -8,7 +11,8 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,40 +30,44 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     version = "roost 0.1.0")
 public final class Main {
-  /**
-   * The subcommand {@code a-b} is the class {@code ABCommand}. Only the one that runs is loaded.
-   */
-  private static final List<String> COMMAND_NAMES =
-      List.of(
-          "demo",
-          "dev",
-          "reader",
-          "writer",
-          "store",
-          "publish",
-          "publish-all",
-          "contains",
-          "count",
-          "export",
-          "explain",
-          "split",
-          "status",
-          "list",
-          "history",
-          "rollback",
-          "delete",
-          "policy",
-          "verify",
-          "repair",
-          "gc",
-          "rebuild-catalog",
-          "check-store",
+  /** The subcommand {@code a-b} is the class {@code ABCommand} in its group's package. */
+  private record CommandGroup(String packageName, List<String> names) {
+    CommandGroup(String packageName, String... names) {
+      this(packageName, List.of(names));
+    }
+  }
+
+  /** Only a checkout and the tools distribution contain these classes. */
+  private static final CommandGroup TOOL_COMMANDS =
+      new CommandGroup(
+          "io.roost.tools",
           "bench",
           "bench-cache",
           "bench-catalog",
           "bench-scan",
           "bench-overload",
           "fault-test");
+
+  private static final List<CommandGroup> COMMAND_GROUPS =
+      List.of(
+          new CommandGroup("io.roost.cli.dev", "demo", "dev"),
+          new CommandGroup("io.roost.cli.service", "reader", "writer", "store"),
+          new CommandGroup("io.roost.cli.publish", "publish", "publish-all"),
+          new CommandGroup(
+              "io.roost.cli.query", "contains", "count", "export", "explain", "split", "status"),
+          new CommandGroup(
+              "io.roost.cli.admin",
+              "list",
+              "history",
+              "rollback",
+              "delete",
+              "policy",
+              "verify",
+              "repair",
+              "gc",
+              "rebuild-catalog",
+              "check-store"),
+          TOOL_COMMANDS);
 
   /** Their exit code tells whether a version was published, even if their output is lost. */
   private static final List<String> PUBLISHING_COMMAND_NAMES =
@@ -81,13 +89,13 @@ public final class Main {
   }
 
   /** Returns a command line that can execute {@code arguments} and maps errors to exit codes. */
-  static CommandLine createCommandLine(String... arguments) {
+  public static CommandLine createCommandLine(String... arguments) {
     var commandLine = new CommandLine(new Main());
-    boolean isKnown = arguments.length > 0 && COMMAND_NAMES.contains(arguments[0]);
-    for (String name : isKnown ? List.of(arguments[0]) : COMMAND_NAMES) {
-      commandLine.addSubcommand(name, loadCommandClass(name));
-    }
-    if (!isKnown) {
+    String firstArgument = arguments.length > 0 ? arguments[0] : "";
+    // Loading only the subcommand that runs shortens start-up.
+    addSubcommands(commandLine, firstArgument::equals);
+    if (commandLine.getSubcommands().isEmpty()) {
+      addSubcommands(commandLine, _ -> true);
       commandLine.addSubcommand(new HelpCommand());
     }
     return commandLine
@@ -99,12 +107,22 @@ public final class Main {
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }
 
-  private static Class<?> loadCommandClass(String name) {
+  private static void addSubcommands(CommandLine commandLine, Predicate<String> nameFilter) {
+    for (CommandGroup group : COMMAND_GROUPS) {
+      for (String name : group.names()) {
+        if (nameFilter.test(name)) {
+          findCommandClass(group, name).ifPresent(type -> commandLine.addSubcommand(name, type));
+        }
+      }
+    }
+  }
+
+  private static Optional<Class<?>> findCommandClass(CommandGroup group, String name) {
     String className =
         Arrays.stream(name.split("-"))
             .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
-            .collect(Collectors.joining("", "io.roost.cli.", "Command"));
-    return Objects.requireNonNull(Class.forName(Main.class.getModule(), className), className);
+            .collect(Collectors.joining("", group.packageName() + ".", "Command"));
+    return Optional.ofNullable(Class.forName(Main.class.getModule(), className));
   }
 
   private static HostPort parseAddress(String text) {
@@ -130,6 +148,10 @@ public final class Main {
   private static String describeUsageError(ParameterException failure) {
     if (failure instanceof UnmatchedArgumentException unmatched) {
       for (String argument : unmatched.getUnmatched()) {
+        if (failure.getCommandLine().getParent() == null
+            && TOOL_COMMANDS.names().contains(argument)) {
+          return argument + " is part of the tools distribution, roost-tools-VERSION.tar.gz";
+        }
         if (argument.startsWith("--")) {
           return "Unknown option: " + Arguments.quoteValue(argument.split("=", 2)[0]);
         }

@@ -1,5 +1,6 @@
 package io.roost.cli;
 
+import io.roost.cli.query.QueryCommand;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,4 +1,4 @@
-/** The roost command and the distribution. */
+/** The entry point of the roost command. */
 @NullMarked
 package io.roost.cli;
 

@@ -65,11 +65,13 @@ class MainTest {
   void registersEveryCommandClass() throws Exception {
     Path packageDirectory = Path.of(Main.class.getResource("Main.class").toURI()).getParent();
     List<Class<?>> commandClasses = new ArrayList<>(List.of(CommandLine.HelpCommand.class));
-    for (String file :
-        packageDirectory.toFile().list((_, name) -> name.endsWith("Command.class"))) {
-      Class<?> candidate = Class.forName("io.roost.cli." + file.replace(".class", ""));
-      if (!Modifier.isAbstract(candidate.getModifiers())) {
-        commandClasses.add(candidate);
+    try (Stream<Path> files = Files.walk(packageDirectory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith("Command.class")).toList()) {
+        String name = packageDirectory.relativize(file).toString().replace(".class", "");
+        Class<?> candidate = Class.forName("io.roost.cli." + name.replace('/', '.'));
+        if (!Modifier.isAbstract(candidate.getModifiers())) {
+          commandClasses.add(candidate);
+        }
       }
     }
     assertThat(listSubcommandClasses(Main.createCommandLine()))

@@ -1,0 +1,78 @@
+package io.roost.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.cli.options.StoreOptions;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The base of commands that work directly on the store and print rows. */
+public abstract class AdminCommand implements Callable<Integer> {
+  @Mixin protected StoreOptions storeOptions = new StoreOptions();
+
+  @Option(names = "--json", description = "Print one JSON object per row, not tab-separated text.")
+  boolean isJson;
+
+  @Spec @Nullable CommandSpec spec;
+
+  private boolean hasPrintedHeader;
+
+  /** Runs the command and returns its exit code. */
+  protected abstract int executeCommand(ObjectStore store);
+
+  @Override
+  public final Integer call() {
+    try (ObjectStore store = storeOptions.openStore()) {
+      return executeCommand(store);
+    }
+  }
+
+  /** Prints a result row, with one value per column. Text output starts with the column names. */
+  protected final void printRow(List<String> columns, Object... values) {
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    if (isJson) {
+      Map<String, Object> row = new LinkedHashMap<>();
+      columns.forEach(column -> row.put(column, values[row.size()]));
+      output.println(JsonMapper.shared().writeValueAsString(row));
+      return;
+    }
+    if (!hasPrintedHeader) {
+      output.println(String.join("\t", columns));
+      hasPrintedHeader = true;
+    }
+    output.println(
+        Arrays.stream(values).map(AdminCommand::formatText).collect(Collectors.joining("\t")));
+  }
+
+  /** Prints the result of a publish. */
+  protected final void printVersion(VersionRecord record) {
+    printRow(
+        List.of("segment", "version", "cardinality"),
+        record.segment(),
+        record.version(),
+        record.getCardinality());
+  }
+
+  /** Prints a summary or a problem to standard error. */
+  protected final void printMessage(String message) {
+    requireNonNull(spec).commandLine().getErr().println(formatText(message));
+  }
+
+  /** Stored text may contain tabs, line breaks and terminal escape sequences. */
+  private static String formatText(Object value) {
+    return value.toString().replaceAll("\\p{Cc}", " ");
+  }
+}

@@ -1,0 +1,39 @@
+package io.roost.cli.admin;
+
+import io.roost.cli.options.CollectorFlags;
+import io.roost.storage.gc.CollectionReport;
+import io.roost.storage.gc.CollectorAction;
+import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.store.ObjectStore;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "gc", description = "Run one garbage collection and repair the catalog.")
+final class GcCommand extends AdminCommand {
+  @Option(names = "--dry-run", description = "Print the actions and write nothing.")
+  boolean isDryRun;
+
+  @Mixin CollectorFlags collectorFlags = new CollectorFlags();
+
+  @Override
+  protected int executeCommand(ObjectStore store) {
+    GarbageCollector collector = new GarbageCollector(store, collectorFlags.createOptions());
+    CollectionReport report = isDryRun ? collector.planCollection() : collector.collectGarbage();
+    for (CollectorAction action : report.actions()) {
+      printRow(
+          List.of("action", "key", "freed_bytes"),
+          action.kind().name().toLowerCase(Locale.ROOT),
+          action.key(),
+          action.freedBytes());
+    }
+    report.problems().forEach(problem -> printMessage("error: " + problem));
+    printMessage(
+        "%s: %d actions, %d bytes freed"
+            .formatted(
+                isDryRun ? "Planned" : "Done", report.actions().size(), report.getFreedBytes()));
+    return report.problems().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,52 @@
+package io.roost.cli.admin;
+
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.store.ObjectStore;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "repair",
+    description = "Repair a missing, restored or corrupt pointer without reusing a version number.")
+final class RepairCommand extends AdminCommand {
+  @Parameters(paramLabel = "NAME", description = "The segment.")
+  String segment = "";
+
+  @Option(
+      names = "--object",
+      paramLabel = "KEY",
+      description =
+          "Give the damaged segment the ids of this object under data/; none deletes it."
+              + " Default: those of the latest recorded version.")
+  @Nullable String objectKey;
+
+  @Override
+  protected int executeCommand(ObjectStore store) {
+    PointerRepairer.RepairResult result =
+        new PointerRepairer(store, StorageEnvironment.SYSTEM).repairPointer(segment, objectKey);
+    Pointer pointer = result.pointer();
+    SegmentVersion data = pointer.getData();
+    printRow(
+        List.of(
+            "segment",
+            "version",
+            "cardinality",
+            "outcome",
+            "max_removed_share",
+            "retention_seconds"),
+        segment,
+        pointer.getVersion(),
+        data == null ? 0 : data.object().cardinality(),
+        result.outcome().name().toLowerCase(Locale.ROOT),
+        pointer.policy().maxRemovedShare(),
+        pointer.policy().retention().toSeconds());
+    return 0;
+  }
+}

@@ -1,0 +1,32 @@
+package io.roost.cli.admin;
+
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description = "Check the catalog, pointers, history and every byte of current versions.")
+final class VerifyCommand extends AdminCommand {
+  @Parameters(paramLabel = "NAME", description = "The segments to check. Default: all.")
+  List<String> segments = new ArrayList<>();
+
+  @Override
+  protected int executeCommand(ObjectStore store) {
+    StoreInspector.VerificationReport report =
+        new StoreInspector(store, StorageEnvironment.SYSTEM).verifySegments(segments);
+    report.warnings().forEach(warning -> printMessage("warning: " + warning));
+    report.errors().forEach(error -> printMessage("error: " + error));
+    printRow(
+        List.of("segments", "verified_bytes", "errors", "warnings"),
+        report.segmentCount(),
+        report.byteCount(),
+        report.errors().size(),
+        report.warnings().size());
+    return report.errors().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,55 @@
+package io.roost.cli.options;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.devstore.cluster.LocalCluster;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The mixin that selects the object store. */
+public final class StoreOptions {
+  @Option(
+      names = "--store",
+      paramLabel = "s3://BUCKET[/PREFIX]",
+      description = "The bucket and key prefix. Default: ROOST_STORE, or the store of `roost dev`.")
+  private @Nullable String storeUrl = System.getenv("ROOST_STORE");
+
+  @Option(
+      names = "--endpoint",
+      paramLabel = "URL",
+      description =
+          "An S3-compatible endpoint, or the comma-separated shards of a test store."
+              + " Default: ROOST_ENDPOINT, or Amazon S3.")
+  private @Nullable String endpointList = System.getenv("ROOST_ENDPOINT");
+
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  public StoreLocation getLocation() {
+    if (storeUrl != null) {
+      return StoreLocation.parse(storeUrl, endpointList);
+    }
+    return DevCluster.findDefault(requireNonNull(command), "--store")
+        .map(cluster -> locateLocalStore(cluster.endpoint()))
+        .orElseThrow(() ->
+            new RoostException(
+                ErrorCode.INVALID_ARGUMENT,
+                "no store is selected: pass --store s3://BUCKET[/PREFIX], set ROOST_STORE or start `roost dev`"));
+  }
+
+  /** Returns the store of a {@link LocalCluster}, which never receives the user's credentials. */
+  public static StoreLocation locateLocalStore(String endpoint) {
+    return StoreLocation.parse(LocalCluster.STORE_URL, endpoint)
+        .withCredentials("cli", LocalCluster.SECRET_KEY);
+  }
+
+  public ObjectStore openStore() {
+    return getLocation().open();
+  }
+}

@@ -1,0 +1,162 @@
+package io.roost.cli.publish;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.writer.IdSource;
+import io.roost.writer.LoadRequest;
+import io.roost.writer.SegmentChange;
+import io.roost.writer.SegmentLoader;
+import io.roost.writer.input.Input;
+import io.roost.writer.input.InputFormat;
+import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.InputResolver;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "publish-all",
+    description = "Publish each file of a directory as the segment named by its stem, in parallel.")
+final class PublishAllCommand extends LoadCommand {
+  @Parameters(
+      index = "0",
+      paramLabel = "DIRECTORY",
+      description = "One file, or one subdirectory of parts, per segment.")
+  String directory = "";
+
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description =
+          "Makes the command safe to repeat: segments that ID has published keep their version.")
+  @Nullable String loadId;
+
+  @Option(
+      names = "--override-policy",
+      description = "Skip each segment's limit on removed ids. The history records the override.")
+  boolean overridePolicy;
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "The largest number of concurrent loads. Default: ${DEFAULT-VALUE}.")
+  int parallelism = 384;
+
+  private final Queue<RoostException> errors = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger successCount = new AtomicInteger();
+  private volatile boolean hasStoreFailed;
+
+  @Override
+  protected int executeCommand(ObjectStore store) {
+    Arguments.checkRange("--parallelism", parallelism, 1, 512);
+    List<LoadRequest> requests = createRequests();
+    try (var progress =
+            new ProgressLine(String.format(Locale.ROOT, "of %,d segments", requests.size()));
+        var publisher = new Publisher(store)) {
+      var loader = new SegmentLoader(publisher, _ -> {});
+      StorageEnvironment.SYSTEM.forEachInParallel(
+          requests, parallelism, request -> attemptLoad(loader, request, progress));
+    }
+    if (errors.isEmpty()) {
+      return 0;
+    }
+    // An unknown outcome takes precedence, because it needs a retry with the same load id.
+    Set<ErrorCode> codes = errors.stream().map(RoostException::getCode).collect(Collectors.toSet());
+    throw new RoostException(
+        codes.contains(ErrorCode.OUTCOME_UNKNOWN)
+            ? ErrorCode.OUTCOME_UNKNOWN
+            : Collections.max(codes),
+        "%d of %d segments failed, %d succeeded and %d were not attempted"
+            .formatted(
+                errors.size(),
+                requests.size(),
+                successCount.get(),
+                requests.size() - errors.size() - successCount.get()));
+  }
+
+  private void attemptLoad(SegmentLoader loader, LoadRequest request, ProgressLine progress) {
+    if (hasStoreFailed) {
+      return;
+    }
+    try {
+      executeLoad(loader, request, progress);
+      successCount.incrementAndGet();
+    } catch (RoostException error) {
+      errors.add(error);
+      if (error instanceof StoreException) {
+        hasStoreFailed = true;
+      }
+      progress.printAbove(() ->
+          printMessage(
+              "roost: %s: %s: %s"
+                  .formatted(
+                      request.segment(), error.getCode().getWireName(), error.getMessage())));
+    }
+    progress.addCount(1);
+  }
+
+  /** Validates every name and extension before anything is published. */
+  private List<LoadRequest> createRequests() {
+    List<Path> paths =
+        directory.isEmpty() ? List.of() : InputResolver.listDataEntries(Path.of(directory));
+    if (paths.isEmpty()) {
+      throw Arguments.createError(
+          "DIRECTORY " + Arguments.quoteValue(directory) + " has no input files");
+    }
+    InputOptions inputOptions = inputFlags.getInputOptions();
+    Map<String, Path> pathsBySegment = new HashMap<>();
+    List<LoadRequest> requests = new ArrayList<>();
+    for (Path path : paths) {
+      String fileName = path.getFileName().toString();
+      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(fileName);
+      Path duplicate = pathsBySegment.put(segment, path);
+      if (duplicate != null) {
+        throw Arguments.createError(
+            "%s and %s both name the segment %s".formatted(duplicate, path, segment));
+      }
+      var options =
+          new LoadOptions(
+              null, loadId, path.toString(), Map.of(), inputFlags.allowEmpty, overridePolicy);
+      requests.add(
+          new LoadRequest(
+              segment, new SegmentChange.Replace(createSource(path, inputOptions)), options, null));
+    }
+    return requests;
+  }
+
+  /**
+   * An export that is refused as a whole, such as an unfinished one, fails only its own segment.
+   */
+  private static IdSource createSource(Path path, InputOptions options) {
+    Input input;
+    try {
+      input = InputResolver.resolvePath(path);
+    } catch (RoostException error) {
+      return _ -> {
+        throw error;
+      };
+    }
+    input.parts().forEach(options::getFormat);
+    return IdSource.of(List.of(input), options);
+  }
+}

@@ -1,0 +1,81 @@
+package io.roost.tools;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.roost.bench.report.RunSettings;
+import io.roost.bench.simulator.CacheSimulator;
+import io.roost.bench.simulator.SimulationSettings;
+import io.roost.bench.workload.Scale;
+import io.roost.cli.options.Sizes;
+import io.roost.protocol.Arguments;
+import io.roost.query.cache.CacheSettings;
+import io.roost.query.memory.MemoryPlan;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    description =
+        "Simulate the fleet's cache policy on a workload, in virtual time, and print miss ratios.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+final class BenchCacheCommand implements Runnable {
+  @Option(
+      names = "--cache",
+      required = true,
+      paramLabel = "SIZE",
+      description = "Cache of each reader.")
+  private String cacheSize = "";
+
+  @Option(names = "--readers", paramLabel = "N", description = "Number of readers.")
+  private @Nullable Integer readerCount;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "N",
+      description = "Readers that die after the warm-up, without a handover.")
+  private int killedReaderCount;
+
+  @Option(
+      names = "--sampled-readers",
+      paramLabel = "N",
+      description = "Readers whose Zipf checks stand for the fleet. Default: ${DEFAULT-VALUE}.")
+  private int sampledReaderCount = 16;
+
+  @Option(names = "--baselines", description = "Also simulate LRU and W-TinyLFU caches.")
+  private boolean includesBaselines;
+
+  @Option(
+      names = "--ablations",
+      description = "Also simulate the policy without each of its parts.")
+  private boolean includesAblations;
+
+  @Mixin private BenchRunOptions run = new BenchRunOptions();
+
+  @Override
+  public void run() {
+    RunSettings workload = run.createSettings(1);
+    if (!run.parseScenarios(workload).isEmpty()) {
+      throw Arguments.createError("--scenario needs real readers: use 'roost bench'");
+    }
+    Scale scale = run.data.getScale();
+    int readers = requireNonNullElse(readerCount, scale.getReaderCount());
+    Arguments.checkRange("--readers", readers, 1, 10_000);
+    Arguments.checkRange("--kill", killedReaderCount, 0, readers - 1L);
+    Arguments.checkRange("--sampled-readers", sampledReaderCount, 1, 10_000);
+    long cacheBytes = Sizes.parseSize("--cache", cacheSize);
+    var settings =
+        new SimulationSettings(
+            readers,
+            sampledReaderCount,
+            CacheSettings.of(cacheBytes, MemoryPlan.getCacheMetadataBytes(cacheBytes)),
+            scale == Scale.FULL ? 20_000 : 5_500,
+            workload.warmUpSeconds(),
+            workload.measuredSeconds(),
+            killedReaderCount);
+    System.out.print(
+        new CacheSimulator(workload.createTraffic(), settings)
+            .createReport(includesBaselines, includesAblations));
+  }
+}
