@@ -7,10 +7,17 @@ package io.roost.protocol;
  * @param address where clients and peers connect
  * @param incarnation a random number that identifies one process. Callers name it when they
  *     connect, so that no other process answers at {@code address}.
+ * @param zone the reader's availability zone, or {@link #NO_ZONE}
  */
-public record Member(String id, HostPort address, long incarnation) {
+public record Member(String id, HostPort address, long incarnation, String zone) {
+  public static final String NO_ZONE = "";
+
   /** Matches every process. */
   public static final long ANY_INCARNATION = 0;
+
+  public Member(String id, HostPort address, long incarnation) {
+    this(id, address, incarnation, NO_ZONE);
+  }
 
   public Member(String id, HostPort address) {
     this(id, address, ANY_INCARNATION);

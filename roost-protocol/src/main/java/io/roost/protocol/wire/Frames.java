@@ -27,6 +27,9 @@ public final class Frames {
   /** Added to a reply's segment count if its versions include object ids. */
   static final int OBJECT_IDS_BIT = 0x8000;
 
+  /** Starts a MEMBER_LIST reply that holds an assignment. No member id has this length. */
+  static final int ASSIGNMENT_MARKER = 0xFFFF;
+
   static final int RANGE_LENGTH = 2 * Integer.BYTES;
 
   private static final int TYPE_OFFSET = 1;
@@ -101,12 +104,12 @@ public final class Frames {
     output.setIntLE(frameOffset + PAYLOAD_LENGTH_OFFSET, payloadLength);
   }
 
-  static void writeString(ByteBuf output, String text) {
+  public static void writeString(ByteBuf output, String text) {
     byte[] bytes = text.substring(0, Math.min(text.length(), MAX_STRING_LENGTH)).getBytes(UTF_8);
     output.writeShortLE(bytes.length).writeBytes(bytes);
   }
 
-  static String readString(ByteBuf input) {
+  public static String readString(ByteBuf input) {
     return input.readCharSequence(input.readUnsignedShortLE(), UTF_8).toString();
   }
 

@@ -5,6 +5,8 @@ import io.roost.protocol.Member;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.AssignmentCodec;
 import java.util.List;
 import java.util.function.IntSupplier;
 
@@ -44,6 +46,21 @@ public final class ReplyWriter {
       Frames.writeString(output, entry.getKey());
       output.writeLongLE(entry.getValue());
     }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  /** Answers MEMBER_LIST in the form that {@code request} asks for. */
+  public void writeAssignment(ByteBuf output, RequestFrame request, Assignment assignment) {
+    List<Long> knownIds = request.getKnownTopologyIds();
+    if (knownIds.isEmpty()) {
+      writeMemberList(output, request.getRequestId(), assignment.serving().topology().getMembers());
+      return;
+    }
+    int frameOffset = beginReply(output, request.getRequestId());
+    AssignmentCodec.writeAssignment(
+        output.writeShortLE(Frames.ASSIGNMENT_MARKER),
+        Assignment.of(assignment.epoch(), assignment.serving()),
+        knownIds);
     Frames.endFrame(output, frameOffset);
   }
 

@@ -105,6 +105,11 @@ public final class RequestFrame {
     return Arguments.createError(type + " frame of " + getLength() + " bytes ends inside a field");
   }
 
+  /** Returns the topology that a MEMBER_LIST request names. None asks for only the members. */
+  List<Long> getKnownTopologyIds() {
+    return endOffset - bodyOffset < Long.BYTES ? List.of() : List.of(buffer.getLongLE(bodyOffset));
+  }
+
   public FrameType getType() {
     return type;
   }

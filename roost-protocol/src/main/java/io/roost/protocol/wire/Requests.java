@@ -13,6 +13,8 @@ import io.roost.protocol.Member;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.AssignmentCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +49,23 @@ public final class Requests {
                 .writeLongLE(incarnation)
                 .writeCharSequence(token, UTF_8),
         payload -> true);
+  }
+
+  /**
+   * Returns a request for the serving placement. A reader of release f3adcc0 ignores the payload
+   * and lists its members, which then get the default assignment.
+   *
+   * @param known the caller's assignment, whose topology the reply may reuse
+   */
+  public static Request<Assignment> createAssignment(Assignment known) {
+    return new ControlRequest<>(
+        FrameType.MEMBER_LIST,
+        output -> output.writeLongLE(known.serving().topology().getId()),
+        payload ->
+            payload.isReadable()
+                    && payload.getUnsignedShortLE(payload.readerIndex()) == Frames.ASSIGNMENT_MARKER
+                ? AssignmentCodec.readAssignment(payload.skipBytes(Short.BYTES), known)
+                : Assignment.createDefault(readList(payload, Requests::readMember), 0));
   }
 
   public static Request<byte[]> createPeerMessage(byte[] message) {

@@ -6,6 +6,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.cache.CacheEnvironment;
 import io.roost.query.cache.SegmentCache;
 import io.roost.query.cache.WarmHint;
@@ -90,6 +91,10 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
   /** Returns the current owners. The list is never empty. */
   public Placement getPlacement() {
     return membership.getView().getPlacement();
+  }
+
+  public LocalAssignment getAssignment() {
+    return membership.getView().assignment;
   }
 
   /** Returns whether every member compares object ids, which is false during an upgrade. */

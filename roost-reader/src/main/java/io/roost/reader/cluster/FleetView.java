@@ -3,6 +3,8 @@ package io.roost.reader.cluster;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.check.PeerRouter;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable view of who owns each slot now, and who will once handovers have finished. */
 final class FleetView implements PeerRouter {
+  final LocalAssignment assignment;
   private final Placement current;
   private final Placement next;
   private final int selfIndex;
@@ -23,6 +26,12 @@ final class FleetView implements PeerRouter {
   /** Creates a view. {@code members} must not be empty. */
   FleetView(Member self, List<Member> members, List<Member> nextMembers, ConnectionPool pool) {
     current = new Placement(members);
+    assignment =
+        new LocalAssignment(
+            Assignment.of(
+                current.getMemberListHash(),
+                Assignment.createDefault(members, 256 << 20).serving()),
+            self);
     next = nextMembers.equals(members) ? current : new Placement(nextMembers);
     selfIndex = current.getMembers().indexOf(self);
     nextSelfIndex = next.getMembers().indexOf(self);

@@ -130,8 +130,8 @@ final class NativeSession implements Session {
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> cancelScan(requestId);
       case MEMBER_LIST ->
-          replies.writeMemberList(
-              connection.getOutput(), requestId, services.cluster().getPlacement().getMembers());
+          replies.writeAssignment(
+              connection.getOutput(), frame, services.cluster().getAssignment().getAssignment());
       case STATUS ->
           replyLater(
               requestId,

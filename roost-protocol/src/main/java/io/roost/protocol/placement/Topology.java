@@ -1,0 +1,213 @@
+package io.roost.protocol.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Member;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * The members of the fleet, and their order of choice for every slot. Immutable and thread-safe.
+ *
+ * <p>Rendezvous hashing orders the members of a name slot, taking the zones in turn. Range slots
+ * are too few for hashing to balance them, so a table holds their first choices.
+ */
+public final class Topology {
+  /** Returned instead of a member index when no member qualifies. */
+  public static final int NO_MEMBER = -1;
+
+  public static final int MAX_MEMBER_COUNT = 10_000;
+
+  public static final Topology EMPTY =
+      new Topology(List.of(), new PartitionScheme(0, Integer.SIZE, 1), new char[1][0]);
+
+  private final List<Member> members;
+  private final PartitionScheme scheme;
+  private final char[][] rangeTable;
+  private final Map<String, Integer> indexesById = new HashMap<>();
+  private final long[] seeds;
+  private final int[] zoneIndexes;
+  private final int zoneCount;
+  private final long id;
+
+  /** The first choices of each slot, computed on first use and extended on demand. */
+  private final AtomicReferenceArray<char[]> choices;
+
+  /** Takes members in the order of their ids, and rows of distinct indexes into them. */
+  Topology(List<Member> members, PartitionScheme scheme, char[][] rangeTable) {
+    Arguments.checkRange("the number of members", members.size(), 0, MAX_MEMBER_COUNT);
+    this.members = List.copyOf(members);
+    this.scheme = scheme;
+    this.rangeTable = rangeTable;
+    seeds = members.stream().mapToLong(member -> hashText(0, member.id())).toArray();
+    zoneIndexes = indexZones(members);
+    zoneCount = Arrays.stream(zoneIndexes).max().orElse(0) + 1;
+    choices = new AtomicReferenceArray<>(PartitionScheme.NAME_SLOT_COUNT + rangeTable.length);
+    long hash = hashText(Arrays.deepHashCode(rangeTable), scheme.toString());
+    for (Member member : members) {
+      indexesById.put(member.id(), indexesById.size());
+      hash =
+          hashText(
+              hash + member.incarnation(),
+              member.id() + " " + member.address() + " " + member.zone());
+    }
+    Arguments.checkRange(
+        "the number of distinct member ids", indexesById.size(), seeds.length, seeds.length);
+    id = hash;
+  }
+
+  /**
+   * Returns the topology of {@code newMembers} that moves the fewest range slots away from this
+   * one. Of members with the same id, the last one counts.
+   */
+  public Topology withMembers(Collection<Member> newMembers, PartitionScheme newScheme) {
+    Map<String, Member> membersById = new TreeMap<>();
+    newMembers.forEach(member -> membersById.put(member.id(), member));
+    List<Member> sorted = List.copyOf(membersById.values());
+    if (sorted.equals(members) && newScheme.equals(scheme)) {
+      return this;
+    }
+    var withoutTable = new Topology(sorted, newScheme, new char[newScheme.rangeCount()][0]);
+    return new Topology(sorted, newScheme, new RangeBalancer(this, withoutTable).createTable());
+  }
+
+  /** Returns a hash of the members, the scheme and the range table. */
+  public long getId() {
+    return id;
+  }
+
+  public PartitionScheme getScheme() {
+    return scheme;
+  }
+
+  /** Returns the members in the order of their ids, which defines member indexes. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public Member getMember(int memberIndex) {
+    return members.get(memberIndex);
+  }
+
+  public int getMemberCount() {
+    return seeds.length;
+  }
+
+  /** Returns the number of zones that replicas are spread over, at least 1. */
+  public int getZoneCount() {
+    return zoneCount;
+  }
+
+  /** Returns the number of choices per range slot that the table balances. */
+  public int getRangeReplicaCount() {
+    return rangeTable[0].length;
+  }
+
+  /** Returns the index of the member with {@code memberId}, or {@link #NO_MEMBER}. */
+  public int findMemberIndex(String memberId) {
+    return indexesById.getOrDefault(memberId, NO_MEMBER);
+  }
+
+  /** Returns the index of exactly this process, or {@link #NO_MEMBER}. */
+  public int findMemberIndex(Member member) {
+    int index = findMemberIndex(member.id());
+    return index != NO_MEMBER && members.get(index).incarnation() == member.incarnation()
+        ? index
+        : NO_MEMBER;
+  }
+
+  /** Returns the index of the member at {@code rank}, which is below the member count. */
+  int getChoice(int slot, int rank) {
+    char[] known = choices.getAcquire(slot);
+    if (known == null || rank >= known.length) {
+      known = computeChoices(slot, Math.min(seeds.length, Math.max(2, 2 * rank)));
+      choices.setRelease(slot, known);
+    }
+    return known[rank];
+  }
+
+  char[] getRangeRow(int rangeIndex) {
+    return rangeTable[rangeIndex];
+  }
+
+  int getZoneIndex(int memberIndex) {
+    return zoneIndexes[memberIndex];
+  }
+
+  long computeScore(int memberIndex, int slot) {
+    return mixBits(seeds[memberIndex] + slot * 0x9E3779B97F4A7C15L);
+  }
+
+  private char[] computeChoices(int slot, int count) {
+    int rangeIndex = slot - PartitionScheme.NAME_SLOT_COUNT;
+    char[] row = rangeIndex < 0 ? new char[0] : rangeTable[rangeIndex];
+    if (count <= row.length) {
+      return row;
+    }
+    char[] result = Arrays.copyOf(row, count);
+    boolean[] isChosen = new boolean[seeds.length];
+    int[] countsByZone = new int[zoneCount];
+    for (int rank = 0; rank < count; rank++) {
+      if (rank >= row.length) {
+        result[rank] = (char) findNextChoice(slot, isChosen, countsByZone);
+      }
+      isChosen[result[rank]] = true;
+      countsByZone[zoneIndexes[result[rank]]]++;
+    }
+    return result;
+  }
+
+  private int findNextChoice(int slot, boolean[] isChosen, int[] countsByZone) {
+    int bestIndex = NO_MEMBER;
+    int bestCount = Integer.MAX_VALUE;
+    long bestScore = Long.MIN_VALUE;
+    for (int i = 0; i < seeds.length; i++) {
+      int count = countsByZone[zoneIndexes[i]];
+      if (!isChosen[i] && count <= bestCount) {
+        long score = computeScore(i, slot);
+        if (count < bestCount || score > bestScore) {
+          bestIndex = i;
+          bestCount = count;
+          bestScore = score;
+        }
+      }
+    }
+    return bestIndex;
+  }
+
+  /**
+   * Numbers the zones. A zone with under a third of the largest zone's readers counts as part of
+   * the first zone, because it could not hold a replica of everything that is copied.
+   */
+  private static int[] indexZones(List<Member> members) {
+    Map<String, Long> sizes =
+        members.stream().collect(groupingBy(Member::zone, TreeMap::new, counting()));
+    long maxSize = members.isEmpty() ? 0 : Collections.max(sizes.values());
+    sizes.values().removeIf(size -> 3 * size < maxSize);
+    List<String> zones = List.copyOf(sizes.keySet());
+    return members.stream().mapToInt(member -> Math.max(0, zones.indexOf(member.zone()))).toArray();
+  }
+
+  private static long hashText(long seed, String text) {
+    long hash = seed;
+    for (int i = 0; i < text.length(); i++) {
+      hash = mixBits(hash + text.charAt(i));
+    }
+    return hash;
+  }
+
+  /** The SplitMix64 finalizer. */
+  static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,107 @@
+package io.roost.protocol.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TopologyTest {
+  static final PartitionScheme SCHEME = PartitionScheme.create(3L << 30, 40_000);
+
+  static List<Member> createMembers(int memberCount, int zoneCount) {
+    return IntStream.range(0, memberCount)
+        .mapToObj(i ->
+            new Member("reader-" + i, new HostPort("localhost", i + 1), i + 1, "z" + i % zoneCount))
+        .toList();
+  }
+
+  static Topology createTopology(int memberCount, int zoneCount) {
+    return Topology.EMPTY.withMembers(createMembers(memberCount, zoneCount), SCHEME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 24, 200, 1000})
+  void rangeReplicasAreBalancedAndCoverEveryZone(int memberCount) {
+    Topology topology = createTopology(memberCount, 3);
+    var rule = new SegmentRule(true, topology.getRangeReplicaCount());
+    int[] slotCounts = new int[memberCount];
+    for (int range = 0; range < SCHEME.rangeCount(); range++) {
+      Set<Member> replicas = listReplicas(topology, rule, range);
+      assertThat(replicas).hasSize(rule.replicaCount());
+      assertThat(replicas).extracting(Member::zone).contains("z0", "z1", "z2");
+      replicas.forEach(member -> slotCounts[topology.findMemberIndex(member)]++);
+    }
+    var statistics = Arrays.stream(slotCounts).summaryStatistics();
+    assertThat(statistics.getMax() / statistics.getAverage()).isLessThan(1.2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false,1", "1,true,1", "1,true,2", "3,false,3", "3,true,1", "3,true,3"})
+  void oneMoreOrFewerMemberMovesAtMostTwiceItsShare(
+      int zoneCount, boolean isByRange, int replicaCount) {
+    var rule = new SegmentRule(isByRange, replicaCount);
+    for (int count : new int[] {4, 5, 8, 9, 24, 32, 33, 64, 121, 200}) {
+      Topology smaller = createTopology(count - 1, zoneCount);
+      Topology larger = createTopology(count, zoneCount);
+      assertThat(getMovedShare(smaller, smaller.withMembers(larger.getMembers(), SCHEME), rule))
+          .as("growing to %d", count)
+          .isLessThanOrEqualTo(2.0 / count);
+      assertThat(getMovedShare(larger, larger.withMembers(smaller.getMembers(), SCHEME), rule))
+          .as("shrinking from %d", count)
+          .isLessThanOrEqualTo(2.0 / count);
+    }
+  }
+
+  @Test
+  void aZoneWithFewReadersGetsNoReplicaOfEverything() {
+    List<Member> members =
+        createMembers(12, 12).stream()
+            .map(member ->
+                new Member(
+                    member.id(), member.address(), 1, member.zone().equals("z0") ? "b" : "a"))
+            .toList();
+
+    assertThat(Topology.EMPTY.withMembers(members, SCHEME).getZoneCount()).isEqualTo(1);
+  }
+
+  @Test
+  void partitionWidthsFollowTheDataAndNotTheFleet() {
+    int layout = PartitionScheme.chooseLayout(328_000_000, 0, 39_999);
+    for (int memberCount : new int[] {1, 32, 33}) {
+      Topology topology = createTopology(memberCount, 1);
+      assertThat(new SegmentPlacement(topology, SegmentRule.DEFAULT, "a", layout).getLastKey(0))
+          .isEqualTo(4095);
+    }
+    assertThat(PartitionScheme.create(256 << 20, 250)).isEqualTo(new PartitionScheme(3, 16, 250));
+  }
+
+  private static double getMovedShare(Topology before, Topology after, SegmentRule rule) {
+    int sampleCount = rule.isByRange() ? SCHEME.rangeCount() : 10_000;
+    int movedCount = 0;
+    for (int i = 0; i < sampleCount; i++) {
+      Set<Member> added = listReplicas(after, rule, i);
+      added.removeAll(listReplicas(before, rule, i));
+      movedCount += added.size();
+    }
+    return (double) movedCount / sampleCount / rule.replicaCount();
+  }
+
+  private static Set<Member> listReplicas(Topology topology, SegmentRule rule, int sampleIndex) {
+    var placement = new SegmentPlacement(topology, rule, "segment-" + sampleIndex, 0);
+    Set<Member> replicas = new HashSet<>();
+    for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
+      replicas.add(
+          topology.getMember(placement.getChoice(sampleIndex << SCHEME.rangeShift(), rank)));
+    }
+    return replicas;
+  }
+}
