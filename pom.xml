@@ -15,6 +15,7 @@
     <module>roost-client</module>
     <module>roost-devstore</module>
     <module>roost-storage</module>
+    <module>roost-cache</module>
     <module>roost-query</module>
     <module>roost-server</module>
     <module>roost-reader</module>

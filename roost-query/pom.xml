@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>roost-query</artifactId>
-  <description>Memory budgets, cache, fetch scheduler, planner and execution</description>
+  <description>Memory budgets, fetch scheduler, planner and execution</description>
 
   <dependencies>
     <dependency>
       <groupId>io.roost</groupId>
-      <artifactId>roost-storage</artifactId>
+      <artifactId>roost-cache</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,13 +1,14 @@
 package io.roost.reader;
 
 import io.netty.channel.EventLoopGroup;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.load.StorePageSource;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
-import io.roost.query.cache.CacheSettings;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.memory.MemoryPlan;
@@ -96,7 +97,7 @@ public final class ReaderServer implements AutoCloseable {
     var cache =
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
-            fetcher,
+            new StorePageSource(fetcher),
             cluster);
     scheduleMaintenance(cache);
     var resolver =

@@ -3,7 +3,7 @@ package io.roost.bench.driver;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.roost.query.system.Libc;
+import io.roost.cache.memory.Libc;
 import java.lang.foreign.FunctionDescriptor;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,5 +1,6 @@
 package io.roost.bench.simulator;
 
+import io.roost.cache.load.StorePageSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,15 +12,15 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.Partitioning;
 import io.roost.protocol.Placement;
-import io.roost.query.cache.CacheEnvironment;
-import io.roost.query.cache.CacheSettings;
-import io.roost.query.cache.CachedPage;
-import io.roost.query.cache.PageStore;
-import io.roost.query.cache.SegmentCache;
-import io.roost.query.cache.WarmHint;
-import io.roost.query.fetch.RangeFetcher;
-import io.roost.query.fetch.RangeFetcher.FetchedRange;
-import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.cache.CacheEnvironment;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.CachedPage;
+import io.roost.cache.PageStore;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.WarmHint;
+import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ final class FleetReplay extends Replay {
           new SegmentCache(
               cache,
               new SizeOnlyStore(cache.dataBytes()),
-              environment,
+              new StorePageSource(environment),
               environment,
               task -> scheduleAt(nowNanos, task)));
     }

@@ -7,7 +7,7 @@ import io.roost.bench.workload.IdSpace;
 import io.roost.bench.workload.Traffic;
 import io.roost.bench.workload.Variant;
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.cache.CacheSettings;
+import io.roost.cache.CacheSettings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,7 +7,7 @@ import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.cache.CacheSettings;
+import io.roost.cache.CacheSettings;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.roost.bench.simulator;
 
-import io.roost.query.cache.CacheSettings;
+import io.roost.cache.CacheSettings;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -8,7 +8,7 @@ import io.roost.devstore.StoreSettings;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.fetch.FetchStatistics.Counter;
-import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import io.roost.storage.store.StoreRetrier;

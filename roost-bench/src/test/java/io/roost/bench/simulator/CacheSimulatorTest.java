@@ -13,7 +13,7 @@ import io.roost.bench.workload.Variant;
 import io.roost.bench.workload.Workload;
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
-import io.roost.query.cache.CacheSettings;
+import io.roost.cache.CacheSettings;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

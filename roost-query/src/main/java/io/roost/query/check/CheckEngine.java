@@ -2,10 +2,10 @@ package io.roost.query.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.cache.SegmentCache;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;

@@ -3,9 +3,9 @@ package io.roost.query.check;
 import static io.roost.protocol.Expression.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
+import io.roost.cache.SegmentCache;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;

@@ -1,7 +1,7 @@
 package io.roost.query.check;
 
+import io.roost.cache.SegmentCache;
 import io.roost.protocol.Partitioning;
-import io.roost.query.cache.SegmentCache;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
 import java.time.Duration;

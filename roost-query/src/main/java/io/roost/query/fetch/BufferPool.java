@@ -1,6 +1,6 @@
 package io.roost.query.fetch;
 
-import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.cache.load.RangeFetcher.Priority;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;

@@ -1,8 +1,9 @@
 package io.roost.query.fetch;
 
+import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import io.roost.query.fetch.RangeFetcher.FetchedRange;
 import io.roost.storage.store.StoreException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.roost.query.fetch;
 
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.fetch.FetchStatistics.Counter;
-import io.roost.query.fetch.RangeFetcher.Priority;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;

@@ -1,5 +1,6 @@
 package io.roost.query.fetch;
 
+import io.roost.cache.load.RangeFetcher;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;

@@ -1,6 +1,6 @@
 package io.roost.query.fetch;
 
-import io.roost.query.fetch.RangeFetcher.Priority;
+import io.roost.cache.load.RangeFetcher.Priority;
 import java.util.Map;
 
 /**

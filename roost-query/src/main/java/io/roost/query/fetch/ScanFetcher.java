@@ -1,6 +1,7 @@
 package io.roost.query.fetch;
 
-import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

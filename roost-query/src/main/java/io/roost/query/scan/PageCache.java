@@ -1,8 +1,8 @@
 package io.roost.query.scan;
 
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.cache.CacheStatistics;
-import io.roost.query.cache.SegmentCache;
+import io.roost.cache.CacheStatistics;
+import io.roost.cache.SegmentCache;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package io.roost.query.scan;
 
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.query.fetch.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.query.fetch.ScanFetcher;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.roost.query.scan;
 
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
+import io.roost.cache.SegmentCache;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
@@ -9,7 +10,6 @@ import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.CountPartitioner.Readers;
 import java.nio.ByteBuffer;

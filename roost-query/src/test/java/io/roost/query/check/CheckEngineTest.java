@@ -5,14 +5,15 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.roost.cache.CacheEnvironment;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.WarmHint;
+import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Partitioning;
 import io.roost.protocol.RoostException;
-import io.roost.query.cache.CacheEnvironment;
-import io.roost.query.cache.CacheSettings;
-import io.roost.query.cache.SegmentCache;
-import io.roost.query.cache.WarmHint;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
@@ -90,7 +91,7 @@ class CheckEngineTest {
           32 << 20);
   private final TestFleet fleet = new TestFleet();
   private final SegmentCache cache =
-      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), fetcher, fleet);
+      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), new StorePageSource(fetcher), fleet);
   private final CheckEngine engine = new CheckEngine(fixture.resolver, cache, fleet, 8 << 20);
   private final Checker checker = engine.createChecker();
 

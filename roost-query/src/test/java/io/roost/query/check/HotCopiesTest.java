@@ -3,11 +3,12 @@ package io.roost.query.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.ObjectDescriptor;
+import io.roost.cache.CacheEnvironment;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.WarmHint;
+import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.Partitioning;
-import io.roost.query.cache.CacheEnvironment;
-import io.roost.query.cache.CacheSettings;
-import io.roost.query.cache.SegmentCache;
-import io.roost.query.cache.WarmHint;
 import io.roost.query.version.ResolverFixture;
 import io.roost.storage.SegmentVersion;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,9 @@ class HotCopiesTest implements PeerRouter, CacheEnvironment {
   private final ResolverFixture clock = new ResolverFixture();
   private final SegmentCache cache =
       new SegmentCache(
-          CacheSettings.of(64 << 20, 1 << 20), (_, _, _, _, _) -> new CompletableFuture<>(), this);
+          CacheSettings.of(64 << 20, 1 << 20),
+          new StorePageSource((_, _, _, _, _) -> new CompletableFuture<>()),
+          this);
   private boolean isRecovering;
   private final HotCopies copies = new HotCopies(cache, clock, () -> isRecovering);
 

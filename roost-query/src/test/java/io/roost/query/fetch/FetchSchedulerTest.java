@@ -1,17 +1,17 @@
 package io.roost.query.fetch;
 
+import static io.roost.cache.load.RangeFetcher.Priority.CHECK;
+import static io.roost.cache.load.RangeFetcher.Priority.PREFETCH;
+import static io.roost.cache.load.RangeFetcher.Priority.SCAN;
 import static io.roost.devstore.Polling.waitUntil;
-import static io.roost.query.fetch.RangeFetcher.Priority.CHECK;
-import static io.roost.query.fetch.RangeFetcher.Priority.PREFETCH;
-import static io.roost.query.fetch.RangeFetcher.Priority.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
-import io.roost.query.fetch.RangeFetcher.FetchedRange;
-import io.roost.query.fetch.RangeFetcher.Priority;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;

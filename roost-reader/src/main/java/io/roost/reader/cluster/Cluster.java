@@ -1,5 +1,8 @@
 package io.roost.reader.cluster;
 
+import io.roost.cache.CacheEnvironment;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.WarmHint;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -7,9 +10,6 @@ import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment;
-import io.roost.query.cache.CacheEnvironment;
-import io.roost.query.cache.SegmentCache;
-import io.roost.query.cache.WarmHint;
 import io.roost.query.check.PeerRouter;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.store.ObjectStore;

@@ -2,11 +2,11 @@ package io.roost.reader.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.roost.cache.SegmentCache;
+import io.roost.cache.WarmHint;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
-import io.roost.query.cache.SegmentCache;
-import io.roost.query.cache.WarmHint;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import java.time.Duration;

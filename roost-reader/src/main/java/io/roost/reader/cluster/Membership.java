@@ -2,12 +2,12 @@ package io.roost.reader.cluster;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.roost.cache.WarmHint;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.ReaderEndpoint;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.wire.Requests;
-import io.roost.query.cache.WarmHint;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

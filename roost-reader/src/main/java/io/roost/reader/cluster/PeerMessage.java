@@ -1,11 +1,11 @@
 package io.roost.reader.cluster;
 
+import io.roost.cache.WarmHint;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.wire.Frames;
-import io.roost.query.cache.WarmHint;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

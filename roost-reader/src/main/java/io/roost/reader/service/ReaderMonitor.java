@@ -1,9 +1,9 @@
 package io.roost.reader.service;
 
+import io.roost.cache.CacheStatistics;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.ReaderStatus;
-import io.roost.query.cache.CacheStatistics;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.memory.ResidentMemory;
 import io.roost.query.version.VersionResolver;

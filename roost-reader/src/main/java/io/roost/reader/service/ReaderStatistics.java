@@ -1,6 +1,6 @@
 package io.roost.reader.service;
 
-import io.roost.query.cache.CacheStatistics;
+import io.roost.cache.CacheStatistics;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.scan.ScanStatistics;

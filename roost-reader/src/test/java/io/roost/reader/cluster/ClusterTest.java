@@ -4,10 +4,10 @@ import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.cache.SegmentCache;
 import io.roost.protocol.Member;
 import io.roost.protocol.Partitioning;
 import io.roost.protocol.Placement;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.version.RequestedVersions;
 import io.roost.storage.publish.Publisher;

@@ -3,11 +3,11 @@ package io.roost.reader.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.roost.cache.WarmHint;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Frames;
-import io.roost.query.cache.WarmHint;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -8,6 +8,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.load.StorePageSource;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
@@ -16,8 +19,6 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
-import io.roost.query.cache.CacheSettings;
-import io.roost.query.cache.SegmentCache;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.RequestedVersions;
@@ -69,7 +70,8 @@ final class TestNode implements AutoCloseable {
     HostPort address = new HostPort(HOST, ((InetSocketAddress) server.localAddress()).getPort());
     cluster = new Cluster(new Member(id, address), store, pool);
     fetcher = new FetchScheduler(store, 16 << 20);
-    cache = new SegmentCache(CacheSettings.of(8 << 20, 8 << 20), fetcher, cluster);
+    cache =
+        new SegmentCache(CacheSettings.of(8 << 20, 8 << 20), new StorePageSource(fetcher), cluster);
     resolver = new VersionResolver(store, store, _ -> {});
     engine = new CheckEngine(resolver, cache, cluster, 8 << 20);
     var _ = timer.scheduleWithFixedDelay(cache::runMaintenance, 0, 100, TimeUnit.MILLISECONDS);

@@ -1,0 +1,241 @@
+package io.roost.cache;
+
+import io.roost.bitmap.Page;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
+/**
+ * The cached form of a sparse page: about {@code 2 + log2(ids in range / members)} bits a member,
+ * against 16 to 64 in the stored page. It exists only in memory, in native byte order. An instance
+ * holds the buffers for one thread's conversions; {@link #contains} needs none.
+ *
+ * <p>A member's value is its offset from the page's first chunk. If many chunks are empty, the form
+ * lists the keys of the others, and values count those chunks alone. Each value is split into low
+ * bits, which are packed, and a bucket number, which is coded in unary: value {@code i} sets bit
+ * {@code bucket + i} of the upper bits, so zero number {@code b} ends bucket {@code b}.
+ *
+ * <p>The parts, each a whole number of 64-bit words: a header of four 16-bit fields (low bit count,
+ * key count, word offsets of the upper and the low bits); the keys; a 16-bit count of the values
+ * before every 256th bucket; the upper bits; the low bits and one spare word.
+ */
+final class EliasFano {
+  private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
+  private static final ValueLayout.OfChar FIELD = ValueLayout.JAVA_CHAR_UNALIGNED;
+  private static final int MAX_CARDINALITY = Character.MAX_VALUE;
+  private static final int SAMPLE_SHIFT = 8;
+  private static final int FIELDS_PER_WORD = 4;
+
+  private final int[] values = new int[MAX_CARDINALITY];
+  private final long[] words = new long[Page.MAX_LENGTH / Long.BYTES];
+  private final MemorySegment buffer = MemorySegment.ofArray(words);
+
+  /** The word offsets of the parts. */
+  private record Layout(int lowBitCount, int keyCount, int upperOffset, int lowOffset) {
+    static Layout create(int cardinality, int chunkCount, int keyCount) {
+      long range = (long) chunkCount << 16;
+      int lowBitCount = 63 - Long.numberOfLeadingZeros(range / cardinality);
+      int bucketCount = (int) ((range - 1) >>> lowBitCount) + 1;
+      int upperOffset =
+          getSampleOffset(keyCount) + Math.ceilDiv(bucketCount, FIELDS_PER_WORD << SAMPLE_SHIFT);
+      return new Layout(
+          lowBitCount,
+          keyCount,
+          upperOffset,
+          upperOffset + Math.ceilDiv(cardinality + bucketCount, Long.SIZE));
+    }
+
+    static Layout chooseShortest(int cardinality, int keySpan, int chunkCount) {
+      Layout plain = create(cardinality, keySpan, 0);
+      Layout keyed = create(cardinality, chunkCount, chunkCount);
+      return keyed.getWordCount(cardinality) < plain.getWordCount(cardinality) ? keyed : plain;
+    }
+
+    static Layout decodeHeader(long header) {
+      return new Layout(
+          (char) header, (char) (header >>> 16), (char) (header >>> 32), (char) (header >>> 48));
+    }
+
+    long encodeHeader() {
+      return lowBitCount
+          | ((long) keyCount << 16)
+          | ((long) upperOffset << 32)
+          | ((long) lowOffset << 48);
+    }
+
+    int getWordCount(int cardinality) {
+      return lowOffset + Math.ceilDiv(cardinality * lowBitCount, Long.SIZE) + 1;
+    }
+  }
+
+  /**
+   * Returns the length of a page's Elias-Fano form if that saves an eighth, otherwise {@code
+   * storedLength}. Passing {@code keySpan} for an unknown {@code chunkCount} gives an upper bound.
+   */
+  static int chooseLength(int storedLength, int cardinality, int keySpan, int chunkCount) {
+    if (cardinality > MAX_CARDINALITY) {
+      return storedLength;
+    }
+    int length =
+        Layout.chooseShortest(cardinality, keySpan, chunkCount).getWordCount(cardinality)
+            * Long.BYTES;
+    return length < storedLength - storedLength / 8 ? length : storedLength;
+  }
+
+  /** Returns the buffer that {@link #encodePage} fills and {@link #decodePage} reads. */
+  MemorySegment getBuffer() {
+    return buffer;
+  }
+
+  /** Converts a verified page for which {@link #chooseLength} chose this form. */
+  void encodePage(MemorySegment source, long offset) {
+    int cardinality = Page.decodeIds(source, offset, values);
+    int firstKey = values[0] >>> 16;
+    int chunkCount = Page.getChunkCount(source, offset);
+    Layout layout =
+        Layout.chooseShortest(
+            cardinality, (values[cardinality - 1] >>> 16) - firstKey + 1, chunkCount);
+    Arrays.fill(words, 0, layout.getWordCount(cardinality), 0);
+    words[0] = layout.encodeHeader();
+    int lowBitCount = layout.lowBitCount;
+    int firstSample = getSampleOffset(layout.keyCount) * FIELDS_PER_WORD;
+    int sample = firstSample;
+    for (int chunk = 0, i = 0; chunk < chunkCount; chunk++) {
+      int key = Page.getKey(source, offset, chunk);
+      if (layout.keyCount != 0) {
+        buffer.setAtIndex(FIELD, (long) FIELDS_PER_WORD + chunk, (char) key);
+      }
+      long base = (long) (layout.keyCount != 0 ? chunk : key - firstKey) << 16;
+      for (int end = i + Page.getCardinality(source, offset, chunk); i < end; i++) {
+        long value = base | (char) values[i];
+        int bucket = (int) (value >>> lowBitCount);
+        for (; sample <= firstSample + (bucket >>> SAMPLE_SHIFT); sample++) {
+          buffer.setAtIndex(FIELD, sample, (char) i);
+        }
+        words[layout.upperOffset + ((bucket + i) >>> 6)] |= 1L << (bucket + i);
+        long low = value & ((1L << lowBitCount) - 1);
+        int lowPosition = i * lowBitCount;
+        int lowIndex = layout.lowOffset + (lowPosition >>> 6);
+        words[lowIndex] |= low << lowPosition;
+        words[lowIndex + 1] = low >>> 1 >>> ~lowPosition;
+      }
+    }
+    for (; sample < layout.upperOffset * FIELDS_PER_WORD; sample++) {
+      buffer.setAtIndex(FIELD, sample, (char) cardinality);
+    }
+  }
+
+  /** Writes the stored page whose Elias-Fano form is in the buffer. */
+  void decodePage(int firstKey, int cardinality, MemorySegment destination) {
+    Layout layout = Layout.decodeHeader(words[0]);
+    int lowBitCount = layout.lowBitCount;
+    for (int wordIndex = 0, i = 0; i < cardinality; wordIndex++) {
+      for (long word = words[layout.upperOffset + wordIndex]; word != 0; word &= word - 1, i++) {
+        long bucket = (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word) - i;
+        int lowIndex = layout.lowOffset + ((i * lowBitCount) >>> 6);
+        values[i] =
+            (int)
+                ((bucket << lowBitCount)
+                    | extractBits(
+                        words[lowIndex], words[lowIndex + 1], i * lowBitCount, lowBitCount));
+      }
+    }
+    for (int i = 0; i < cardinality; i++) {
+      values[i] =
+          layout.keyCount == 0
+              ? values[i] + (firstKey << 16)
+              : (getKey(buffer, 0, values[i] >>> 16) << 16) | (char) values[i];
+    }
+    var _ = Page.encode(values, cardinality, destination);
+  }
+
+  /**
+   * Tests an id inside the page's key range. On arbitrary bytes it terminates with an arbitrary
+   * result or a {@link RuntimeException}.
+   */
+  static boolean contains(MemorySegment memory, long address, int firstKey, int id) {
+    // The header is unpacked in place, so that a probe never depends on escape analysis.
+    long header = memory.get(WORD, address);
+    int lowBitCount = (char) header;
+    int keyCount = (char) (header >>> 16);
+    long upperAddress = address + (long) (char) (header >>> 32) * Long.BYTES;
+    long lowAddress = address + (header >>> 48) * Long.BYTES;
+    int chunk =
+        keyCount == 0 ? (id >>> 16) - firstKey : findKey(memory, address, keyCount, id >>> 16);
+    if (chunk < 0) {
+      return false;
+    }
+    long value = ((long) chunk << 16) | (char) id;
+    int bucket = (int) (value >>> lowBitCount);
+    int sample = bucket >>> SAMPLE_SHIFT;
+    int start =
+        (sample << SAMPLE_SHIFT)
+            + memory.get(
+                FIELD,
+                address
+                    + (long) getSampleOffset(keyCount) * Long.BYTES
+                    + (long) sample * Character.BYTES);
+    int skippedBuckets = bucket - (sample << SAMPLE_SHIFT);
+    if (skippedBuckets != 0) {
+      start = selectZero(memory, upperAddress, start, skippedBuckets - 1) + 1;
+    }
+    long expectedLow = value & ((1L << lowBitCount) - 1);
+    int first = start - bucket;
+    int last = selectZero(memory, upperAddress, start, 0) - 1 - bucket;
+    while (first <= last) {
+      int middle = first + (last - first) / 2;
+      long wordAddress = lowAddress + (long) ((middle * lowBitCount) >>> 6) * Long.BYTES;
+      long low =
+          extractBits(
+              memory.get(WORD, wordAddress),
+              memory.get(WORD, wordAddress + Long.BYTES),
+              middle * lowBitCount,
+              lowBitCount);
+      if (low == expectedLow) {
+        return true;
+      } else if (low < expectedLow) {
+        first = middle + 1;
+      } else {
+        last = middle - 1;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the position of the zero bit that has {@code rank} zero bits before it from {@code
+   * start}.
+   */
+  private static int selectZero(MemorySegment memory, long address, int start, int rank) {
+    int wordIndex = start >>> 6;
+    long zeros = ~memory.get(WORD, address + (long) wordIndex * Long.BYTES) & (-1L << start);
+    int remaining = rank;
+    while (remaining >= Long.bitCount(zeros)) {
+      remaining -= Long.bitCount(zeros);
+      zeros = ~memory.get(WORD, address + (long) ++wordIndex * Long.BYTES);
+    }
+    return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(Long.expand(1L << remaining, zeros));
+  }
+
+  private static int findKey(MemorySegment memory, long address, int keyCount, int key) {
+    int low = 0;
+    for (int remaining = keyCount; remaining > 1; ) {
+      int half = remaining >>> 1;
+      low += getKey(memory, address, low + half) <= key ? half : 0;
+      remaining -= half;
+    }
+    return getKey(memory, address, low) == key ? low : -1;
+  }
+
+  private static int getKey(MemorySegment memory, long address, int chunk) {
+    return memory.get(FIELD, address + Long.BYTES + (long) chunk * Character.BYTES);
+  }
+
+  private static long extractBits(long word, long nextWord, int position, int bitCount) {
+    return ((word >>> position) | (nextWord << 1 << ~position)) & ((1L << bitCount) - 1);
+  }
+
+  private static int getSampleOffset(int keyCount) {
+    return 1 + (keyCount + FIELDS_PER_WORD - 1) / FIELDS_PER_WORD;
+  }
+}

@@ -1,0 +1,261 @@
+package io.roost.cache;
+
+import static io.roost.cache.CachedPage.NO_LOCATION;
+import static io.roost.cache.SegmentCache.ABSENT;
+import static io.roost.cache.SegmentCache.NOT_CACHED;
+import static io.roost.cache.SegmentCache.PRESENT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.roost.bitmap.Chunks;
+import io.roost.bitmap.ContainerType;
+import io.roost.bitmap.Page;
+import io.roost.cache.memory.OffHeapMemory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Off-heap page storage of a fixed size, read without locks or atomic writes.
+ *
+ * <p>Memory is cut into regions that are filled by bumping an offset. One region is always empty.
+ * When the open region is full, the live pages of the region with the most garbage move into the
+ * empty one, which becomes the open region. So no mix of page sizes can fragment the arena.
+ *
+ * <p>Invariant: a page's {@code location} changes before the bytes at the old location are
+ * overwritten, and a location value carries its region's generation, so it does not recur. A reader
+ * loads the location, reads the bytes, and accepts the result only if the location is still the
+ * same. Otherwise it may have read recycled memory, and discards the result or the exception.
+ */
+final class PageArena implements PageStore {
+  private static final int ADDRESS_BITS = 40;
+  private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+
+  /** Set in every location, so that none equals {@link CachedPage#NO_LOCATION}. */
+  private static final long VALID_LOCATION_BIT = Long.MIN_VALUE;
+
+  private static final int MIN_REGION_BYTES = 128 << 10;
+  private static final int MAX_REGION_BYTES = 8 << 20;
+  private static final int TARGET_REGION_COUNT = 128;
+
+  private static final class Region {
+    final long address;
+    final List<CachedPage> pages = new ArrayList<>();
+    long generation;
+    int usedBytes;
+    int liveBytes;
+
+    Region(long address) {
+      this.address = address;
+    }
+  }
+
+  private static final ThreadLocal<EliasFano> DECODERS = ThreadLocal.withInitial(EliasFano::new);
+  private static final ThreadLocal<long[]> PROBE_BUFFERS =
+      ThreadLocal.withInitial(() -> new long[0]);
+
+  private final EliasFano encoder = new EliasFano();
+  private final MemorySegment memory;
+  private final int regionBytes;
+  private final Region[] regions;
+  private Region openRegion;
+  private Region emptyRegion;
+
+  PageArena(long byteCount) {
+    if (byteCount < 2 * MIN_REGION_BYTES || byteCount > ADDRESS_MASK) {
+      throw new IllegalArgumentException(
+          "byteCount is %d, expected %d..%d"
+              .formatted(byteCount, 2 * MIN_REGION_BYTES, ADDRESS_MASK));
+    }
+    long nominalBytes =
+        Math.clamp(byteCount / TARGET_REGION_COUNT, MIN_REGION_BYTES, MAX_REGION_BYTES);
+    regions = new Region[(int) (byteCount / nominalBytes)];
+    regionBytes = (int) (byteCount / regions.length) & -Long.BYTES;
+    memory = OffHeapMemory.allocate(Arena.ofAuto(), byteCount);
+    for (int i = 0; i < regions.length; i++) {
+      regions[i] = new Region((long) i * regionBytes);
+    }
+    openRegion = regions[0];
+    emptyRegion = regions[1];
+  }
+
+  /** Within this capacity some region always has room for the largest page once compacted. */
+  @Override
+  public long getCapacityBytes() {
+    return (regions.length - 1L) * (regionBytes - Page.MAX_LENGTH);
+  }
+
+  @Override
+  public void addPage(CachedPage page, MemorySegment source, long offset) {
+    if (openRegion.usedBytes + page.getCachedLength() > regionBytes) {
+      compactEmptiestRegion();
+    }
+    if (page.isEliasFano()) {
+      encoder.encodePage(source, offset);
+      MemorySegment.copy(encoder.getBuffer(), 0, memory, getNextAddress(), page.cachedLength);
+    } else {
+      MemorySegment.copy(source, offset, memory, getNextAddress(), page.storedLength);
+      page.bitmapOffset = findBitmapOffset(page, source, offset);
+    }
+    commitPage(page);
+  }
+
+  @Override
+  public void removePage(CachedPage page) {
+    Region region = regions[(int) ((page.location & ADDRESS_MASK) / regionBytes)];
+    page.location = NO_LOCATION;
+    region.liveBytes -= page.getCachedLength();
+    CachedPage last = region.pages.removeLast();
+    if (page.regionIndex < region.pages.size()) {
+      region.pages.set(page.regionIndex, last);
+      last.regionIndex = page.regionIndex;
+    }
+  }
+
+  @Override
+  public byte probe(CachedPage page, int id) {
+    for (long location; (location = page.location) != NO_LOCATION; ) {
+      try {
+        byte result = probeAt(page, location & ADDRESS_MASK, id);
+        if (isStillAt(page, location)) {
+          return result;
+        }
+      } catch (RuntimeException failure) {
+        if (isStillAt(page, location)) {
+          throw failure;
+        }
+      }
+    }
+    return NOT_CACHED;
+  }
+
+  /**
+   * Reads the bitmap pages in a loop of their own. It is short enough for the CPU to have dozens of
+   * DRAM reads in flight, which a loop over {@link #probe} is not.
+   */
+  @Override
+  public void probeAll(@Nullable CachedPage[] pages, int[] ids, int count, byte[] results) {
+    long[] scratch = PROBE_BUFFERS.get();
+    if (scratch.length < 2 * count) {
+      scratch = new long[2 * ids.length];
+      PROBE_BUFFERS.set(scratch);
+    }
+    // The first count elements are byte addresses, and the next count the locations they came from.
+    for (int i = 0; i < count; i++) {
+      CachedPage page = pages[i];
+      long location = page == null ? NO_LOCATION : page.location;
+      if (page == null || location == NO_LOCATION || page.bitmapOffset == 0) {
+        scratch[i] = 0;
+        scratch[count + i] = NO_LOCATION;
+      } else {
+        scratch[i] = getBitmapByteAddress(page, location & ADDRESS_MASK, ids[i]);
+        scratch[count + i] = location;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = memory.get(JAVA_BYTE, scratch[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      CachedPage page = pages[i];
+      if (page != null) {
+        long location = scratch[count + i];
+        results[i] =
+            location != NO_LOCATION && isStillAt(page, location)
+                ? selectBit((byte) scratch[i], ids[i])
+                : probe(page, ids[i]);
+      }
+    }
+  }
+
+  @Override
+  public boolean copyPage(CachedPage page, MemorySegment destination) {
+    for (long location; (location = page.location) != NO_LOCATION; ) {
+      MemorySegment target = page.isEliasFano() ? DECODERS.get().getBuffer() : destination;
+      MemorySegment.copy(memory, location & ADDRESS_MASK, target, 0, page.cachedLength);
+      if (isStillAt(page, location)) {
+        if (page.isEliasFano()) {
+          DECODERS.get().decodePage(page.firstKey, page.cardinality, destination);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long getBitmapByteAddress(CachedPage page, long address, int id) {
+    return address + page.bitmapOffset + ((id - (page.firstKey << 16)) >>> 3);
+  }
+
+  private static byte selectBit(byte bits, int id) {
+    return (byte) ((bits >> (id & 7)) & 1);
+  }
+
+  private byte probeAt(CachedPage page, long address, int id) {
+    if (page.bitmapOffset != 0) {
+      return selectBit(memory.get(JAVA_BYTE, getBitmapByteAddress(page, address, id)), id);
+    }
+    boolean isMember =
+        page.isEliasFano()
+            ? EliasFano.contains(memory, address, page.firstKey, id)
+            : Page.contains(memory, address, id);
+    return isMember ? PRESENT : ABSENT;
+  }
+
+  private static boolean isStillAt(CachedPage page, long location) {
+    VarHandle.acquireFence();
+    return page.location == location;
+  }
+
+  private static byte findBitmapOffset(CachedPage page, MemorySegment source, long offset) {
+    int chunkCount = Page.getChunkCount(source, offset);
+    if (chunkCount != page.lastKey - page.firstKey + 1) {
+      return 0;
+    }
+    long firstOffset = Page.getContainerOffset(source, offset, 0);
+    for (int i = 0; i < chunkCount; i++) {
+      if (Page.getType(source, offset, i) != ContainerType.BITMAP
+          || Page.getContainerOffset(source, offset, i)
+              != firstOffset + (long) i * Chunks.BITMAP_LENGTH) {
+        return 0;
+      }
+    }
+    return (byte) (firstOffset - offset);
+  }
+
+  private long getNextAddress() {
+    return openRegion.address + openRegion.usedBytes;
+  }
+
+  /** Publishes the bytes that were just written at {@link #getNextAddress} as the page's. */
+  private void commitPage(CachedPage page) {
+    page.location = VALID_LOCATION_BIT | (openRegion.generation << ADDRESS_BITS) | getNextAddress();
+    page.regionIndex = openRegion.pages.size();
+    openRegion.pages.add(page);
+    openRegion.usedBytes += page.getCachedLength();
+    openRegion.liveBytes += page.getCachedLength();
+  }
+
+  private void compactEmptiestRegion() {
+    Region source = openRegion;
+    for (Region region : regions) {
+      if (region.liveBytes < source.liveBytes && region.address != emptyRegion.address) {
+        source = region;
+      }
+    }
+    openRegion = emptyRegion;
+    emptyRegion = source;
+    // Orders the earlier changes of locations before the writes that recycle their memory.
+    VarHandle.storeStoreFence();
+    for (CachedPage page : source.pages) {
+      MemorySegment.copy(
+          memory, page.location & ADDRESS_MASK, memory, getNextAddress(), page.getCachedLength());
+      commitPage(page);
+    }
+    source.pages.clear();
+    source.usedBytes = 0;
+    source.liveBytes = 0;
+    source.generation++;
+  }
+}

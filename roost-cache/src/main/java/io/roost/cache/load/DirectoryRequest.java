@@ -1,0 +1,27 @@
+package io.roost.cache.load;
+
+import io.roost.bitmap.PageDirectory;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.storage.SegmentVersion;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A read of a version's page directory.
+ *
+ * @param includesPages whether the read starts at offset 0. The cache verifies those pages itself.
+ */
+public record DirectoryRequest(SegmentVersion version, boolean includesPages, Priority priority) {
+  public int getOffset() {
+    return includesPages ? 0 : version.object().directoryOffset();
+  }
+
+  public int getLength() {
+    return version.object().directoryOffset() + version.object().directoryLength() - getOffset();
+  }
+
+  /** Throws a {@code CorruptDataException} unless {@code bytes} end with the directory. */
+  public PageDirectory parseDirectory(MemorySegment bytes) {
+    return PageDirectory.parse(
+        version.object(), bytes.asSlice((long) version.object().directoryOffset() - getOffset()));
+  }
+}

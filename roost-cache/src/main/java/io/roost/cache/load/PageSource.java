@@ -1,0 +1,18 @@
+package io.roost.cache.load;
+
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Supplies the bytes of everything that the cache loads. Thread-safe; no method blocks.
+ *
+ * <p>A future holds the object's bytes at the request's offset and length, and the caller closes
+ * them. It fails as one of {@link RangeFetcher#fetch} does. Cancelling it drops the request.
+ */
+public interface PageSource {
+  /** Returns bytes that {@link PageRequest#verifyPages} accepts. */
+  CompletableFuture<FetchedRange> readPages(PageRequest request);
+
+  /** Returns bytes that {@link DirectoryRequest#parseDirectory} accepts. */
+  CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request);
+}

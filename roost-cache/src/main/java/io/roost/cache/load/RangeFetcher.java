@@ -1,0 +1,42 @@
+package io.roost.cache.load;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads byte ranges of immutable objects into bounded off-heap buffers. Thread-safe. */
+public interface RangeFetcher {
+  /** The largest {@code length} of one fetch. */
+  int MAX_LENGTH = 2 << 20;
+
+  /** Request classes, most urgent first. */
+  enum Priority {
+    CHECK,
+    PREFETCH,
+    SCAN
+  }
+
+  /** Verified bytes. Closing returns the buffer to the pool, exactly once. */
+  interface FetchedRange extends AutoCloseable {
+    /** Returns exactly the requested bytes, valid until {@link #close}. */
+    MemorySegment getBytes();
+
+    @Override
+    void close();
+  }
+
+  /**
+   * Starts a read without blocking. The future completes on a thread that is not an event loop,
+   * unless it is refused at once. Cancelling it drops the request and releases its buffer.
+   *
+   * <p>It fails with a {@code RoostException}: {@code overloaded} when the queue is full, {@code
+   * store_unavailable} when retries are exhausted, {@code version_expired} when the object is
+   * missing, and {@code corrupt_data} when {@code verifier} throws for repeated reads.
+   */
+  CompletableFuture<FetchedRange> fetch(
+      String objectKey,
+      long offset,
+      int length,
+      Priority priority,
+      Consumer<MemorySegment> verifier);
+}

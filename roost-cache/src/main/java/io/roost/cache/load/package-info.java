@@ -1,0 +1,5 @@
+/** Reads of pages and directories. */
+@NullMarked
+package io.roost.cache.load;
+
+import org.jspecify.annotations.NullMarked;

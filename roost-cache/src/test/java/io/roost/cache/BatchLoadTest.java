@@ -1,0 +1,101 @@
+package io.roost.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class BatchLoadTest {
+  /** Smaller than the large object, so that many answers must come from the fetched bytes. */
+  private final CacheFixture fixture = new CacheFixture(4 << 20, 1 << 20);
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void agreesWithRoaringBitmapOnOwnedAndForeignPartitions(long seed) {
+    var random = new SplittableRandom(seed);
+    fixture.ownedSlots = slot -> slot % seed == 0;
+    fixture.refusesPrefetch = seed == 3;
+    for (int round = 0; round < 25; round++) {
+      RoaringBitmap members = CacheFixture.createMixedSet(random);
+      if (round == 0) {
+        members.add(IntStream.range(0, 4_000_000).map(i -> i * 1000 + i % 7).toArray());
+      }
+      int[] memberIds = members.toArray();
+      SegmentVersion version = fixture.addObject("s" + round, 1, memberIds);
+      for (int batch = 0; batch < 4; batch++) {
+        int[] ids =
+            LongStream.generate(() ->
+                    random.nextInt(4) == 0
+                        ? random.nextInt()
+                        : memberIds[random.nextInt(memberIds.length)] + random.nextLong(2))
+                .limit(1L << random.nextInt(round == 0 ? 6 : 0, 14))
+                .map(id -> id & 0xFFFF_FFFFL)
+                .sorted()
+                .mapToInt(id -> (int) id)
+                .toArray();
+        boolean[] expected = new boolean[ids.length];
+        IntStream.range(0, ids.length).forEach(i -> expected[i] = members.contains(ids[i]));
+        assertThat(loadAll(version, ids, 1 << random.nextInt(8)).resultNow())
+            .as("seed %d, round %d", seed, round)
+            .isEqualTo(expected);
+        fixture.runMaintenance();
+      }
+    }
+  }
+
+  @Test
+  void readsAdjacentPagesTogether() {
+    SegmentVersion version = addLargeObject();
+    assertThat(loadAll(version, listMultiples(400_000), 128).resultNow()).containsOnly(true);
+    assertThat(fixture.readBytes / fixture.readCount).isGreaterThan(128 << 10);
+  }
+
+  @Test
+  void readsOnlyThePagesOfDistantIds() {
+    SegmentVersion version = addLargeObject();
+    assertThat(loadAll(version, listMultiples(200_000_000), 128).resultNow()).containsOnly(true);
+    assertThat(fixture.readBytes - fixture.cache.getStatistics().prefetchedBytes())
+        .isLessThan(version.object().length() / 2);
+  }
+
+  @Test
+  void failsOnACorruptPageOrAStoreFailure() {
+    SegmentVersion version = addLargeObject();
+    fixture.readError = ErrorCode.STORE_UNAVAILABLE;
+    assertThat(getErrorCode(loadAll(version, listMultiples(400_000), 8)))
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+
+    fixture.readError = null;
+    fixture.objects.get(version.getObjectKey())[version.object().length() / 2] ^= 1;
+    assertThat(getErrorCode(loadAll(version, listMultiples(400_000), 8)))
+        .isEqualTo(ErrorCode.CORRUPT_DATA);
+  }
+
+  private SegmentVersion addLargeObject() {
+    return fixture.addObject("large", 1, listMultiples(1000));
+  }
+
+  private static int[] listMultiples(long stride) {
+    return LongStream.range(0, 4_000_000_000L / stride).mapToInt(i -> (int) (i * stride)).toArray();
+  }
+
+  private static ErrorCode getErrorCode(CompletableFuture<?> result) {
+    return RoostException.from(result.exceptionNow()).getCode();
+  }
+
+  private CompletableFuture<boolean[]> loadAll(
+      SegmentVersion version, int[] ids, int maxReadCount) {
+    CompletableFuture<boolean[]> result = fixture.cache.loadAll(version, ids, maxReadCount);
+    fixture.runTasks();
+    return result;
+  }
+}

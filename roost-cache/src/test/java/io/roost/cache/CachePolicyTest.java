@@ -1,0 +1,240 @@
+package io.roost.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Partitioning;
+import io.roost.storage.SegmentVersion;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CachePolicyTest {
+  private static final int ID_STRIDE = 1000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final CacheFixture fixture = new CacheFixture(4 << 20, 1 << 20);
+
+  private SegmentVersion addObject(String segment, long number, int cardinality) {
+    return fixture.addObject(
+        segment, number, IntStream.range(0, cardinality).map(i -> i * ID_STRIDE).toArray());
+  }
+
+  /** Runs ticks with one random member check on each version, and returns their misses. */
+  private long runTicks(int tickCount, SegmentVersion... versions) {
+    long initialMissCount = fixture.getMissCount();
+    for (int tick = 0; tick < tickCount; tick++) {
+      for (SegmentVersion version : versions) {
+        assertThat(
+                fixture.checkId(
+                    version, random.nextInt((int) version.object().cardinality()) * ID_STRIDE))
+            .isTrue();
+      }
+      fixture.runMaintenance();
+    }
+    return fixture.getMissCount() - initialMissCount;
+  }
+
+  private void walkInOrder(SegmentVersion audience, int memberCount) {
+    for (int rank = 0; rank < memberCount; rank += 100) {
+      assertThat(fixture.checkId(audience, rank * ID_STRIDE)).isTrue();
+      if (rank % 2000 == 0) {
+        fixture.runMaintenance();
+      }
+    }
+  }
+
+  @Test
+  void prefersTheSmallerOfTwoEquallyPopularSegments() {
+    SegmentVersion large = addObject("large", 1, 4_000_000);
+    SegmentVersion small = addObject("small", 1, 1_000_000);
+    runTicks(300, large);
+    runTicks(300, large, small);
+    assertThat(runTicks(10, small)).isZero();
+    assertThat(runTicks(30, large)).isPositive();
+  }
+
+  @Test
+  void fillsAPopularSegmentInFewReads() {
+    assertThat(runTicks(500, addObject("a", 1, 1_000_000))).isLessThan(5);
+    assertThat(fixture.readCount).isLessThan(10);
+  }
+
+  @Test
+  void warmsANewVersionAndThenFreesTheOldOne() {
+    runTicks(100, addObject("a", 1, 500_000));
+    long versionBytes = fixture.cache.getStatistics().cachedBytes();
+    SegmentVersion next = addObject("a", 2, 500_000);
+    fixture.readBytes = 0;
+    fixture.cache.onNewVersion(next);
+    fixture.runTasks();
+    assertThat(runTicks(150, next)).isZero();
+    assertThat(fixture.readBytes).isLessThanOrEqualTo(next.object().length());
+    assertThat(fixture.cache.getStatistics().cachedBytes()).isEqualTo(versionBytes);
+  }
+
+  @Test
+  void readsAheadOfACampaignThatIsLargerThanTheCache() {
+    walkInOrder(addObject("audience", 1, 4_000_000), 4_000_000);
+    assertThat(fixture.getMissCount()).isLessThan(3);
+  }
+
+  @Test
+  void hintsTheNextPartitionToItsOwner() {
+    SegmentVersion audience = addObject("audience", 1, 4_200_000);
+    int firstSlot = Partitioning.getSlot("audience", audience.getLayout(), 1, 0);
+    long partitionWidth = 1L << Partitioning.getShift(audience.getLayout(), 1);
+    fixture.ownedSlots = slot -> slot == firstSlot;
+    walkInOrder(audience, (int) (partitionWidth / ID_STRIDE));
+    assertThat(fixture.sentHints.getFirst().firstKey()).isEqualTo(partitionWidth >>> 16);
+    assertThat(fixture.sentHints).allMatch(hint -> hint.slot() == firstSlot + 1);
+  }
+
+  @Test
+  void pagesServedForASilentOwnerLoseTheirValue() {
+    SegmentVersion version = addObject("global", 1, 4_200_000);
+    int firstSlot = Partitioning.getSlot("global", version.getLayout(), 1, 0);
+    fixture.ownedSlots = slot -> slot == firstSlot;
+    for (int i = 0; i < 5; i++) {
+      assertThat(fixture.checkId(version, (4_000_000 + i) * ID_STRIDE)).isTrue();
+    }
+    assertThat(fixture.cache.exportHints(slot -> slot != firstSlot)).isNotEmpty();
+    walkInOrder(version, 300_000);
+    assertThat(fixture.cache.exportHints(slot -> slot != firstSlot)).isEmpty();
+  }
+
+  @Test
+  void answersWhenPrefetchIsRefused() {
+    fixture.refusesPrefetch = true;
+    walkInOrder(addObject("audience", 1, 1_000_000), 1_000_000);
+    assertThat(fixture.cache.getStatistics().prefetchedBytes()).isZero();
+  }
+
+  @Test
+  void backsOffAfterAFailedPrefetchAndThenResumes() {
+    SegmentVersion other = addObject("other", 1, 100);
+    runTicks(1, other);
+    runTicks(100, addObject("a", 1, 500_000));
+    SegmentVersion next = addObject("a", 2, 500_000);
+    var _ = fixture.cache.getDirectory(next);
+    fixture.runTasks();
+    fixture.readError = ErrorCode.STORE_UNAVAILABLE;
+    fixture.cache.onNewVersion(next);
+    fixture.runTasks();
+    fixture.readError = null;
+
+    fixture.readBytes = 0;
+    long missCount = runTicks(10, next);
+    runTicks(PrefetchBackoff.DURATION_TICKS - 20, other);
+    assertThat(fixture.readBytes).isBetween(1L, missCount * Page.MAX_LENGTH);
+
+    runTicks(20, other);
+    assertThat(runTicks(500, next)).isLessThan(10);
+  }
+
+  @Test
+  void handoverWarmsTheNextOwner() {
+    SegmentVersion version = addObject("a", 1, 1_500_000);
+    runTicks(100, version);
+    var successor = new CacheFixture(4 << 20, 1 << 20);
+    successor.objects.putAll(fixture.objects);
+    var loads =
+        fixture.cache.exportHints(_ -> true).stream()
+            .map(hint -> successor.cache.warm(version, hint))
+            .toList();
+    successor.runTasks();
+    assertThat(loads).isNotEmpty().allSatisfy(load -> assertThat(load).isCompleted());
+    for (int rank = 0; rank < 1_500_000; rank += 1000) {
+      assertThat(successor.cache.probe(version, rank * ID_STRIDE)).isEqualTo(SegmentCache.PRESENT);
+    }
+  }
+
+  @Test
+  void scannedPagesDisplaceNothing() {
+    SegmentVersion checked = addObject("checked", 1, 1_000_000);
+    runTicks(100, checked);
+    SegmentVersion scanned = addObject("scanned", 1, 4_000_000);
+    MemorySegment object = MemorySegment.ofArray(fixture.objects.get(scanned.getObjectKey()));
+    PageDirectory directory =
+        PageDirectory.parse(scanned.object(), object.asSlice(scanned.object().directoryOffset()));
+    for (int i = 0; i < directory.getPageCount(); i++) {
+      fixture.cache.offerPage(
+          scanned, directory, i, object.asSlice(directory.getOffset(i), directory.getLength(i)));
+    }
+    assertThat(fixture.cache.hasPage(scanned, 0)).isTrue();
+    assertThat(fixture.cache.getStatistics().evictionCount()).isZero();
+    assertThat(runTicks(100, checked)).isZero();
+  }
+
+  @Test
+  void scansCacheOnlyTheSmallObjectsOfOtherOwners() {
+    fixture.ownedSlots = _ -> false;
+    SegmentVersion small = addObject("small", 1, 100);
+    SegmentVersion large = addObject("large", 1, 1_000_000);
+    for (SegmentVersion version : List.of(small, large)) {
+      CompletableFuture<PageDirectory> directory = fixture.cache.getDirectory(version);
+      fixture.runTasks();
+      MemorySegment object = MemorySegment.ofArray(fixture.objects.get(version.getObjectKey()));
+      fixture.cache.offerPage(
+          version, directory.join(), 0, object.asSlice(directory.join().getOffset(0)));
+    }
+    assertThat(fixture.cache.hasPage(small, 0)).isTrue();
+    assertThat(fixture.cache.hasPage(large, 0)).isFalse();
+  }
+
+  @Test
+  void keepsItsHistoryWhileNoProbesArrive() {
+    runTicks(100, addObject("a", 1, 1_000_000));
+    List<WarmHint> expected = fixture.cache.exportHints(_ -> true);
+    runTicks(1000);
+    assertThat(fixture.cache.exportHints(_ -> true)).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void concurrentMissesOnLargeSegmentsStayNearTheMetadataBudget() {
+    SegmentVersion template = addObject("large", 1, 4_000_000);
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      var version = new SegmentVersion("large-" + i, 1, 0, 0, template.object());
+      fixture.objects.put(version.getObjectKey(), fixture.objects.get(template.getObjectKey()));
+      answers.add(fixture.cache.load(version, random.nextInt(4_000_000) * ID_STRIDE));
+    }
+    fixture.runTasks();
+    assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
+    assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void millionsOfOneIdChunksStayWithinBothBudgets() {
+    int[] ids = IntStream.range(0, 65_536).map(key -> key << 16 | key).toArray();
+    SegmentVersion template = fixture.addObject("sparse", 1, ids);
+    for (int i = 0; i < 160; i++) {
+      var version = new SegmentVersion("sparse-" + i, 1, 0, 0, template.object());
+      fixture.objects.put(version.getObjectKey(), fixture.objects.get(template.getObjectKey()));
+      for (int key = i; key < ids.length; key += 256) {
+        assertThat(fixture.checkId(version, ids[key])).isTrue();
+        assertThat(fixture.checkId(version, ids[key] ^ 1)).isFalse();
+      }
+      fixture.runMaintenance();
+      assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
+      assertThat(fixture.cache.getStatistics().cachedBytes()).isLessThanOrEqualTo(4 << 20);
+    }
+    assertThat(fixture.readBytes).isGreaterThan(40 << 20);
+    assertThat(fixture.cache.getStatistics().cachedBytes()).isGreaterThan(2 << 20);
+  }
+
+  @Test
+  void manySmallSegmentsStayWithinTheMetadataBudget() {
+    SegmentVersion popular = addObject("popular", 1, 1000);
+    for (int i = 0; i < 5000; i++) {
+      assertThat(runTicks(1, popular, addObject("small-" + i, 1, 3))).isEqualTo(i == 0 ? 2 : 1);
+      assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
+    }
+  }
+}

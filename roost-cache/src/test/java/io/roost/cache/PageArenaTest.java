@@ -1,0 +1,87 @@
+package io.roost.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.bitmap.SegmentObject;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PageArenaTest {
+  private static final int ID_COUNT = 4 << 16;
+
+  /** One page with the multiples of {@code divisor}: bitmaps if it is small, else Elias-Fano. */
+  private record Sample(int divisor, CachedPage page, MemorySegment bytes) {
+    static Sample create(int divisor) {
+      SegmentObject object =
+          SegmentObject.encode(
+              IdSet.of(IntStream.range(0, ID_COUNT).filter(id -> id % divisor == 0).toArray()));
+      PageDirectory directory = object.getDirectory();
+      var page = new CachedPage(0, 3, directory.getLength(0), directory.getCardinality(0));
+      page.cachedLength = (char) EliasFano.chooseLength(page.storedLength, page.cardinality, 4, 4);
+      return new Sample(
+          divisor, page, object.getBytes().asSlice(directory.getOffset(0), page.storedLength));
+    }
+  }
+
+  /** A thread that sees a page record before its constructor's writes reads default values. */
+  @Test
+  void defaultLocationValueAddressesNoPage() {
+    var arena = new PageArena(384 << 10);
+    Sample first = Sample.create(30);
+    arena.addPage(first.page, first.bytes, 0);
+    CachedPage uninitialized = Sample.create(31).page;
+    uninitialized.location = 0;
+    assertThat(arena.probe(uninitialized, 30)).isEqualTo(SegmentCache.NOT_CACHED);
+    assertThat(arena.probe(first.page, 30)).isEqualTo(SegmentCache.PRESENT);
+  }
+
+  @Test
+  void readersNeverUseRecycledMemory() {
+    var arena = new PageArena(384 << 10);
+    List<Sample> samples = IntStream.range(2, 40).mapToObj(Sample::create).toList();
+    try (var executor = Executors.newFixedThreadPool(2)) {
+      var readers =
+          CompletableFuture.allOf(
+              CompletableFuture.runAsync(() -> verifyReads(arena, samples, 1), executor),
+              CompletableFuture.runAsync(() -> verifyReads(arena, samples, 2), executor));
+      var random = new SplittableRandom(0);
+      long cachedBytes = 0;
+      while (!readers.isDone()) {
+        Sample sample = samples.get(random.nextInt(samples.size()));
+        if (sample.page.location != CachedPage.NO_LOCATION) {
+          arena.removePage(sample.page);
+          cachedBytes -= sample.page.cachedLength;
+        } else if (cachedBytes + sample.page.cachedLength <= arena.getCapacityBytes()) {
+          arena.addPage(sample.page, sample.bytes, 0);
+          cachedBytes += sample.page.cachedLength;
+        }
+      }
+      assertThat(readers).isCompleted();
+    }
+  }
+
+  private static void verifyReads(PageArena arena, List<Sample> samples, long seed) {
+    var random = new SplittableRandom(seed);
+    MemorySegment copy = MemorySegment.ofArray(new byte[Page.MAX_LENGTH]);
+    for (int hitCount = 0; hitCount < 1_000_000; ) {
+      Sample sample = samples.get(random.nextInt(samples.size()));
+      int id = random.nextInt(ID_COUNT);
+      byte result = arena.probe(sample.page, id);
+      if (result == SegmentCache.NOT_CACHED) {
+        continue;
+      }
+      assertThat(result == SegmentCache.PRESENT).isEqualTo(id % sample.divisor == 0);
+      if (++hitCount % 200 == 0 && arena.copyPage(sample.page, copy)) {
+        assertThat(copy.asSlice(0, sample.bytes.byteSize()).mismatch(sample.bytes)).isEqualTo(-1);
+      }
+    }
+  }
+}
