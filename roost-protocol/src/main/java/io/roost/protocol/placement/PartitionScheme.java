@@ -42,6 +42,10 @@ public record PartitionScheme(int sizeShift, int rangeShift, int rangeCount) {
         ((keyCount - 1) >> keyShift) + 1);
   }
 
+  public PartitionScheme withCacheBytes(long cacheBytes) {
+    return new PartitionScheme(create(cacheBytes, 1).sizeShift, rangeShift, rangeCount);
+  }
+
   /**
    * Returns the layout of an object whose chunk keys lie in {@code firstKey..lastKey}: the byte
    * that clients learn from replies. It is 32 minus the base-2 logarithm of the ids per stored MiB.

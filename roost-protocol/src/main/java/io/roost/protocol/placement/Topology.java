@@ -69,14 +69,23 @@ public final class Topology {
    * one. Of members with the same id, the last one counts.
    */
   public Topology withMembers(Collection<Member> newMembers, PartitionScheme newScheme) {
-    Map<String, Member> membersById = new TreeMap<>();
-    newMembers.forEach(member -> membersById.put(member.id(), member));
-    List<Member> sorted = List.copyOf(membersById.values());
-    if (sorted.equals(members) && newScheme.equals(scheme)) {
+    if (hasMembers(newMembers, newScheme)) {
       return this;
     }
+    List<Member> sorted = sortMembers(newMembers);
     var withoutTable = new Topology(sorted, newScheme, new char[newScheme.rangeCount()][0]);
     return new Topology(sorted, newScheme, new RangeBalancer(this, withoutTable).createTable());
+  }
+
+  /** Returns whether {@link #withMembers} would return this topology. */
+  public boolean hasMembers(Collection<Member> otherMembers, PartitionScheme otherScheme) {
+    return otherScheme.equals(scheme) && sortMembers(otherMembers).equals(members);
+  }
+
+  private static List<Member> sortMembers(Collection<Member> members) {
+    Map<String, Member> membersById = new TreeMap<>();
+    members.forEach(member -> membersById.put(member.id(), member));
+    return List.copyOf(membersById.values());
   }
 
   /** Returns a hash of the members, the scheme and the range table. */

@@ -1,0 +1,186 @@
+package io.roost.reader.fleet.planner;
+
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.Topology;
+import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
+import io.roost.reader.fleet.planner.AssignmentPlanner.HotSegment;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The planner's state: the members, the rates and the current assignment. Not thread-safe. */
+public final class Planner {
+  public static final int TICKS_PER_SECOND = 10;
+
+  /** Leaves a draining reader time to exit within the usual grace period of 30 s. */
+  private static final int WARM_TIMEOUT_TICKS = 15 * TICKS_PER_SECOND;
+
+  private static final int MAX_OPERAND_GROUP_COUNT = 4096;
+
+  private final Membership membership = new Membership();
+  private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
+  private final RateEstimator rates;
+  private final Function<String, @Nullable SegmentVersion> findLatestVersion;
+  private final double copyShare;
+  private Assignment assignment;
+  private int tickCount;
+  private int warmingTicks;
+  private long intervalStartNanos;
+
+  /**
+   * Continues from {@code assignment}.
+   *
+   * @param isSaved whether it comes from the store, so that its members may have stopped long ago
+   * @param heapBytes the heap for the rates, which limits the number of rated segments
+   */
+  public Planner(
+      Assignment assignment,
+      boolean isSaved,
+      Function<String, @Nullable SegmentVersion> findLatestVersion,
+      double copyShare,
+      long heapBytes) {
+    this.assignment = assignment;
+    this.findLatestVersion = findLatestVersion;
+    this.copyShare = copyShare;
+    rates = new RateEstimator(heapBytes);
+    for (Member member : assignment.target().topology().getMembers()) {
+      membership.addMember(member, isSaved);
+    }
+  }
+
+  public Assignment getAssignment() {
+    return assignment;
+  }
+
+  public void restoreRate(SegmentRate rate) {
+    rates.restoreRate(rate);
+  }
+
+  /** Returns the rates of all segments that have been probed, highest first. */
+  public List<SegmentRate> listRates() {
+    return rates.listRates(Double.MIN_VALUE);
+  }
+
+  /** Returns how long to wait before all rates are distributed again. Young rates change fast. */
+  public int getRateIntervalTicks() {
+    return Math.clamp(tickCount / 4, 2 * TICKS_PER_SECOND, 15 * TICKS_PER_SECOND);
+  }
+
+  public void recordReport(MemberStatus status, LoadReport load) {
+    membership.recordStatus(status);
+    load.segments().forEach(rates::addLoad);
+    load.forwardedCounts()
+        .forEach((segments, count) -> {
+          if (forwardedCounts.size() < MAX_OPERAND_GROUP_COUNT) {
+            forwardedCounts.merge(segments, count, Integer::sum);
+          }
+        });
+  }
+
+  /** Keeps a reader that answers but does not report, such as one of an earlier release. */
+  public void recordProbeReply(Member member, boolean isDraining) {
+    membership.recordProbeReply(member, isDraining);
+  }
+
+  /** Returns whether the reader is no member, or has not been heard from lately. */
+  public boolean needsProbe(long incarnation) {
+    return membership.needsProbe(incarnation);
+  }
+
+  public List<Member> listSilentMembers() {
+    return membership.listSilentMembers();
+  }
+
+  /** Returns the members that other readers should try to reach. */
+  public List<Member> listSuspects() {
+    return membership.listSuspects();
+  }
+
+  public boolean hasMajority() {
+    return membership.hasMajority();
+  }
+
+  /** Updates the assignment, and returns the rates that readers need at once. */
+  public List<SegmentRate> runTick(long nowNanos) {
+    if (tickCount++ == 0) {
+      intervalStartNanos = nowNanos;
+    }
+    membership.runTick();
+    long cacheBytes = membership.getMinCacheBytes();
+    if (cacheBytes == 0) {
+      return List.of();
+    }
+    updateTopologies(cacheBytes);
+    if (tickCount % TICKS_PER_SECOND != 0) {
+      return List.of();
+    }
+    List<SegmentRate> changes = rates.endInterval((nowNanos - intervalStartNanos) / 1e9f);
+    intervalStartNanos = nowNanos;
+    changes.addAll(updateRules(cacheBytes));
+    return changes;
+  }
+
+  private void updateTopologies(long cacheBytes) {
+    Topology serving = assignment.serving().topology();
+    Topology target = assignment.target().topology();
+    List<Member> members = membership.listStayingMembers();
+    PartitionScheme scheme = target.getScheme().withCacheBytes(cacheBytes);
+    if (members.isEmpty()) {
+      target = serving;
+    } else if (!target.hasMembers(members, scheme)) {
+      target = serving.withMembers(members, scheme);
+    }
+    warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
+    if (warmingTicks > 0 && !membership.hasUnconfirmedMembers()) {
+      // A starting fleet does not wait, because its first readers cannot carry the load.
+      long aliveCount = serving.getMembers().stream().filter(membership::isAlive).count();
+      if (membership.isWarm(target)
+          || warmingTicks >= WARM_TIMEOUT_TICKS
+          || 2 * aliveCount < target.getMemberCount()) {
+        serving = target;
+      }
+    }
+    assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
+  }
+
+  /** Returns the rates of the hot segments whose target rule has changed. */
+  private List<SegmentRate> updateRules(long cacheBytes) {
+    Assignment previous = assignment;
+    double readerRate = rates.getTotalRate() / previous.target().topology().getMemberCount();
+    List<SegmentRate> hotRates =
+        rates.listRates(AssignmentPlanner.getHotRate(readerRate) / 2).stream()
+            .limit(AssignmentPlanner.MAX_RULE_COUNT)
+            .toList();
+    List<HotSegment> segments = new ArrayList<>();
+    for (SegmentRate rate : hotRates) {
+      SegmentVersion version = findLatestVersion.apply(rate.segment());
+      if (version != null) {
+        segments.add(
+            new HotSegment(
+                rate.segment(),
+                rate.probeRate(),
+                version.object().length(),
+                version.object().lastKey()));
+      }
+    }
+    assignment =
+        AssignmentPlanner.planRules(
+            previous, new FleetLoad(readerRate, segments, forwardedCounts), cacheBytes, copyShare);
+    forwardedCounts.clear();
+    return hotRates.stream()
+        .filter(rate ->
+            !assignment
+                .target()
+                .getRule(rate.segment())
+                .equals(previous.target().getRule(rate.segment())))
+        .toList();
+  }
+}
