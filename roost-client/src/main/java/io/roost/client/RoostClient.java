@@ -2,7 +2,6 @@ package io.roost.client;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
-import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.HostPort;
@@ -48,8 +47,7 @@ public final class RoostClient implements AutoCloseable {
 
   RoostClient(RoostClientBuilder settings) {
     eventLoops = Transports.createEventLoopGroup("roost-client", settings.threadCount);
-    pool =
-        new ConnectionPool(eventLoops, new ConnectionOptions(settings.token, settings.tlsContext));
+    pool = new ConnectionPool(eventLoops, settings.createConnectionOptions());
     tracker = new SegmentTracker(settings.sendsLastSeenVersions);
     var router = new Router(pool, settings.seedAddresses, settings.routesToOwners);
     dispatcher = new QueryDispatcher(router, settings);

@@ -1,7 +1,9 @@
 package io.roost.client;
 
 import io.netty.handler.ssl.SslContext;
+import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
+import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import java.nio.file.Path;
@@ -15,7 +17,7 @@ public final class RoostClientBuilder {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
   final List<HostPort> seedAddresses;
-  String token = "";
+  private Tokens tokens = Tokens.of(null);
   @Nullable SslContext tlsContext;
   Duration checkTimeout = Duration.ofSeconds(5);
   Duration scanTimeout = Duration.ofMinutes(5);
@@ -39,13 +41,23 @@ public final class RoostClientBuilder {
 
   /** Sets the readers' token. The default is none, as for null or the empty string. */
   public RoostClientBuilder setToken(@Nullable String token) {
-    this.token = token == null ? "" : token;
+    tokens = Tokens.of(token);
     return this;
+  }
+
+  /** Uses the first line of {@code file} as the readers' token, and follows the file's changes. */
+  public RoostClientBuilder setTokenFile(Path file) {
+    tokens = Tokens.watchFile(file);
+    return this;
+  }
+
+  ConnectionOptions createConnectionOptions() {
+    return new ConnectionOptions(tokens, tlsContext, message -> {});
   }
 
   /** Enables TLS with the certificates of a PEM file, or with the JDK's trust store for null. */
   public RoostClientBuilder enableTls(@Nullable Path trustedCertificates) {
-    tlsContext = Transports.createClientTlsContext(trustedCertificates);
+    tlsContext = Transports.watchClientTlsContext(trustedCertificates);
     return this;
   }
 

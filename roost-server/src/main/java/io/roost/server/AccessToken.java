@@ -4,44 +4,99 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The shared secret that a service requires, if any. It never appears in a message. */
+/** Checks requests against the tokens that a service requires, if any. Thread-safe. */
 public final class AccessToken {
   private static final String BEARER = "Bearer ";
-  private static final int MAX_LENGTH = 1024;
 
-  private final byte @Nullable [] secret;
+  private final Tokens tokens;
+  private final Tokens metricsTokens;
 
-  /** Creates a token. A null {@code secret} accepts every request. */
+  /** Requires one fixed token. A null {@code secret} accepts every request. */
   public AccessToken(@Nullable String secret) {
-    if (secret != null && !secret.matches("[!-~]{1," + MAX_LENGTH + "}")) {
-      throw Arguments.createError(
-          "The token must be 1 to " + MAX_LENGTH + " printable ASCII characters without spaces");
+    this(Tokens.of(secret), Tokens.of(null));
+    if (secret != null && !isRequired()) {
+      throw Arguments.createError("The token must not be empty");
     }
-    this.secret = secret == null ? null : secret.getBytes(UTF_8);
   }
 
-  public boolean isRequired() {
-    return secret != null;
+  /**
+   * Requires one of {@code tokens}, unless there is none.
+   *
+   * @param metricsTokens these authorize only {@code /metrics}, even if {@code tokens} has them too
+   */
+  public AccessToken(Tokens tokens, Tokens metricsTokens) {
+    this.tokens = tokens;
+    this.metricsTokens = metricsTokens;
   }
 
-  /** Compares in a time that does not depend on the secret. */
+  private boolean isRequired() {
+    return !tokens.getAll().isEmpty();
+  }
+
   public boolean accepts(@Nullable String presented) {
-    return secret == null
-        || (presented != null && MessageDigest.isEqual(presented.getBytes(UTF_8), secret));
+    return !isRequired()
+        || (containsToken(tokens, presented) && !containsToken(metricsTokens, presented));
   }
 
-  /** Throws {@code unauthenticated} unless the request has the token as a bearer credential. */
+  /** Compares in a time that does not depend on the content of the tokens. */
+  private static boolean containsToken(Tokens candidates, @Nullable String presented) {
+    boolean isFound = false;
+    for (String token : candidates.getAll()) {
+      isFound |=
+          presented != null
+              && MessageDigest.isEqual(presented.getBytes(UTF_8), token.getBytes(UTF_8));
+    }
+    return isFound;
+  }
+
+  /** Returns the grant for a connection that presented a token, or null if it is not accepted. */
+  public @Nullable Grant createGrant(@Nullable String presented) {
+    // Connections share the configured string, so that their size does not depend on its length.
+    return accepts(presented)
+        ? new Grant(
+            tokens.getAll().stream()
+                .filter(token -> token.equals(presented))
+                .findAny()
+                .orElse(null))
+        : null;
+  }
+
+  /** The access of one connection, which ends when its token is removed. Not thread-safe. */
+  public final class Grant {
+    private final @Nullable String token;
+    private @Nullable List<String> checkedTokens;
+
+    private Grant(@Nullable String token) {
+      this.token = token;
+    }
+
+    /** Compares no text unless the tokens have changed. */
+    @SuppressWarnings("ReferenceEquality") // Each reload creates a new list.
+    public boolean isValid() {
+      List<String> currentTokens = tokens.getAll();
+      if (currentTokens != checkedTokens && accepts(token)) {
+        checkedTokens = currentTokens;
+      }
+      return currentTokens == checkedTokens;
+    }
+  }
+
+  /** Throws {@code unauthenticated} unless the request has a token as a bearer credential. */
   public void authenticate(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    if (!accepts(isBearer ? header.substring(BEARER.length()).strip() : null)) {
+    String presented = isBearer ? header.substring(BEARER.length()).strip() : null;
+    if (!accepts(presented)
+        && !(request.uri().equals("/metrics") && containsToken(metricsTokens, presented))) {
       throw new RoostException(
           ErrorCode.UNAUTHENTICATED,
           isBearer
@@ -56,7 +111,7 @@ public final class AccessToken {
       throw Arguments.createError(
           "The --listen host '" + address.getHostString() + "' cannot be resolved");
     }
-    if (secret == null && !address.getAddress().isLoopbackAddress()) {
+    if (!isRequired() && !address.getAddress().isLoopbackAddress()) {
       throw Arguments.createError(
           "The --listen host '%s' is not a loopback address, so a token is required (--token)"
               .formatted(address.getHostString()));

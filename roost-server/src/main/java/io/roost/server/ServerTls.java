@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.roost.client.credentials.ReloadingSslContext;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.ByteArrayInputStream;
@@ -18,6 +19,7 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +31,12 @@ public final class ServerTls {
       Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "EdDSA", "EdDSA");
 
   private ServerTls() {}
+
+  /** As {@link #loadContext}, but follows the changes of both files. */
+  public static SslContext watchContext(Path certificateChain, Path privateKey) {
+    return new ReloadingSslContext(
+        List.of(certificateChain, privateKey), () -> loadContext(certificateChain, privateKey));
+  }
 
   /** Loads a PEM certificate chain and its unencrypted PKCS#8 PEM private key. */
   public static SslContext loadContext(Path certificateChain, Path privateKey) {

@@ -1,6 +1,5 @@
 package io.roost.bench.simulator;
 
-import io.roost.cache.load.StorePageSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,10 +7,6 @@ import io.roost.bench.workload.CheckKind;
 import io.roost.bench.workload.CheckStream;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.Traffic;
-import io.roost.protocol.HostPort;
-import io.roost.protocol.Member;
-import io.roost.protocol.Partitioning;
-import io.roost.protocol.Placement;
 import io.roost.cache.CacheEnvironment;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.CachedPage;
@@ -21,6 +16,11 @@ import io.roost.cache.WarmHint;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.load.StorePageSource;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.protocol.Partitioning;
+import io.roost.protocol.Placement;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.roost.bench.store;
 
 import com.sun.management.ThreadMXBean;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.devstore.Fault;
 import io.roost.devstore.FaultRule;
 import io.roost.devstore.StoreControlClient;
@@ -8,7 +9,6 @@ import io.roost.devstore.StoreSettings;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.fetch.FetchStatistics.Counter;
-import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import io.roost.storage.store.StoreRetrier;

@@ -34,6 +34,12 @@ public final class ClientOptions {
   private @Nullable String token;
 
   @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A file whose first line is the token. Default: ROOST_TOKEN_FILE.")
+  private @Nullable Path tokenFile;
+
+  @Option(
       names = "--tls",
       description = "Connect with TLS and trust the JDK's certificate authorities.")
   private boolean isTlsRequested;
@@ -59,7 +65,7 @@ public final class ClientOptions {
 
   /** Returns the token, which is empty if there is none. */
   public String getToken() {
-    return token != null ? token : System.getenv().getOrDefault("ROOST_TOKEN", "");
+    return TokenSources.loadTokens(token, tokenFile, "ROOST_TOKEN").getFirst();
   }
 
   public boolean usesTls() {

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.Sizes;
 import io.roost.cli.options.StoreOptions;
+import io.roost.cli.options.TokenSources;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
@@ -11,12 +12,14 @@ import io.roost.protocol.HostPort;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.ReaderSettings;
+import io.roost.storage.store.RateLimitedLogger;
 import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +78,14 @@ final class ReaderCommand implements Callable<Integer> {
       paramLabel = "TOKEN",
       description =
           "The token that clients and peers must send. Default: ROOST_TOKEN, which other users cannot see.")
-  private String token = System.getenv().getOrDefault("ROOST_TOKEN", "");
+  private @Nullable String token;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "Accepted tokens, one a line. Peers get the first. Changes are reloaded. Default: ROOST_TOKEN_FILE.")
+  private @Nullable Path tokenFile;
 
   @Option(
       names = "--tls-ca",
@@ -128,8 +138,9 @@ final class ReaderCommand implements Callable<Integer> {
     }
     var peerOptions =
         new ConnectionOptions(
-            token,
-            identity == null ? null : Transports.createClientTlsContext(trustedCertificates));
+            TokenSources.loadTokens(token, tokenFile, "ROOST_TOKEN"),
+            identity == null ? null : Transports.watchClientTlsContext(trustedCertificates),
+            new RateLimitedLogger(ReaderCommand.class, Level.WARN)::logMessage);
     return new ReaderSettings(
         listenAddress, advertisedAddress, memberId, memory, eventLoopCount, peerOptions, identity);
   }

@@ -12,7 +12,7 @@ final class ServerTlsOptions {
   @Option(
       names = "--tls-certificate",
       paramLabel = "FILE",
-      description = "Serve only TLS, with this PEM certificate chain.")
+      description = "Serve only TLS, with this PEM certificate chain. Changes are reloaded.")
   private @Nullable Path certificateChain;
 
   @Option(
@@ -29,6 +29,6 @@ final class ServerTlsOptions {
     if (certificateChain == null || privateKey == null) {
       throw Arguments.createError("--tls-certificate and --tls-key must be given together");
     }
-    return ServerTls.loadContext(certificateChain, privateKey);
+    return ServerTls.watchContext(certificateChain, privateKey);
   }
 }

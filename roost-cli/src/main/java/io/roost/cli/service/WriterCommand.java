@@ -4,14 +4,19 @@ import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.CollectorFlags;
 import io.roost.cli.options.DurationConverter;
 import io.roost.cli.options.StoreOptions;
+import io.roost.cli.options.TokenSources;
+import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
 import io.roost.storage.store.StoreLocation;
 import io.roost.writer.service.WriterServer;
 import io.roost.writer.service.WriterSettings;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -38,7 +43,21 @@ final class WriterCommand implements Callable<Integer> {
       paramLabel = "TOKEN",
       description =
           "The publishing token, which must differ from the readers' token. Default: ROOST_PUBLISH_TOKEN.")
-  private String token = System.getenv().getOrDefault("ROOST_PUBLISH_TOKEN", "");
+  private @Nullable String token;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "Publishing tokens, one a line. Changes are reloaded. Default: ROOST_PUBLISH_TOKEN_FILE.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--metrics-token-file",
+      paramLabel = "FILE",
+      description =
+          "Tokens that authorize only /metrics. Default: ROOST_TOKEN_FILE, or ROOST_TOKEN.")
+  private @Nullable Path metricsTokenFile;
 
   @Option(
       names = "--max-loads",
@@ -88,12 +107,15 @@ final class WriterCommand implements Callable<Integer> {
 
   /** Ignoring a lone {@code ROOST_TOKEN} would let any local process publish without a token. */
   private AccessToken createPublishToken() {
-    String readToken = System.getenv().getOrDefault("ROOST_TOKEN", "");
-    if (!readToken.isEmpty() && (token.isEmpty() || token.equals(readToken))) {
+    Tokens readTokens = TokenSources.loadTokens(null, metricsTokenFile, "ROOST_TOKEN");
+    Tokens tokens = TokenSources.loadTokens(token, tokenFile, "ROOST_PUBLISH_TOKEN");
+    if (!readTokens.getAll().isEmpty()
+        && (tokens.getAll().isEmpty()
+            || !Collections.disjoint(tokens.getAll(), readTokens.getAll()))) {
       throw Arguments.createError(
-          "ROOST_TOKEN is the read token and cannot publish. Set ROOST_PUBLISH_TOKEN or --token to a different value.");
+          "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value.");
     }
-    return new AccessToken(token.isEmpty() ? null : token);
+    return new AccessToken(tokens, readTokens);
   }
 
   private void stopServer(WriterServer server) {

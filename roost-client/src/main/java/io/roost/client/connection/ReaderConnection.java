@@ -76,7 +76,8 @@ final class ReaderConnection {
       socket = new FrameSocket(this);
       socket.open();
       roundTripTicks = UNMEASURED;
-      sendControlRequest(Requests.createHello(endpoint.options.token(), endpoint.incarnation));
+      sendControlRequest(
+          Requests.createHello(endpoint.options.tokens().getFirst(), endpoint.incarnation));
     } else if (!socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
@@ -252,6 +253,7 @@ final class ReaderConnection {
 
   /** Closes the socket and fails every pending call. The next call opens a new socket. */
   void fail(RoostException error) {
+    endpoint.options.reportFailure(endpoint.getAddress(), error);
     if (socket != null) {
       socket.close();
       socket = null;

@@ -14,9 +14,11 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.roost.client.credentials.ReloadingSslContext;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.nio.file.Path;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,14 @@ public final class Transports {
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** As {@link #createClientTlsContext}, but follows the changes of the file. */
+  public static SslContext watchClientTlsContext(@Nullable Path trustedCertificates) {
+    return trustedCertificates == null
+        ? createClientTlsContext(null)
+        : new ReloadingSslContext(
+            List.of(trustedCertificates), () -> createClientTlsContext(trustedCertificates));
   }
 
   /**

@@ -11,6 +11,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that clients send on connecting, and the connection state that they set. */
 final class ConnectionCommands {
@@ -18,16 +19,16 @@ final class ConnectionCommands {
   private static final String REDIS_VERSION = "7.0.0";
 
   private final AccessToken token;
-  private boolean isAuthenticated;
+  private AccessToken.@Nullable Grant grant;
   private int protocolVersion = 2;
 
   ConnectionCommands(AccessToken token) {
     this.token = token;
-    this.isAuthenticated = !token.isRequired();
+    this.grant = token.createGrant(null);
   }
 
   boolean isAuthenticated() {
-    return isAuthenticated;
+    return grant != null && grant.isValid();
   }
 
   int getProtocolVersion() {
@@ -117,14 +118,15 @@ final class ConnectionCommands {
   }
 
   private void authenticate(String presented) {
-    if (!token.accepts(presented)) {
+    AccessToken.Grant newGrant = token.createGrant(presented);
+    if (newGrant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is wrong");
     }
-    isAuthenticated = true;
+    grant = newGrant;
   }
 
   private void requireAuthentication() {
-    if (!isAuthenticated) {
+    if (!isAuthenticated()) {
       throw new RoostException(
           ErrorCode.UNAUTHENTICATED, "Authentication required: send AUTH with the token");
     }

@@ -19,6 +19,7 @@ import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.reader.service.ScanRunner;
+import io.roost.server.AccessToken;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One native connection. Replies are out of order, so it never stops decoding for a slow request:
@@ -41,7 +43,7 @@ final class NativeSession implements Session {
   private final ReaderServices services;
   private final ReplyWriter replies;
   private final Map<Integer, Future<?>> scansByRequestId = new HashMap<>();
-  private boolean isAuthenticated;
+  private AccessToken.@Nullable Grant grant;
   private long decodeStartNanos;
   private int hitCount;
   private int pendingReplyCount;
@@ -58,12 +60,18 @@ final class NativeSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
+    if (grant != null && !grant.isValid()) {
+      // Without an error reply the client retries, on a new connection with its current token.
+      input.skipBytes(input.readableBytes());
+      connection.closeAfterFlush();
+      return;
+    }
     RequestFrame frame = frontEnd.frame;
     decodeStartNanos = System.nanoTime();
     hitCount = 0;
     skipRefusedFrame(input);
     while (connection.isWritable() && frame.readFrom(input)) {
-      if (!isAuthenticated) {
+      if (grant == null) {
         authenticate(frame);
         continue;
       }
@@ -81,7 +89,7 @@ final class NativeSession implements Session {
 
   @Override
   public boolean refusePartialRequest(ByteBuf input, RoostException error) {
-    if (!isAuthenticated
+    if (grant == null
         || isSkippingRequest()
         || !input.isReadable(Frames.HEADER_LENGTH)
         || Frames.getFrameLength(input, Frames.MAX_REQUEST_PAYLOAD_LENGTH) > 0) {
@@ -112,10 +120,10 @@ final class NativeSession implements Session {
     }
     frame.validatePayload();
     frame.checkIncarnation(services.cluster().getSelf());
-    if (!services.token().accepts(frame.getToken())) {
+    grant = services.token().createGrant(frame.getToken());
+    if (grant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }
-    isAuthenticated = true;
     replies.writeEmpty(connection.getOutput(), frame.getRequestId());
   }
 
