@@ -25,6 +25,7 @@ final class TestReaders {
             new HostPort("127.0.0.1", 0),
             null,
             null,
+            "",
             MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB),
             1,
             new ConnectionOptions(TOKEN, null),

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertisedAddress where peers and clients connect, or null for the bound address
  * @param memberId the identity that decides the reader's partitions, or null for its address
+ * @param zone the availability zone, or {@link Member#NO_ZONE}
  * @param peerOptions the token, which this reader also requires, and the TLS trust for its peers
  * @param tlsContext the reader's TLS identity, or null for plain TCP
  */
@@ -26,6 +27,7 @@ public record ReaderSettings(
     HostPort listenAddress,
     @Nullable HostPort advertisedAddress,
     @Nullable String memberId,
+    String zone,
     MemoryPlan memory,
     int eventLoopCount,
     ConnectionOptions peerOptions,
@@ -51,7 +53,8 @@ public record ReaderSettings(
         advertisedAddress != null
             ? advertisedAddress
             : new HostPort(selectAdvertisedHost(), boundPort);
-    return new Member(memberId != null ? memberId : address.toString(), address);
+    return new Member(
+        memberId != null ? memberId : address.toString(), address, Member.ANY_INCARNATION, zone);
   }
 
   private String selectAdvertisedHost() {

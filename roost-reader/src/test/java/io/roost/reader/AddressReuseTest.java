@@ -79,6 +79,6 @@ class AddressReuseTest {
   private static void startReader(ReaderFleet owner, HostPort address) {
     owner.startReader(
         new ReaderSettings(
-            address, null, null, ReaderFleet.MEMORY, 1, new ConnectionOptions("", null), null));
+            address, null, null, "", ReaderFleet.MEMORY, 1, new ConnectionOptions("", null), null));
   }
 }

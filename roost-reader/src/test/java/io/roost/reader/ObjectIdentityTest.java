@@ -102,6 +102,7 @@ class ObjectIdentityTest {
             new HostPort("127.0.0.1", 0),
             null,
             null,
+            "",
             ReaderFleet.MEMORY,
             1,
             new ConnectionOptions("", null),

@@ -102,7 +102,7 @@ final class ReaderFleet implements AutoCloseable {
   ReaderServer startReader(ConnectionOptions peerOptions, SslContext tlsContext) {
     return startReader(
         new ReaderSettings(
-            new HostPort("127.0.0.1", 0), null, null, MEMORY, 1, peerOptions, tlsContext));
+            new HostPort("127.0.0.1", 0), null, null, "", MEMORY, 1, peerOptions, tlsContext));
   }
 
   ReaderServer startReader(ReaderSettings settings) {

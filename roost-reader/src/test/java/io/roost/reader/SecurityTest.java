@@ -87,6 +87,7 @@ class SecurityTest {
         new HostPort("0.0.0.0", 0),
         null,
         null,
+        "",
         ReaderFleet.MEMORY,
         1,
         new ConnectionOptions(token, null),

@@ -9,6 +9,7 @@ import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.ReaderSettings;
@@ -53,6 +54,13 @@ final class ReaderCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "A unique identity that survives restarts. Default: the advertised address.")
   private @Nullable String memberId;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "The availability zone. Copies of hot data lie in different zones. Default: ROOST_ZONE.")
+  private String zone = System.getenv().getOrDefault("ROOST_ZONE", Member.NO_ZONE);
 
   @Option(
       names = "--memory-limit",
@@ -142,7 +150,14 @@ final class ReaderCommand implements Callable<Integer> {
             identity == null ? null : Transports.watchClientTlsContext(trustedCertificates),
             new RateLimitedLogger(ReaderCommand.class, Level.WARN)::logMessage);
     return new ReaderSettings(
-        listenAddress, advertisedAddress, memberId, memory, eventLoopCount, peerOptions, identity);
+        listenAddress,
+        advertisedAddress,
+        memberId,
+        zone,
+        memory,
+        eventLoopCount,
+        peerOptions,
+        identity);
   }
 
   private static void drainServer(ReaderServer server) {

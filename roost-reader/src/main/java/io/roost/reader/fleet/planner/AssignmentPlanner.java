@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Chooses the rules of the hot segments, as a pure function of the fleet's load. */
 public final class AssignmentPlanner {
@@ -54,7 +55,7 @@ public final class AssignmentPlanner {
   record FleetLoad(
       double readerRate, List<HotSegment> segments, Map<List<String>, Integer> forwardedCounts) {}
 
-  /** Hot segments that are checked together, highest rate first. */
+  /** Hot segments that are checked together, the most widely shared first. */
   private record OperandGroup(List<HotSegment> segments, boolean hasColdOperand) {}
 
   private final Placement previous;
@@ -143,34 +144,48 @@ public final class AssignmentPlanner {
    * readers, so that the others stay where they are. Otherwise the operands are placed by range.
    */
   private void colocateOperands() {
-    Map<OperandGroup, Integer> counts = new HashMap<>();
-    load.forwardedCounts()
-        .forEach((names, count) -> {
-          List<HotSegment> segments =
-              names.stream()
-                  .map(hotSegments::get)
-                  .filter(Objects::nonNull)
-                  .sorted(Comparator.comparingDouble(HotSegment::rate).reversed())
-                  .toList();
-          counts.merge(
-              new OperandGroup(segments, segments.size() < names.size()), count, Integer::sum);
-        });
-    counts.values().removeIf(count -> count < getHotRate(load.readerRate()) / 4);
-    for (OperandGroup group : counts.keySet()) {
+    for (OperandGroup group : listOperandGroups()) {
       List<HotSegment> segments = new ArrayList<>(group.segments());
-      segments.stream()
-          .limit(Math.max(0, segments.size() - (group.hasColdOperand() ? 0 : 1)))
-          .forEach(this::copyToAllReaders);
-      segments.removeIf(segment -> SegmentRule.ALL_READERS.equals(rules.get(segment.name())));
+      segments.removeIf(this::isOnAllReaders);
+      List<HotSegment> shared =
+          segments.subList(0, Math.max(0, segments.size() - (group.hasColdOperand() ? 0 : 1)));
+      if (shared.stream().allMatch(segment -> segment.length() <= MAX_ALL_READERS_BYTES)) {
+        shared.forEach(this::copyToAllReaders);
+      }
+      segments.removeIf(this::isOnAllReaders);
       if (segments.size() > 1) {
         segments.forEach(segment -> rules.put(segment.name(), BY_RANGE));
       }
     }
   }
 
+  private Set<OperandGroup> listOperandGroups() {
+    Map<String, Integer> countsBySegment = new HashMap<>();
+    load.forwardedCounts()
+        .forEach((names, count) ->
+            names.forEach(name -> countsBySegment.merge(name, count, Integer::sum)));
+    Comparator<HotSegment> order =
+        Comparator.<HotSegment>comparingInt(
+                segment -> -countsBySegment.getOrDefault(segment.name(), 0))
+            .thenComparingInt(HotSegment::length);
+    Map<OperandGroup, Integer> counts = new HashMap<>();
+    load.forwardedCounts()
+        .forEach((names, count) -> {
+          List<HotSegment> segments =
+              names.stream().map(hotSegments::get).filter(Objects::nonNull).sorted(order).toList();
+          counts.merge(
+              new OperandGroup(segments, segments.size() < names.size()), count, Integer::sum);
+        });
+    counts.values().removeIf(count -> count < getHotRate(load.readerRate()) / 4);
+    return counts.keySet();
+  }
+
+  private boolean isOnAllReaders(HotSegment segment) {
+    return SegmentRule.ALL_READERS.equals(rules.get(segment.name()));
+  }
+
   private void copyToAllReaders(HotSegment segment) {
-    if (!rules.containsKey(segment.name())
-        && segment.length() <= MAX_ALL_READERS_BYTES
+    if (segment.length() <= MAX_ALL_READERS_BYTES
         && tryReserveCopies(segment, topology.getMemberCount())) {
       rules.put(segment.name(), SegmentRule.ALL_READERS);
     }

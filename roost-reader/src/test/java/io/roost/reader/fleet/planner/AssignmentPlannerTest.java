@@ -1,0 +1,78 @@
+package io.roost.reader.fleet.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentRule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AssignmentPlannerTest {
+  private static final int MIB = 1 << 20;
+  private static final List<String> OPERANDS = List.of("audience", "residents", "opted-out");
+
+  @Test
+  void placesLargeOperandsByRangeInEveryZoneUntilTheCampaignEnds() {
+    PlannerFixture fleet = runCampaign(60, 3000L * MIB, 1);
+
+    Placement serving = fleet.getAssignment().serving();
+    assertThat(OPERANDS).extracting(serving::getRule).containsOnly(new SegmentRule(true, 3));
+    assertThat(serving.topology().getScheme().rangeCount()).isEqualTo(313);
+    assertThat(fleet.getAssignment().standbyShare()).isBetween(0.09f, 0.1f);
+
+    int epoch = fleet.getAssignment().epoch();
+    fleet.forwardedRates.clear();
+    fleet.runSeconds(10);
+    assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+
+    fleet.probeRates.remove("audience");
+    fleet.runSeconds(60);
+    assertThat(fleet.getAssignment().serving().rules())
+        .containsOnlyKeys("other-audience", "residents", "opted-out");
+  }
+
+  @Test
+  void copiesSmallSharedOperandsToAllReaders() {
+    Placement serving = runCampaign(24, 300 * MIB, 160).getAssignment().serving();
+
+    assertThat(serving.getRule("residents")).isEqualTo(SegmentRule.ALL_READERS);
+    assertThat(serving.getRule("opted-out")).isEqualTo(SegmentRule.ALL_READERS);
+    assertThat(serving.getRule("audience").isByRange()).isFalse();
+    assertThat(serving.getRule("audience").replicaCount()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void buysNoCopiesWhenTheHottestDataFillsTheCache() {
+    PlannerFixture fleet = runCampaign(8, 300 * MIB, 1);
+
+    assertThat(OPERANDS)
+        .extracting(fleet.getAssignment().serving()::getRule)
+        .containsOnly(new SegmentRule(true, 1));
+    assertThat(fleet.getAssignment().standbyShare()).isZero();
+  }
+
+  @Test
+  void servesARuleOneSecondAfterReadersStartToLoadIt() {
+    var fleet = new PlannerFixture(6, 300 * MIB);
+    fleet.addSegment("vip", 1000, 500);
+    while (fleet.getAssignment().target().rules().isEmpty()) {
+      fleet.runSeconds(1);
+    }
+    assertThat(fleet.getAssignment().serving().rules()).isEmpty();
+
+    fleet.runSeconds(1);
+    assertThat(fleet.getAssignment().serving().rules()).containsOnlyKeys("vip");
+  }
+
+  private static PlannerFixture runCampaign(int readerCount, long cacheBytes, int sizeDivisor) {
+    var fleet = new PlannerFixture(readerCount, cacheBytes);
+    fleet.addSegment("residents", 312 * MIB / sizeDivisor, 20_000);
+    fleet.addSegment("opted-out", 95 * MIB / sizeDivisor, 20_000);
+    fleet.addSegment("audience", 4 * MIB / sizeDivisor, 100);
+    fleet.addSegment("other-audience", 4 * MIB / sizeDivisor, 100);
+    fleet.forwardedRates.put(OPERANDS, 40);
+    fleet.forwardedRates.put(List.of("other-audience", "residents", "opted-out"), 40);
+    fleet.runSeconds(20);
+    return fleet;
+  }
+}

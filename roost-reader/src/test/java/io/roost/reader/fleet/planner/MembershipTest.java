@@ -1,0 +1,82 @@
+package io.roost.reader.fleet.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.Member;
+import org.junit.jupiter.api.Test;
+
+final class MembershipTest {
+  private final PlannerFixture fleet = new PlannerFixture(12, 300 << 20);
+
+  @Test
+  void removesASilentReaderOnlyWhenOthersCannotReachItEither() {
+    Member silent = fleet.reportingMembers.removeLast();
+    fleet.confirmsSuspects = false;
+    fleet.runSeconds(60);
+    assertThat(fleet.getServingMembers()).contains(silent);
+
+    fleet.confirmsSuspects = true;
+    fleet.runSeconds(1);
+    assertThat(fleet.getServingMembers()).hasSize(11).doesNotContain(silent);
+  }
+
+  @Test
+  void waitsLongerBeforeItRemovesHalfOfTheFleet() {
+    fleet.reportingMembers.subList(6, 12).clear();
+    fleet.runSeconds(29);
+    assertThat(fleet.getServingMembers()).hasSize(12);
+    assertThat(fleet.planner.hasMajority()).isFalse();
+
+    fleet.runSeconds(2);
+    assertThat(fleet.getServingMembers()).hasSize(6);
+  }
+
+  @Test
+  void trafficMovesOnlyWhenTheNewReplicasAreWarm() {
+    Member joiner = PlannerFixture.createMember(12);
+    Member leaver = fleet.reportingMembers.getFirst();
+    fleet.reportingMembers.add(joiner);
+    fleet.drainingMembers.add(leaver);
+    fleet.isWarm = false;
+    fleet.runSeconds(10);
+    assertThat(fleet.getServingMembers()).contains(leaver).doesNotContain(joiner);
+    assertThat(fleet.getAssignment().target().topology().getMembers())
+        .contains(joiner)
+        .doesNotContain(leaver);
+
+    fleet.isWarm = true;
+    fleet.runSeconds(1);
+    assertThat(fleet.getServingMembers()).contains(joiner).doesNotContain(leaver);
+  }
+
+  @Test
+  void admitsAReaderThatNeverGetsWarmAfterATimeout() {
+    fleet.reportingMembers.add(PlannerFixture.createMember(12));
+    fleet.isWarm = false;
+    fleet.runSeconds(16);
+
+    assertThat(fleet.getServingMembers()).hasSize(13);
+  }
+
+  @Test
+  void aRestartedReaderReplacesItsPredecessor() {
+    Member crashed = fleet.reportingMembers.removeLast();
+    var restarted = new Member(crashed.id(), crashed.address(), 99, crashed.zone());
+    fleet.reportingMembers.add(restarted);
+    fleet.runSeconds(1);
+
+    assertThat(fleet.getServingMembers()).hasSize(12).contains(restarted);
+  }
+
+  @Test
+  void keepsAReaderThatAnswersProbesButDoesNotReport() {
+    Member older = fleet.reportingMembers.removeLast();
+    for (int second = 0; second < 10; second++) {
+      fleet.runSeconds(1);
+      assertThat(fleet.planner.listSilentMembers()).containsExactly(older);
+      fleet.planner.recordProbeReply(older, false);
+    }
+
+    assertThat(fleet.getServingMembers()).contains(older);
+  }
+}

@@ -1,0 +1,86 @@
+package io.roost.reader.fleet.planner;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.SegmentLoad;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A planner whose readers, in three zones, report in virtual time. */
+final class PlannerFixture {
+  final Planner planner;
+  final List<Member> reportingMembers = new ArrayList<>();
+  final List<Member> drainingMembers = new ArrayList<>();
+  final Map<String, Integer> probeRates = new HashMap<>();
+  final Map<List<String>, Integer> forwardedRates = new HashMap<>();
+  boolean confirmsSuspects = true;
+  boolean isWarm = true;
+
+  private final Map<String, SegmentVersion> versions = new HashMap<>();
+  private final long cacheBytes;
+  private long nowNanos;
+
+  PlannerFixture(int memberCount, long cacheBytes) {
+    this.cacheBytes = cacheBytes;
+    IntStream.range(0, memberCount).forEach(i -> reportingMembers.add(createMember(i)));
+    planner =
+        new Planner(
+            Assignment.createDefault(reportingMembers, cacheBytes),
+            false,
+            versions::get,
+            0.1,
+            1 << 20);
+  }
+
+  static Member createMember(int index) {
+    return new Member(
+        "r" + index, new HostPort("localhost", index + 1), index + 1, "z" + index % 3);
+  }
+
+  void addSegment(String name, int length, int probeRate) {
+    var object = new ObjectDescriptor(length, 0, 0, 0, 1, 0, 39_999);
+    versions.put(name, new SegmentVersion(name, 1, 0, 0, object));
+    probeRates.put(name, probeRate);
+  }
+
+  void runSeconds(int seconds) {
+    for (int tick = 0; tick < seconds * Planner.TICKS_PER_SECOND; tick++) {
+      List<Long> suspects = planner.listSuspects().stream().map(Member::incarnation).toList();
+      LoadReport load = tick % Planner.TICKS_PER_SECOND == 0 ? createLoad() : LoadReport.EMPTY;
+      for (Member member : reportingMembers) {
+        planner.recordReport(
+            new MemberStatus(
+                member,
+                drainingMembers.contains(member),
+                cacheBytes,
+                isWarm ? getAssignment().target().topology().getId() : 0,
+                confirmsSuspects ? suspects : List.of()),
+            load);
+        load = LoadReport.EMPTY;
+      }
+      nowNanos += 1_000_000_000 / Planner.TICKS_PER_SECOND;
+      planner.runTick(nowNanos);
+    }
+  }
+
+  Assignment getAssignment() {
+    return planner.getAssignment();
+  }
+
+  List<Member> getServingMembers() {
+    return getAssignment().serving().topology().getMembers();
+  }
+
+  private LoadReport createLoad() {
+    List<SegmentLoad> segments = new ArrayList<>();
+    probeRates.forEach((segment, rate) -> segments.add(new SegmentLoad(segment, rate, rate)));
+    return new LoadReport(segments, forwardedRates);
+  }
+}
