@@ -13,7 +13,7 @@ import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.scan.ScanService;
-import io.roost.query.scan.ScanSettings;
+import io.roost.query.scan.execution.ScanSettings;
 import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.cluster.Cluster;

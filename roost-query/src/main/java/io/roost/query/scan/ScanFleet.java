@@ -3,6 +3,7 @@ package io.roost.query.scan;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
+import io.roost.query.scan.plan.ScanQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

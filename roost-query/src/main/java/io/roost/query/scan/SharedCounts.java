@@ -2,6 +2,7 @@ package io.roost.query.scan;
 
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.util.HashMap;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Partitioning;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.util.BitSet;
 import java.util.List;

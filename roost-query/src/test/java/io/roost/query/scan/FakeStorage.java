@@ -10,6 +10,8 @@ import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.protocol.Expression;
 import io.roost.query.fetch.ScanFetcher;
+import io.roost.query.scan.execution.PageCache;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -11,6 +11,7 @@ import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.result.ResultCursor;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

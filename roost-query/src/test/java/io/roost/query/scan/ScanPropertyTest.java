@@ -7,6 +7,8 @@ import io.roost.protocol.Ids;
 import io.roost.protocol.Operator;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
+import io.roost.query.scan.plan.ScanQuery;
+import io.roost.query.scan.result.ExportFormat;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Requests;
 import io.roost.query.scan.ScanFleet;
-import io.roost.query.scan.ScanQuery;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.reader.cluster.Cluster;
 import io.roost.storage.SegmentVersion;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.plan;
 
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.PageDirectory;
@@ -11,11 +11,11 @@ import java.util.BitSet;
  * @param possibleKeys the chunks that may hold ids
  * @param fullKeys the chunks that are known to hold all 65,536 ids
  */
-record Occupancy(BitSet possibleKeys, BitSet fullKeys) {
+public record Occupancy(BitSet possibleKeys, BitSet fullKeys) {
   /**
    * Returns what the directory tells about the chunks from the first to the last of {@code keys}.
    */
-  static Occupancy of(PageDirectory directory, BitSet keys) {
+  public static Occupancy of(PageDirectory directory, BitSet keys) {
     var occupancy = new Occupancy(new BitSet(keys.length()), new BitSet());
     for (int page = directory.findCeilingPage(keys.nextSetBit(0));
         page < directory.getPageCount() && directory.getFirstKey(page) < keys.length();
@@ -34,7 +34,7 @@ record Occupancy(BitSet possibleKeys, BitSet fullKeys) {
     return new Occupancy((BitSet) possibleKeys.clone(), (BitSet) fullKeys.clone());
   }
 
-  void setCardinality(int key, int cardinality) {
+  public void setCardinality(int key, int cardinality) {
     possibleKeys.set(key, cardinality > 0);
     fullKeys.set(key, cardinality == Chunks.MAX_CARDINALITY);
   }

@@ -1,13 +1,13 @@
-package io.roost.query.scan;
+package io.roost.query.scan.plan;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.storage.SegmentVersion;
 import java.util.BitSet;
 
 /** A segment version and the chunk keys at which one pass reads it. Each key lies in a page. */
-record ScanOperand(SegmentVersion version, PageDirectory directory, BitSet neededKeys) {
+public record ScanOperand(SegmentVersion version, PageDirectory directory, BitSet neededKeys) {
   /** Returns the indexes of the pages that hold the needed keys from {@code startKey} on. */
-  BitSet findNeededPages(int startKey) {
+  public BitSet findNeededPages(int startKey) {
     var pages = new BitSet();
     int key = neededKeys.nextSetBit(startKey);
     for (int page = directory.findCeilingPage(key); key >= 0; page++) {
@@ -19,11 +19,11 @@ record ScanOperand(SegmentVersion version, PageDirectory directory, BitSet neede
     return pages;
   }
 
-  long sumPageLengths(BitSet pages) {
+  public long sumPageLengths(BitSet pages) {
     return pages.stream().mapToLong(directory::getLength).sum();
   }
 
-  long countNeededBytes() {
+  public long countNeededBytes() {
     return sumPageLengths(findNeededPages(0));
   }
 }

@@ -1,8 +1,9 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * cache, the rest of the pass is planned again. So it is when the fetcher refuses a read: that
  * releases every buffer of the pass, which ends a deadlock in a fragmented pool.
  */
-final class OperandStream implements AutoCloseable {
+public final class OperandStream implements AutoCloseable {
   /** Longer reads would save requests, but fewer of them would fit in the window at once. */
-  static final int MAX_READ_BYTES = 36 * Page.MAX_LENGTH;
+  public static final int MAX_READ_BYTES = 36 * Page.MAX_LENGTH;
 
   /** After this many plans the pass ignores the cache, which bounds the number of plans. */
   private static final int MAX_PLANS_WITH_CACHE = 3;

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.plan;
 
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param maxCount an upper bound of the number of ids
  * @param density the expected share of ids between the bounds, if the operands are independent
  */
-record ResultEstimate(int firstKey, int lastKey, long maxCount, double density) {
-  static ResultEstimate of(ScanQuery query) {
+public record ResultEstimate(int firstKey, int lastKey, long maxCount, double density) {
+  public static ResultEstimate of(ScanQuery query) {
     return estimateNode(query.expression().getRoot(), query.versions());
   }
 
   /** Returns the part of {@code range} that may hold result ids, or null if there is none. */
-  @Nullable IdRange clipRange(IdRange range) {
+  public @Nullable IdRange clipRange(IdRange range) {
     return Math.max(firstKey, range.getFirstKey()) > Math.min(lastKey, range.getLastKey())
         ? null
         : range.clipToKeys(firstKey, lastKey);

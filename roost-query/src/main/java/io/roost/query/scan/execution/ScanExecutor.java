@@ -1,7 +1,8 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
 import io.roost.query.fetch.ScanFetcher;
+import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * resource while it holds a later one, so scans cannot deadlock. They run on platform threads,
  * because long computations on virtual threads would delay the store requests of checks.
  */
-final class ScanExecutor implements AutoCloseable {
+public final class ScanExecutor implements AutoCloseable {
   static final int MAX_ACTIVE_SCANS = 8;
 
   /** Off-heap buffers that receive copies of cached pages: 2 MiB in all. */
@@ -33,15 +34,15 @@ final class ScanExecutor implements AutoCloseable {
   private static final long SATURATION_NANOS = 1_000_000_000;
 
   /** The body of a scan. Interruption cancels it. */
-  interface Task<T> {
+  public interface Task<T> {
     T run(LocalScan scan) throws InterruptedException, ExecutionException, IOException;
   }
 
-  final PageCache cache;
+  public final PageCache cache;
   final ScanFetcher fetcher;
   final long maxDirectoryBytes;
-  final ByteBudget heapBudget;
-  final ByteBudget windowBudget;
+  public final ByteBudget heapBudget;
+  public final ByteBudget windowBudget;
   final Queue<MemorySegment> pageBuffers = new ConcurrentLinkedQueue<>();
 
   private final Semaphore cpuPermits;
@@ -51,7 +52,7 @@ final class ScanExecutor implements AutoCloseable {
       Executors.newFixedThreadPool(
           MAX_ACTIVE_SCANS, Thread.ofPlatform().name("roost-scan-", 0).daemon().factory());
 
-  ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, ScanFetcher fetcher) {
+  public ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, ScanFetcher fetcher) {
     this.cache = cache;
     this.fetcher = fetcher;
     this.maxDirectoryBytes = settings.directoryBytes();
@@ -69,7 +70,7 @@ final class ScanExecutor implements AutoCloseable {
    *
    * @param outputBytes the heap memory that {@code task} allocates for its result
    */
-  <T> T runScan(ScanQuery query, long outputBytes, Task<T> task)
+  public <T> T runScan(ScanQuery query, long outputBytes, Task<T> task)
       throws InterruptedException, ExecutionException {
     var result =
         new FutureTask<T>(() -> {
@@ -93,7 +94,7 @@ final class ScanExecutor implements AutoCloseable {
     }
   }
 
-  void reportSaturation() {
+  public void reportSaturation() {
     saturationEndNanos = System.nanoTime() + SATURATION_NANOS;
   }
 
@@ -101,12 +102,12 @@ final class ScanExecutor implements AutoCloseable {
     return System.nanoTime() - saturationEndNanos < 0;
   }
 
-  int getActiveCount() {
+  public int getActiveCount() {
     return activeCount.get();
   }
 
   /** Returns whether another scan waits for memory. */
-  boolean hasWaiters() {
+  public boolean hasWaiters() {
     return heapBudget.getWaiterCount() + windowBudget.getWaiterCount() > 0;
   }
 

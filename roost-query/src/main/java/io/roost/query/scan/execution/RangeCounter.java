@@ -1,10 +1,11 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.protocol.IdRange;
+import io.roost.query.scan.plan.KeyPlan;
 import java.util.List;
 
 /** Counts the result ids in each of a list of ascending, disjoint ranges. */
-final class RangeCounter implements LocalScan.ChunkVisitor {
+final class RangeCounter implements LocalScan.ChunkVisitor, KeyPlan.StoredCountSink {
   private final List<IdRange> ranges;
   private final long[] counts;
 
@@ -25,7 +26,8 @@ final class RangeCounter implements LocalScan.ChunkVisitor {
   }
 
   /** Adds the known count of the chunks {@code firstKey..lastKey} if one range covers them. */
-  boolean tryAddCount(int firstKey, int lastKey, int count) {
+  @Override
+  public boolean tryAddCount(int firstKey, int lastKey, int count) {
     int index = findCeilingRange(firstKey);
     if (index == counts.length || !ranges.get(index).coversKeys(firstKey, lastKey)) {
       return false;

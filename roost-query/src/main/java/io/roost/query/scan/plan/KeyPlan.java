@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.plan;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.Expression;
@@ -13,7 +13,13 @@ import java.util.List;
  * undecided. An operand is needed only where it and all its ancestors are undecided. Elsewhere its
  * content cannot affect the result, provided that its empty and full chunks are bound as such.
  */
-final class KeyPlan {
+public final class KeyPlan {
+  /** Receives the cardinalities of pages that need not be read. */
+  public interface StoredCountSink {
+    /** Adds the count of the chunks {@code firstKey..lastKey}, or returns false. */
+    boolean tryAddCount(int firstKey, int lastKey, int count);
+  }
+
   private record PlannedNode(
       Expression.Node node, Occupancy occupancy, List<PlannedNode> children) {}
 
@@ -27,7 +33,7 @@ final class KeyPlan {
   /** Keys with several needed leaves or a full operand. Elsewhere the result is the needed leaf. */
   private final BitSet combinedKeys = new BitSet();
 
-  KeyPlan(Expression.Node root, List<Occupancy> operands, BitSet requestedKeys) {
+  public KeyPlan(Expression.Node root, List<Occupancy> operands, BitSet requestedKeys) {
     this.operands = operands;
     neededKeys = new BitSet[operands.size()];
     Arrays.setAll(neededKeys, _ -> new BitSet());
@@ -39,21 +45,21 @@ final class KeyPlan {
   }
 
   /** Returns the keys at which the result may hold ids. */
-  BitSet getResultKeys() {
+  public BitSet getResultKeys() {
     return resultKeys;
   }
 
   /** Returns the subset of the result keys at which the operand must be read. */
-  BitSet getNeededKeys(int operandIndex) {
+  public BitSet getNeededKeys(int operandIndex) {
     return neededKeys[operandIndex];
   }
 
-  boolean isFull(int operandIndex, int key) {
+  public boolean isFull(int operandIndex, int key) {
     return operands.get(operandIndex).fullKeys().get(key);
   }
 
   /** Counts each page that equals the result from its stored cardinality, and drops its keys. */
-  void countStoredPages(int operandIndex, PageDirectory directory, RangeCounter counter) {
+  public void countStoredPages(int operandIndex, PageDirectory directory, StoredCountSink counter) {
     var keys = (BitSet) neededKeys[operandIndex].clone();
     keys.andNot(combinedKeys);
     for (int startKey = keys.nextSetBit(0); startKey >= 0; ) {

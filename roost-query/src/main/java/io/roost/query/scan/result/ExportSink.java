@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 /** The encoding of an exported result. */
 public enum ExportFormat {

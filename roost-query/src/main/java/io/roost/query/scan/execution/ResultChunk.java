@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.ChunkEvaluator;
 import io.roost.bitmap.ChunkSink;
@@ -7,11 +7,12 @@ import io.roost.bitmap.SetExpression;
 import io.roost.bitmap.SetOperator;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.query.scan.plan.KeyPlan;
 import java.io.IOException;
 import java.util.Arrays;
 
 /** The result of an expression at one chunk key. It is evaluated on demand and reused. */
-final class ResultChunk {
+public final class ResultChunk {
   private final ChunkEvaluator evaluator;
   private final int operandCount;
   private final long[] words = new long[Chunks.WORD_COUNT];
@@ -35,7 +36,7 @@ final class ResultChunk {
     }
   }
 
-  int getKey() {
+  public int getKey() {
     return key;
   }
 
@@ -45,7 +46,7 @@ final class ResultChunk {
   }
 
   /** Writes the ids in {@code range}, which must overlap this chunk, unless there are none. */
-  void writeIds(IdRange range, ChunkSink sink) throws IOException {
+  public void writeIds(IdRange range, ChunkSink sink) throws IOException {
     if (range.coversKeys(key, key)) {
       evaluator.writeResult(key, sink);
     } else if (Chunks.countBits(evaluateWords(range)) > 0) {
@@ -54,7 +55,7 @@ final class ResultChunk {
   }
 
   /** Returns the ids in {@code range} as bitmap words, which the next call overwrites. */
-  long[] evaluateWords(IdRange range) {
+  public long[] evaluateWords(IdRange range) {
     evaluator.evaluate(words);
     IdRange clipped = range.clipToKeys(key, key);
     Arrays.fill(mask, 0);
@@ -66,7 +67,7 @@ final class ResultChunk {
   }
 
   /** Returns the position of the set bit that has {@code rank} set bits before it. */
-  static int selectBit(long[] words, int rank) {
+  public static int selectBit(long[] words, int rank) {
     int wordIndex = 0;
     int remaining = rank;
     while (remaining >= Long.bitCount(words[wordIndex])) {

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;

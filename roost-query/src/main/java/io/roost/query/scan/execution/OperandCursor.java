@@ -1,8 +1,9 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.ChunkEvaluator;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
+import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.CacheStatistics;
@@ -8,7 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
 
 /** The methods of {@link SegmentCache} that scans use, so that tests can control eviction. */
-interface PageCache {
+public interface PageCache {
   CompletableFuture<PageDirectory> getDirectory(SegmentVersion version);
 
   boolean hasPage(SegmentVersion version, int firstKey);

@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -6,6 +6,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

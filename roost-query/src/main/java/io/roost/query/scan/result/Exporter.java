@@ -1,10 +1,13 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.RoaringEncoder;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.execution.LocalScan;
+import io.roost.query.scan.execution.ScanExecutor;
+import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -21,9 +24,9 @@ import java.util.concurrent.TimeoutException;
  * <p>An export is a sequence of scans. One ends early when the sink stalls or other scans wait, and
  * the next resumes at the following chunk, so a slow client holds no thread and no fetch buffer.
  */
-final class Exporter {
+public final class Exporter {
   /** The encoder's buffers and the chunk cardinalities. */
-  static final int HEAP_BYTES = 384 << 10;
+  public static final int HEAP_BYTES = 384 << 10;
 
   /** A scan keeps its resources for this long, even if the sink stalls or other scans wait. */
   private static final long MIN_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -35,7 +38,7 @@ final class Exporter {
   private Future<?> writable = CompletableFuture.allOf();
   private int nextKey;
 
-  Exporter(ScanExecutor executor, ScanQuery query, IdRange range, ExportSink sink) {
+  public Exporter(ScanExecutor executor, ScanQuery query, IdRange range, ExportSink sink) {
     this.executor = executor;
     this.query = query;
     this.range = range;
@@ -57,14 +60,14 @@ final class Exporter {
         };
   }
 
-  void exportText() throws InterruptedException, ExecutionException, IOException {
+  public void exportText() throws InterruptedException, ExecutionException, IOException {
     var encoder = new TextEncoder(output);
     writeChunks(encoder);
     encoder.flushBuffer();
     writable.get();
   }
 
-  void exportRoaring(int[] cardinalityByKey)
+  public void exportRoaring(int[] cardinalityByKey)
       throws InterruptedException, ExecutionException, IOException {
     var encoder = new RoaringEncoder(output, cardinalityByKey);
     writeChunks(encoder);

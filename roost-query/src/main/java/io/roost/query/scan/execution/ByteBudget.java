@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A number of bytes that threads reserve in arrival order. Thread-safe. */
-final class ByteBudget {
+public final class ByteBudget {
   private static final int RETRY_AFTER_MILLIS = 500;
   private static final long WAIT_TIMEOUT_MILLIS = 2000;
 
@@ -19,7 +19,7 @@ final class ByteBudget {
   private final LongAdder refusedCount = new LongAdder();
 
   /** Bytes that are returned by the first call of {@link #close}. */
-  final class Reservation implements AutoCloseable {
+  public final class Reservation implements AutoCloseable {
     private final AtomicInteger byteCount;
 
     private Reservation(int byteCount) {
@@ -44,14 +44,14 @@ final class ByteBudget {
     }
   }
 
-  ByteBudget(String purpose, long capacityBytes) {
+  public ByteBudget(String purpose, long capacityBytes) {
     this.purpose = purpose;
     this.capacityBytes = Math.toIntExact(capacityBytes);
     this.freeBytes = new Semaphore(this.capacityBytes, true);
   }
 
   /** Reserves {@code byteCount} bytes, or throws {@code overloaded} at once. */
-  Reservation reserveNow(long byteCount) {
+  public Reservation reserveNow(long byteCount) {
     if (!freeBytes.tryAcquire(Math.toIntExact(byteCount))) {
       throw recordRefusal(byteCount);
     }
@@ -59,7 +59,7 @@ final class ByteBudget {
   }
 
   /** Reserves {@code byteCount} bytes, or throws {@code overloaded} after a bounded wait. */
-  Reservation awaitReservation(long byteCount) throws InterruptedException {
+  public Reservation awaitReservation(long byteCount) throws InterruptedException {
     if (!freeBytes.tryAcquire(
         Math.toIntExact(byteCount), WAIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
       throw recordRefusal(byteCount);
@@ -67,19 +67,19 @@ final class ByteBudget {
     return new Reservation((int) byteCount);
   }
 
-  int getCapacityBytes() {
+  public int getCapacityBytes() {
     return capacityBytes;
   }
 
-  int getReservedBytes() {
+  public int getReservedBytes() {
     return capacityBytes - freeBytes.availablePermits();
   }
 
-  int getWaiterCount() {
+  public int getWaiterCount() {
     return freeBytes.getQueueLength();
   }
 
-  long getRefusedCount() {
+  public long getRefusedCount() {
     return refusedCount.sum();
   }
 

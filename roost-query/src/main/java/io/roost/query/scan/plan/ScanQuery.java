@@ -1,4 +1,4 @@
-package io.roost.query.scan;
+package io.roost.query.scan.plan;
 
 import io.roost.protocol.Expression;
 import io.roost.storage.SegmentVersion;
@@ -28,7 +28,7 @@ public record ScanQuery(Expression expression, List<SegmentVersion> versions) {
     return versionsBySegment;
   }
 
-  long sumDirectoryLengths() {
+  public long sumDirectoryLengths() {
     return versions.stream().mapToLong(version -> version.object().directoryLength()).sum();
   }
 

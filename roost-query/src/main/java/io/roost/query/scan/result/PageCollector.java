@@ -1,9 +1,12 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
+import io.roost.query.scan.execution.LocalScan;
+import io.roost.query.scan.execution.ResultChunk;
+import io.roost.query.scan.plan.ResultEstimate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 
 /** Builds one {@link ResultPage} of at most {@code maxIds} ids and {@code maxBytes} bytes. */
-final class PageCollector implements ChunkSink {
+public final class PageCollector implements ChunkSink {
   /** The factor by which the scanned range, and the buffer, grow when they prove too small. */
   private static final int GROWTH_FACTOR = 8;
 
@@ -23,13 +26,13 @@ final class PageCollector implements ChunkSink {
   private int remainingIdCount;
   private long nextId = ResultPage.NO_NEXT_ID;
 
-  PageCollector(int maxIds, int maxBytes) {
+  public PageCollector(int maxIds, int maxBytes) {
     long headerBytes = (long) ResultPage.CHUNK_HEADER_LENGTH * Math.min(maxIds, Chunks.KEY_COUNT);
     this.maxBytes = (int) Math.min(maxBytes, headerBytes + (long) maxIds * Character.BYTES);
     this.remainingIdCount = maxIds;
   }
 
-  int getMaxBytes() {
+  public int getMaxBytes() {
     return maxBytes;
   }
 
@@ -37,7 +40,7 @@ final class PageCollector implements ChunkSink {
    * Scans from the start of {@code range} until the page is full. The first pass covers only as
    * many chunks as the page is expected to need, so that a short page reads little.
    */
-  ResultPage collectPage(LocalScan scan, IdRange range, ResultEstimate estimate)
+  public ResultPage collectPage(LocalScan scan, IdRange range, ResultEstimate estimate)
       throws InterruptedException, ExecutionException, IOException {
     double idsPerChunk = estimate.density() * Chunks.MAX_CARDINALITY;
     int chunkLength = ResultPage.getChunkLength((int) idsPerChunk);

@@ -1,8 +1,12 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.query.scan.plan.KeyPlan;
+import io.roost.query.scan.plan.Occupancy;
+import io.roost.query.scan.plan.ScanOperand;
+import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** An admitted scan of one query on this reader. It blocks, and is confined to one thread. */
-final class LocalScan {
+public final class LocalScan {
   /** An operand is small if the whole scan reads this many times its bytes. */
   private static final int SMALL_OPERAND_RATIO = 16;
 
@@ -23,7 +27,7 @@ final class LocalScan {
   private static final long MIN_SAVED_BYTES = 512 << 10;
 
   /** Receives the chunks that may hold result ids, in key order. */
-  interface ChunkVisitor {
+  public interface ChunkVisitor {
     /** Returns whether the scan should continue. {@code chunk} is valid only during the call. */
     boolean visitChunk(ResultChunk chunk)
         throws InterruptedException, ExecutionException, IOException;
@@ -44,22 +48,22 @@ final class LocalScan {
     chunk = new ResultChunk(query.expression());
   }
 
-  long sumObjectLengths() {
+  public long sumObjectLengths() {
     return query.versions().stream().mapToLong(version -> version.object().length()).sum();
   }
 
   /** Limits the fetch buffers that read-ahead may take. */
-  void limitReadAhead(int byteCount) {
+  public void limitReadAhead(int byteCount) {
     maxWindowBytes = byteCount;
   }
 
   /** Lets other scans use the CPU. A visitor calls this before it blocks. */
-  void releaseCpu() {
+  public void releaseCpu() {
     cpu.close();
   }
 
   /** Returns the number of result ids in each of the ascending, disjoint {@code ranges}. */
-  long[] countRanges(List<IdRange> ranges)
+  public long[] countRanges(List<IdRange> ranges)
       throws InterruptedException, ExecutionException, IOException {
     maxWindowBytes = ReadWindow.UNLIMITED;
     var counter = new RangeCounter(ranges);
@@ -70,7 +74,7 @@ final class LocalScan {
   }
 
   /** Visits the chunks that overlap {@code ranges}. Returns false if the visitor stopped. */
-  boolean visitChunks(List<IdRange> ranges, ChunkVisitor visitor)
+  public boolean visitChunks(List<IdRange> ranges, ChunkVisitor visitor)
       throws InterruptedException, ExecutionException, IOException {
     for (BitSet keys = collectKeys(ranges); !keys.isEmpty(); ) {
       if (!executePlan(planKeys(loadDirectories(keys), ranges, false), visitor)) {

@@ -1,9 +1,10 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.query.fetch.ScanFetcher;
+import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;

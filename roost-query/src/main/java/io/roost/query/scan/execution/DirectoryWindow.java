@@ -1,6 +1,7 @@
-package io.roost.query.scan;
+package io.roost.query.scan.execution;
 
 import io.roost.bitmap.PageDirectory;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,9 @@
-package io.roost.query.scan;
+package io.roost.query.scan.result;
 
 import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPart;
+import io.roost.query.scan.execution.LocalScan;
+import io.roost.query.scan.execution.ResultChunk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 
 /** Cuts a range into parts whose result counts differ by at most one. */
-final class ResultSplitter {
+public final class ResultSplitter {
   /** The first id of a part: the result id with {@code rank} others before it in its chunk. */
   private record Boundary(int key, int rank) {}
 
@@ -21,7 +23,7 @@ final class ResultSplitter {
   private final Deque<Boundary> boundaries = new ArrayDeque<>();
 
   /** A result with fewer ids than {@code maxPartCount} gets one part an id, and at least one. */
-  ResultSplitter(IdRange range, int[] cardinalityByKey, int maxPartCount) {
+  public ResultSplitter(IdRange range, int[] cardinalityByKey, int maxPartCount) {
     this.range = range;
     totalCount = Arrays.stream(cardinalityByKey).asLongStream().sum();
     partCount = Math.clamp(totalCount, 1, maxPartCount);
@@ -36,7 +38,7 @@ final class ResultSplitter {
   }
 
   /** Evaluates only the chunks in which a part starts. */
-  List<ResultPart> findParts(LocalScan scan)
+  public List<ResultPart> findParts(LocalScan scan)
       throws InterruptedException, ExecutionException, IOException {
     var startIds = new ArrayList<>(List.of(range.from()));
     scan.visitChunks(
