@@ -173,6 +173,19 @@ public final class PageDirectory {
     return HEAP_OVERHEAD + entries.length * Integer.BYTES;
   }
 
+  /**
+   * Writes this directory, which is no slice, to its position in a copy of the object that starts
+   * at {@code startOffset}. From offset 0 it writes the object's header too.
+   */
+  public void writeMetadata(int startOffset, MemorySegment destination) {
+    if (startOffset == 0) {
+      destination.copyFrom(MemorySegment.ofArray(ObjectFormat.encodeHeader()));
+    }
+    MemorySegment bytes = destination.asSlice((long) getOffset(getPageCount()) - startOffset);
+    bytes.copyFrom(MemorySegment.ofArray(encodeHeader()));
+    MemorySegment.copy(entries, 0, bytes, U32, HEADER_LENGTH, entries.length);
+  }
+
   static byte[] encodeHeader() {
     return LittleEndian.encodeInts(MAGIC, ObjectFormat.VERSION);
   }

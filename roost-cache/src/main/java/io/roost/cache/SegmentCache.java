@@ -170,6 +170,11 @@ public final class SegmentCache {
     }
   }
 
+  /** Returns the directory if it is cached. */
+  public @Nullable PageDirectory findDirectory(SegmentVersion version) {
+    return controller.directoryLoader.findDirectory(version);
+  }
+
   /** Returns the verified directory, shared and cached. */
   public CompletableFuture<PageDirectory> getDirectory(SegmentVersion version) {
     PageDirectory directory = controller.directoryLoader.findDirectory(version);

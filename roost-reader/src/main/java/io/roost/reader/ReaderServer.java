@@ -17,6 +17,7 @@ import io.roost.query.scan.execution.ScanSettings;
 import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.cluster.Cluster;
+import io.roost.reader.fill.PeerFills;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
 import io.roost.reader.scan.ClusterScanFleet;
@@ -29,7 +30,9 @@ import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -94,12 +97,25 @@ public final class ReaderServer implements AutoCloseable {
         new Cluster(settings.createMember(listener.getPort()), pointerStore, peerConnections);
     closeActions.push(cluster::close);
 
+    var fills =
+        new PeerFills(
+            new PeerFills.Store(
+                new StorePageSource(fetcher),
+                (length, priority) ->
+                    CompletableFuture.completedFuture(fetcher.tryAllocateBuffer(length, priority))
+                        .thenApply(Objects::requireNonNull),
+                memory.fetchBytes(),
+                pointerStore),
+            cluster::getAssignment,
+            peerConnections,
+            settings.peerOptions());
+    closeActions.push(fills::close);
     var cache =
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
-            new StorePageSource(fetcher),
+            fills.getPageSource(),
             cluster);
-    scheduleMaintenance(cache);
+    scheduleMaintenance(cache, fills);
     var resolver =
         new VersionResolver(
             openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT),
@@ -112,6 +128,7 @@ public final class ReaderServer implements AutoCloseable {
               }
             });
     closeActions.push(resolver::close);
+    fills.start(cache, resolver, cache::onNewVersion);
     var checks = new CheckEngine(resolver, cache, cluster, memory.getCheckHeapBytes());
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
@@ -119,7 +136,7 @@ public final class ReaderServer implements AutoCloseable {
             new ScanSettings(
                 scanThreadCount, fetcher.getScanBudgetBytes(), memory.getScanHeapBytes()),
             cache,
-            fetcher,
+            fills.wrapScanFetcher(fetcher),
             new ClusterScanFleet(cluster, peerConnections));
     closeActions.push(scans::close);
 
@@ -136,6 +153,7 @@ public final class ReaderServer implements AutoCloseable {
                     resolver.getStatistics(),
                     checks.getStatistics(),
                     fetcher.getStatistics(),
+                    fills.getStatistics(),
                     scans.getStatistics(),
                     listener.getConnectionCount()));
     resolver.start();
@@ -144,6 +162,7 @@ public final class ReaderServer implements AutoCloseable {
         resolver,
         checks,
         new ScanRunner(resolver, scans),
+        fills,
         cluster,
         settings.createToken(),
         requestMetrics,
@@ -162,7 +181,7 @@ public final class ReaderServer implements AutoCloseable {
     return store;
   }
 
-  private void scheduleMaintenance(SegmentCache cache) {
+  private void scheduleMaintenance(SegmentCache cache, PeerFills fills) {
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("roost-maintenance").daemon().factory());
@@ -172,6 +191,7 @@ public final class ReaderServer implements AutoCloseable {
             () -> {
               try {
                 cache.runMaintenance();
+                fills.runMaintenance();
               } catch (RuntimeException failure) {
                 LOGGER.error("Cache maintenance failed", failure);
               }

@@ -7,11 +7,14 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** A read of one or more adjacent pages, of at most {@link RangeFetcher#MAX_LENGTH} bytes. */
-public record PageRequest(SegmentVersion version, List<PageEntry> pages, Priority priority) {
+public record PageRequest(SegmentVersion version, List<PageEntry> pages, Priority priority)
+    implements RangeRequest {
+  @Override
   public int getOffset() {
     return pages.getFirst().offset();
   }
 
+  @Override
   public int getLength() {
     return pages.getLast().offset() + pages.getLast().length() - getOffset();
   }
@@ -21,5 +24,32 @@ public record PageRequest(SegmentVersion version, List<PageEntry> pages, Priorit
     for (PageEntry page : pages) {
       Page.verify(bytes, (long) page.offset() - getOffset(), page.length(), page.checksum());
     }
+  }
+
+  @Override
+  public void verifyBytes(MemorySegment bytes) {
+    verifyPages(bytes);
+  }
+
+  @Override
+  public PageRequest getPrefix(int maxLength) {
+    int end = 1;
+    while (end < pages.size()
+        && pages.get(end).offset() + pages.get(end).length() - getOffset() <= maxLength) {
+      end++;
+    }
+    return slice(0, end);
+  }
+
+  /**
+   * Returns the request for the pages after {@code getPrefix(length)}, of which there must be one.
+   */
+  public PageRequest skipBytes(int length) {
+    return slice(getPrefix(length).pages.size(), pages.size());
+  }
+
+  /** Returns the request for the pages from {@code start} to before {@code end}. */
+  public PageRequest slice(int start, int end) {
+    return new PageRequest(version, pages.subList(start, end), priority);
   }
 }

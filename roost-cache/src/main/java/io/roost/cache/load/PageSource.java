@@ -15,4 +15,12 @@ public interface PageSource {
 
   /** Returns bytes that {@link DirectoryRequest#parseDirectory} accepts. */
   CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request);
+
+  /** Calls the method for the request's type. */
+  default CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+    return switch (request) {
+      case PageRequest pages -> readPages(pages);
+      case DirectoryRequest directory -> readDirectory(directory);
+    };
+  }
 }

@@ -3,7 +3,10 @@ package io.roost.protocol.placement;
 import static io.roost.protocol.placement.SegmentPlacement.NO_RANK;
 
 import io.roost.protocol.Member;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What an assignment means for one reader's cache. Immutable and thread-safe. */
@@ -23,8 +26,8 @@ public final class LocalAssignment {
   /**
    * A reader to fill from.
    *
-   * @param mayLoad whether it should load what it lacks. Otherwise it is a former replica, which
-   *     would ask the caller in turn, so it only returns what it has cached.
+   * @param mayLoad whether it should load what it lacks. Otherwise it only returns what it has
+   *     cached.
    */
   public record FillSource(Member member, boolean mayLoad) {}
 
@@ -91,35 +94,72 @@ public final class LocalAssignment {
       return role;
     }
 
-    /** Returns where to read the page that starts at {@code firstKey}, or null for the store. */
+    /** Returns the last reader to ask for the page at {@code firstKey}, or null for the store. */
     public @Nullable FillSource findPageSource(int firstKey, Predicate<Member> isResponsive) {
-      return findSource(firstKey << 16, target.getReplicaCount(), isResponsive);
-    }
-
-    /** As {@link #findPageSource}, for the directory of an object that starts at that key. */
-    public @Nullable FillSource findDirectorySource(int firstKey, Predicate<Member> isResponsive) {
-      int holderCount =
-          target.getRule().isByRange()
-              ? target.getTopology().getMemberCount()
-              : target.getReplicaCount();
-      return findSource(firstKey << 16, holderCount, isResponsive);
-    }
-
-    /** The holders form a tree by rank. A source that may load always has a lower rank. */
-    private @Nullable FillSource findSource(
-        int id, int holderCount, Predicate<Member> isResponsive) {
-      int rankCount = Math.max(holderCount, target.getChoiceCount());
-      int ownRank = target.findRank(id, targetIndex, rankCount);
-      int lowerCount = Math.min(ownRank, rankCount);
-      int parentRank = ownRank < holderCount ? (ownRank - 1) / FILL_FANOUT : 0;
-      for (int i = 0; i < lowerCount; i++) {
-        Member member =
-            target.getTopology().getMember(target.getChoice(id, (parentRank + i) % lowerCount));
+      int id = firstKey << 16;
+      int lowerCount =
+          Math.min(
+              target.findRank(id, targetIndex, target.getChoiceCount()), target.getChoiceCount());
+      for (int rank = 0; rank < lowerCount; rank++) {
+        Member member = getMember(target, id, rank);
         if (isResponsive.test(member)) {
           return new FillSource(member, true);
         }
       }
       return findFormerHolder(id, isResponsive);
+    }
+
+    /** Returns the readers to ask, in order, for the page that starts at {@code firstKey}. */
+    public List<FillSource> listPageSources(int firstKey, Predicate<Member> isResponsive) {
+      return listSources(firstKey, target.getReplicaCount(), isResponsive);
+    }
+
+    /** As {@link #listPageSources}, for the directory of an object that starts at that key. */
+    public List<FillSource> listDirectorySources(int firstKey, Predicate<Member> isResponsive) {
+      int holderCount =
+          target.getRule().isByRange()
+              ? target.getTopology().getMemberCount()
+              : target.getReplicaCount();
+      return listSources(firstKey, holderCount, isResponsive);
+    }
+
+    /**
+     * The holders form a tree by rank, and each asks its ancestors before the reader that loads.
+     * Any other reader first asks a replica that is serving.
+     */
+    private List<FillSource> listSources(
+        int firstKey, int holderCount, Predicate<Member> isResponsive) {
+      int id = firstKey << 16;
+      List<FillSource> sources = new ArrayList<>();
+      FillSource last = findPageSource(firstKey, isResponsive);
+      if (last == null) {
+        return sources;
+      }
+      int ownRank = target.findRank(id, targetIndex, holderCount);
+      if (ownRank != NO_RANK) {
+        for (int rank = (ownRank - 1) / FILL_FANOUT; rank > 0; rank = (rank - 1) / FILL_FANOUT) {
+          sources.add(new FillSource(getMember(target, id, rank), false));
+        }
+      } else if (servingIndex != Topology.NO_MEMBER && !serving.isReplica(id, servingIndex)) {
+        sources.add(new FillSource(findNearestReplica(id), false));
+      }
+      sources.removeIf(
+          source -> source.member().equals(last.member()) || !isResponsive.test(source.member()));
+      sources.add(last);
+      return sources;
+    }
+
+    private Member findNearestReplica(int id) {
+      String zone = serving.getTopology().getMember(servingIndex).zone();
+      return IntStream.range(0, serving.getReplicaCount())
+          .mapToObj(rank -> getMember(serving, id, rank))
+          .filter(member -> member.zone().equals(zone))
+          .findFirst()
+          .orElse(getMember(serving, id, 0));
+    }
+
+    private static Member getMember(SegmentPlacement placement, int id, int rank) {
+      return placement.getTopology().getMember(placement.getChoice(id, rank));
     }
 
     /**
@@ -131,7 +171,7 @@ public final class LocalAssignment {
       int holderCount = Math.min(Math.max(2, former.getReplicaCount()), former.getChoiceCount());
       int ownRank = former.findRank(id, servingIndex, holderCount);
       for (int rank = 0; rank < (ownRank == NO_RANK ? holderCount : ownRank); rank++) {
-        Member member = former.getTopology().getMember(former.getChoice(id, rank));
+        Member member = getMember(former, id, rank);
         if (isResponsive.test(member)) {
           return new FillSource(member, false);
         }

@@ -17,5 +17,7 @@ public enum FrameType {
   PAGE,
   SPLIT,
   /** Opaque bytes between readers. */
-  PEER_MESSAGE
+  PEER_MESSAGE,
+  /** Pages or a directory from another reader. */
+  FILL
 }

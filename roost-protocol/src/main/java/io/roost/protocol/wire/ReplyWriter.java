@@ -8,6 +8,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
@@ -83,6 +84,13 @@ public final class ReplyWriter {
   public void writePeerMessage(ByteBuf output, int requestId, byte[] message) {
     int frameOffset = beginReply(output, requestId);
     Frames.endFrame(output.writeBytes(message), frameOffset);
+  }
+
+  /** Answers FILL with the bytes that {@code payloadWriter} appends. */
+  public void writeFill(ByteBuf output, int requestId, Consumer<ByteBuf> payloadWriter) {
+    int frameOffset = beginReply(output, requestId);
+    payloadWriter.accept(output);
+    Frames.endFrame(output, frameOffset);
   }
 
   /** Answers CONTAINS for one id. */

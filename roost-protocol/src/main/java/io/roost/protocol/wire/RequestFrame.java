@@ -62,7 +62,7 @@ public final class RequestFrame {
       case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
       case HELLO -> validateHello();
-      case PING, CANCEL, MEMBER_LIST, STATUS, PEER_MESSAGE -> {}
+      case PING, CANCEL, MEMBER_LIST, STATUS, PEER_MESSAGE, FILL -> {}
       case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
     }
   }
@@ -225,7 +225,8 @@ public final class RequestFrame {
     return ByteBufUtil.getBytes(sliceBody());
   }
 
-  private ByteBuf sliceBody() {
+  /** Returns a view of the fields after the query, or of the payload if there is no query. */
+  public ByteBuf sliceBody() {
     return buffer.slice(bodyOffset, endOffset - bodyOffset);
   }
 }

@@ -1,6 +1,8 @@
 package io.roost.query.fetch;
 
 import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
@@ -124,6 +126,14 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           fetch.createError(ErrorCode.OVERLOADED, "was refused because " + reason));
     }
     return fetch.result;
+  }
+
+  /** Returns a buffer for bytes from another source than the store, or null if none is free. */
+  public @Nullable FetchedRange tryAllocateBuffer(int length, Priority priority) {
+    synchronized (lock) {
+      MemorySegment buffer = isClosed ? null : pool.tryAllocate(length, priority);
+      return buffer == null ? null : new PooledRange(buffer);
+    }
   }
 
   public FetchStatistics getStatistics() {

@@ -1,5 +1,6 @@
 package io.roost.query.fetch;
 
+import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import java.lang.foreign.MemorySegment;
@@ -18,4 +19,15 @@ public interface ScanFetcher {
       int length,
       CompletableFuture<?> bufferRequest,
       Consumer<MemorySegment> verifier);
+
+  /** Reads whole pages in that way. An implementation may take them from other readers. */
+  default CompletableFuture<FetchedRange> fetchPages(
+      PageRequest request, CompletableFuture<?> bufferRequest) {
+    return fetchDeferred(
+        request.version().getObjectKey(),
+        request.getOffset(),
+        request.getLength(),
+        bufferRequest,
+        request::verifyPages);
+  }
 }

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.roost.cache.CacheStatistics;
 import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.peer.FillStatistics;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.memory.MemoryPlan;
@@ -59,6 +60,12 @@ final class MetricsPage {
         versions.regressionCount());
 
     addFetchStatistics(statistics.fetches());
+
+    FillStatistics fills = statistics.fills();
+    addCounter("roost_fill_requests", "Page requests sent to peers", fills.requestCount());
+    addCounter("roost_fill_failures", "Failed page requests sent to peers", fills.failureCount());
+    addCounter("roost_fill_received_bytes", "Bytes read from peers", fills.receivedBytes());
+    addCounter("roost_fill_sent_bytes", "Bytes that peers have read", fills.sentBytes());
 
     CheckStatistics checks = statistics.checks();
     addCounter("roost_checks_forwarded", "Checks that needed a peer", checks.forwardedCheckCount());

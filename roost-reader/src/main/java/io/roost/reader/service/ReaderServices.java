@@ -3,6 +3,7 @@ package io.roost.reader.service;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.cluster.Cluster;
+import io.roost.reader.fill.PeerFills;
 import io.roost.server.AccessToken;
 import java.util.concurrent.Executor;
 
@@ -16,6 +17,7 @@ public record ReaderServices(
     VersionResolver resolver,
     CheckEngine checks,
     ScanRunner scans,
+    PeerFills fills,
     Cluster cluster,
     AccessToken token,
     RequestMetrics requestMetrics,

@@ -1,6 +1,7 @@
 package io.roost.reader.service;
 
 import io.roost.cache.CacheStatistics;
+import io.roost.cache.peer.FillStatistics;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.scan.ScanStatistics;
@@ -12,5 +13,6 @@ public record ReaderStatistics(
     VersionStatistics versions,
     CheckStatistics checks,
     FetchStatistics fetches,
+    FillStatistics fills,
     ScanStatistics scans,
     int connectionCount) {}

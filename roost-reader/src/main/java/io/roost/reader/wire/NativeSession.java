@@ -14,6 +14,7 @@ import io.roost.query.check.Checker;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
+import io.roost.reader.fill.FillSession;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
@@ -44,6 +45,7 @@ final class NativeSession implements Session {
   private final ReplyWriter replies;
   private final Map<Integer, Future<?>> scansByRequestId = new HashMap<>();
   private AccessToken.@Nullable Grant grant;
+  private @Nullable FillSession fillSession;
   private long decodeStartNanos;
   private int hitCount;
   private int pendingReplyCount;
@@ -152,9 +154,17 @@ final class NativeSession implements Session {
               Operation.OTHER,
               services.cluster().handlePeerMessage(frame.copyPeerMessage()),
               (output, message) -> replies.writePeerMessage(output, requestId, message));
+      case FILL -> getFillSession().handleRequest(requestId, frame.sliceBody());
       case HELLO, REPLY, ERROR ->
           throw Arguments.createError("frame type " + frame.getType() + " is not a request");
     }
+  }
+
+  private FillSession getFillSession() {
+    if (fillSession == null) {
+      fillSession = new FillSession(services.fills(), connection, replies);
+    }
+    return fillSession;
   }
 
   private ReplyWriter selectWriter(RequestFrame frame) {

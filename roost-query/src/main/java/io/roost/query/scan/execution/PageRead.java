@@ -2,7 +2,10 @@ package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
+import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
@@ -88,13 +91,8 @@ final class PageRead {
   }
 
   private void startFetch(ScanFetcher fetcher, CompletableFuture<?> request) {
-    fetch =
-        fetcher.fetchDeferred(
-            operand.version().getObjectKey(),
-            operand.directory().getOffset(firstPage),
-            getPageOffset(lastPage + 1),
-            request,
-            this::verifyPages);
+    List<PageEntry> pages = PageEntry.listEntries(operand.directory(), firstPage, lastPage + 1);
+    fetch = fetcher.fetchPages(new PageRequest(operand.version(), pages, Priority.SCAN), request);
   }
 
   /** Returns the verified bytes, which stay valid until {@link #releaseBuffer}. */
@@ -109,13 +107,5 @@ final class PageRead {
     }
     fetch = null;
     bufferRequest = null;
-  }
-
-  private void verifyPages(MemorySegment bytes) {
-    PageDirectory directory = operand.directory();
-    for (int page = firstPage; page <= lastPage; page++) {
-      Page.verify(
-          bytes, getPageOffset(page), directory.getLength(page), directory.getChecksum(page));
-    }
   }
 }

@@ -1,0 +1,280 @@
+package io.roost.cache.peer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeRequest;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.LocalAssignment.FillSource;
+import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
+import io.roost.storage.SegmentVersion;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Reads from the peers that the assignment names, and from the store whatever they do not supply.
+ *
+ * <p>A request is cut into one transfer per partition. A transfer asks its peers in order and then
+ * this reader's own {@link FillServer}. It stays with a source while that returns bytes, and
+ * verifies each reply against the caller's directory entries.
+ *
+ * <p>Invariant: the buffer is released or passed on only after every transfer has ended, so no late
+ * reply can overwrite a buffer that was reused.
+ */
+public final class PeerPageSource implements PageSource {
+  private final FillServer server;
+  private final PeerTransport transport;
+  private final BufferAllocator allocator;
+  private final Supplier<LocalAssignment> assignment;
+  private final LongAdder requestCount = new LongAdder();
+  private final LongAdder failureCount = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
+
+  public PeerPageSource(
+      FillServer server,
+      PeerTransport transport,
+      BufferAllocator allocator,
+      Supplier<LocalAssignment> assignment) {
+    this.server = server;
+    this.transport = transport;
+    this.allocator = allocator;
+    this.assignment = assignment;
+  }
+
+  @Override
+  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
+    return readRange(request);
+  }
+
+  @Override
+  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
+    return readRange(request);
+  }
+
+  @Override
+  public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+    List<Transfer> transfers = planTransfers(request, true);
+    SharedStoreReads.Read read =
+        transfers.stream().anyMatch(Transfer::hasPeer)
+            ? null
+            : server.reads.addReadIfDisjoint(request);
+    if (read != null) {
+      return startRead(read);
+    }
+    var result = new CompletableFuture<FetchedRange>();
+    assembleRange(
+        request,
+        transfers,
+        result,
+        error ->
+            // These two come from this reader's own store read, which has already been retried.
+            error.getCode() == ErrorCode.STORE_UNAVAILABLE
+                    || error.getCode() == ErrorCode.VERSION_EXPIRED
+                ? CompletableFuture.failedFuture(error)
+                : startRead(server.reads.addRead(request)));
+    return result;
+  }
+
+  /**
+   * Reads pages for a scan: from the fleet's caches if they hold them all, and otherwise with
+   * {@code storeRead}. No peer loads anything for it.
+   *
+   * @param bufferRequest the read takes no buffer until this completes
+   */
+  public CompletableFuture<FetchedRange> readCachedPages(
+      PageRequest request,
+      CompletableFuture<?> bufferRequest,
+      Supplier<CompletableFuture<FetchedRange>> storeRead) {
+    List<Transfer> transfers = planTransfers(request, false);
+    Transfer sample = transfers.stream().filter(Transfer::hasPeer).findFirst().orElse(null);
+    if (sample == null) {
+      return storeRead.get();
+    }
+    var result = new CompletableFuture<FetchedRange>();
+    // A cold scan must send its GETs before it has buffers for them, so one page is tested first.
+    var _ =
+        (bufferRequest.isDone() ? completedFuture(true) : sample.findCachingPeer())
+            .thenAccept(isCached -> {
+              if (isCached) {
+                var _ =
+                    bufferRequest.thenRun(
+                        () -> assembleRange(request, transfers, result, _ -> storeRead.get()));
+              } else if (!result.isDone()) {
+                RangeFutures.forwardResult(storeRead.get(), result);
+              }
+            });
+    return result;
+  }
+
+  /** Returns this reader's totals as a caller, together with {@code sentBytes}. */
+  public FillStatistics getStatistics(long sentBytes) {
+    return new FillStatistics(
+        requestCount.sum(), failureCount.sum(), receivedBytes.sum(), sentBytes);
+  }
+
+  private static CompletableFuture<FetchedRange> startRead(SharedStoreReads.Read read) {
+    read.start();
+    return read.transferReference();
+  }
+
+  private List<Transfer> planTransfers(RangeRequest request, boolean mayLoad) {
+    SegmentVersion version = request.version();
+    SegmentRoles roles = assignment.get().getRoles(version.segment(), version.getLayout());
+    if (!(request instanceof PageRequest pageRequest)) {
+      return List.of(
+          new Transfer(
+              request,
+              roles.listDirectorySources(version.object().firstKey(), transport::isResponsive),
+              mayLoad));
+    }
+    List<PageEntry> pages = pageRequest.pages();
+    List<Transfer> transfers = new ArrayList<>();
+    for (int start = 0, end = 0; start < pages.size(); start = end) {
+      int firstKey = pages.get(start).firstKey();
+      while (end < Math.min(pages.size(), start + FillServer.MAX_PAGE_COUNT)
+          && pages.get(end).firstKey() <= roles.getLastKey(firstKey)) {
+        end++;
+      }
+      transfers.add(
+          new Transfer(
+              pageRequest.slice(start, end),
+              roles.listPageSources(firstKey, transport::isResponsive),
+              mayLoad));
+    }
+    return List.copyOf(transfers);
+  }
+
+  private void assembleRange(
+      RangeRequest request,
+      List<Transfer> transfers,
+      CompletableFuture<FetchedRange> result,
+      Function<RoostException, CompletableFuture<FetchedRange>> fallback) {
+    CompletableFuture<FetchedRange> allocation =
+        allocator.allocateBuffer(request.getLength(), request.priority());
+    var _ = result.handle((_, failure) -> failure != null && allocation.cancel(false));
+    var _ =
+        allocation
+            .thenCompose(buffer ->
+                CompletableFuture.allOf(
+                    transfers.stream()
+                        .map(transfer ->
+                            transfer.copyBytes(
+                                buffer
+                                    .getBytes()
+                                    .asSlice(
+                                        (long) transfer.remainder.getOffset()
+                                            - request.getOffset()),
+                                result))
+                        .toArray(CompletableFuture<?>[]::new)))
+            .whenComplete((_, failure) -> {
+              if (failure != null || !result.complete(allocation.resultNow())) {
+                RangeFutures.discardResult(allocation);
+              }
+              if (failure != null && !result.isDone()) {
+                RangeFutures.forwardResult(fallback.apply(RoostException.from(failure)), result);
+              }
+            });
+  }
+
+  /** Copies a range whose pages have the same sources. Its steps run one after another. */
+  private final class Transfer {
+    private final List<FillSource> peers;
+    private final boolean mayLoad;
+    private RangeRequest remainder;
+
+    /** The index of the current source in {@link #peers}, or their count for this reader. */
+    private int sourceIndex;
+
+    /** Only the first request may load, or else a source could read one page again and again. */
+    private boolean isFirstRequest = true;
+
+    Transfer(RangeRequest request, List<FillSource> peers, boolean mayLoad) {
+      this.remainder = request;
+      this.peers = peers;
+      this.mayLoad = mayLoad;
+    }
+
+    boolean hasPeer() {
+      return sourceIndex < peers.size();
+    }
+
+    /** Skips the peers that lack the first page, and returns whether one remains. */
+    CompletableFuture<Boolean> findCachingPeer() {
+      if (!hasPeer()) {
+        return completedFuture(false);
+      }
+      // An empty destination discards the reply's bytes.
+      return requestPrefix(remainder.getPrefix(0), false, MemorySegment.NULL)
+          .exceptionally(_ -> recordFailure())
+          .thenCompose(length -> {
+            if (length > 0) {
+              return completedFuture(true);
+            }
+            sourceIndex++;
+            return findCachingPeer();
+          });
+    }
+
+    /** Writes the remainder to the start of {@code destination}, unless {@code caller} ends. */
+    CompletableFuture<Void> copyBytes(MemorySegment destination, Future<?> caller) {
+      return readVerifiedPrefix(destination.asSlice(0, remainder.getLength()))
+          .thenCompose(length -> {
+            if (length == remainder.getLength() || caller.isDone()) {
+              return CompletableFuture.allOf();
+            }
+            isFirstRequest = length == 0;
+            if (length > 0) {
+              remainder = ((PageRequest) remainder).skipBytes(length);
+            } else if (sourceIndex++ == peers.size()) {
+              throw new RoostException(
+                  ErrorCode.READER_UNAVAILABLE,
+                  "no reader holds the page at offset " + remainder.getOffset());
+            }
+            return copyBytes(destination.asSlice(length), caller);
+          });
+    }
+
+    private CompletableFuture<Integer> readVerifiedPrefix(MemorySegment destination) {
+      boolean requestsLoad = mayLoad && isFirstRequest;
+      if (!hasPeer()) {
+        return server.readPrefix(remainder, requestsLoad, destination);
+      }
+      return requestPrefix(remainder, requestsLoad && peers.get(sourceIndex).mayLoad(), destination)
+          .thenApply(length -> {
+            if (length == 0) {
+              return 0;
+            }
+            RangeRequest prefix = remainder.getPrefix(length);
+            prefix.verifyBytes(destination.asSlice(0, length));
+            receivedBytes.add(length);
+            return prefix.getLength();
+          })
+          .exceptionally(_ -> recordFailure());
+    }
+
+    private CompletableFuture<Integer> requestPrefix(
+        RangeRequest request, boolean requestsLoad, MemorySegment destination) {
+      requestCount.increment();
+      return transport.readPrefix(
+          peers.get(sourceIndex).member(), request, requestsLoad, destination);
+    }
+
+    /** Returns the prefix length that a failed request counts as. */
+    private int recordFailure() {
+      failureCount.increment();
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.roost.cache.peer;
+
+import io.roost.cache.load.RangeRequest;
+import io.roost.protocol.Member;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the {@link FillServer} of another reader. No method blocks. */
+public interface PeerTransport {
+  boolean isResponsive(Member member);
+
+  /**
+   * Writes an unverified prefix of the requested bytes to {@code destination} and returns its
+   * length, which is 0 if {@code member} lacks the first page. The future fails after a timeout.
+   * Nothing is written after it has completed, or past the end of {@code destination}.
+   */
+  CompletableFuture<Integer> readPrefix(
+      Member member, RangeRequest request, boolean mayLoad, MemorySegment destination);
+}

@@ -1,0 +1,5 @@
+/** Fills from the caches of other readers. */
+@NullMarked
+package io.roost.cache.peer;
+
+import org.jspecify.annotations.NullMarked;

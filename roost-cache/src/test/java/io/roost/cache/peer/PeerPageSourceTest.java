@@ -1,0 +1,193 @@
+package io.roost.cache.peer;
+
+import static io.roost.cache.peer.FillFleet.PAGES;
+import static io.roost.cache.peer.FillFleet.VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.CorruptDataException;
+import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.load.RangeRequest;
+import io.roost.cache.peer.FillFleet.Reader;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.SegmentRule;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+final class PeerPageSourceTest {
+  private static final SegmentRule THREE_BY_RANGE = new SegmentRule(true, 3);
+  private static final int RETAINED_BYTES = 4 << 20;
+  private static final PageRequest ALL_PAGES = new PageRequest(VERSION, PAGES, Priority.PREFETCH);
+  private static final PageRequest SCAN = new PageRequest(VERSION, PAGES, Priority.SCAN);
+  private static final DirectoryRequest DIRECTORY =
+      new DirectoryRequest(VERSION, false, Priority.CHECK);
+  private static final DirectoryRequest WHOLE_OBJECT =
+      new DirectoryRequest(VERSION, true, Priority.CHECK);
+
+  @RepeatedTest(6)
+  void readersThatKeepNothingShareOneStoreRead(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    var fleet =
+        new FillFleet(
+            24, seed % 2 == 0 ? THREE_BY_RANGE : SegmentRule.ALL_READERS, RETAINED_BYTES, seed);
+    RangeRequest request = List.<RangeRequest>of(ALL_PAGES, DIRECTORY, WHOLE_OBJECT).get(seed % 3);
+    fleet.readers.forEach(reader -> reader.knowsVersion = false);
+
+    List<CompletableFuture<FetchedRange>> results = new ArrayList<>();
+    for (Reader reader : fleet.readers) {
+      results.add(reader.source.readRange(request));
+      fleet.runTasks(fleet.random.nextInt(40));
+    }
+
+    results.forEach(result -> fleet.assertResult(request, result));
+    assertThat(fleet.storeBytes).isEqualTo(request.getLength());
+    assertThat(fleet.readers)
+        .allMatch(reader -> reader.cachedKeys.isEmpty() && !reader.hasDirectory);
+    fleet.expireReads();
+  }
+
+  @Test
+  void theFirstReplicaCachesWhatItReadsForAPeer() {
+    var fleet = new FillFleet(6, THREE_BY_RANGE, 0, 1);
+    Reader caller = fleet.readers.getFirst();
+    caller.assignment =
+        Assignment.of(1, FillFleet.createPlacement(fleet.readers.subList(1, 6), THREE_BY_RANGE));
+
+    for (RangeRequest request : List.<RangeRequest>of(DIRECTORY, ALL_PAGES, DIRECTORY, ALL_PAGES)) {
+      fleet.assertResult(request, caller.source.readRange(request));
+      assertThat(fleet.openBufferBytes).isZero();
+    }
+
+    assertThat(fleet.storeBytes).isEqualTo(DIRECTORY.getLength() + ALL_PAGES.getLength());
+  }
+
+  @Test
+  void aJoiningReaderReadsNothingFromTheStore() {
+    var fleet = new FillFleet(2, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    Reader former = fleet.readers.getFirst();
+    Reader joiner = fleet.readers.getLast();
+    former.cacheReplicatedPages();
+    former.hasDirectory = true;
+    joiner.assignment =
+        new Assignment(
+            1,
+            FillFleet.createPlacement(List.of(former), THREE_BY_RANGE),
+            joiner.assignment.target(),
+            0);
+
+    for (RangeRequest request : List.<RangeRequest>of(DIRECTORY, ALL_PAGES, WHOLE_OBJECT)) {
+      fleet.assertResult(request, joiner.source.readRange(request));
+    }
+
+    assertThat(fleet.storeBytes).isZero();
+  }
+
+  @Test
+  void aScanTakesCachedPagesFromPeersOnceItRequestsABuffer() {
+    var fleet = new FillFleet(9, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    fleet.readers.forEach(Reader::cacheReplicatedPages);
+    var bufferRequest = new CompletableFuture<Boolean>();
+
+    var result =
+        fleet
+            .readers
+            .getFirst()
+            .source
+            .readCachedPages(SCAN, bufferRequest, CompletableFuture::new);
+    fleet.expireReads();
+    bufferRequest.complete(true);
+
+    fleet.assertResult(SCAN, result);
+    assertThat(fleet.storeBytes).isZero();
+  }
+
+  @Test
+  void aColdScanStartsItsOwnStoreReadBeforeItRequestsABuffer() {
+    var fleet = new FillFleet(9, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    var storeRead = new CompletableFuture<FetchedRange>();
+
+    var result =
+        fleet
+            .readers
+            .getFirst()
+            .source
+            .readCachedPages(SCAN, new CompletableFuture<>(), () -> storeRead);
+    fleet.expireReads();
+    result.cancel(false);
+
+    assertThat(storeRead).isCancelled();
+    assertThat(fleet.storeBytes).isZero();
+  }
+
+  @Test
+  void aRequestWithWrongEntriesFailsNoOtherRead() {
+    var fleet = new FillFleet(1, SegmentRule.DEFAULT, RETAINED_BYTES, 1);
+    Reader reader = fleet.readers.getFirst();
+    PageEntry page = PAGES.getFirst();
+    var wrongEntry =
+        new PageEntry(
+            page.firstKey(), page.lastKey(), page.offset(), page.length() + 8, page.checksum());
+    var wrongRequest = new PageRequest(VERSION, List.of(wrongEntry), Priority.CHECK);
+
+    CompletableFuture<Void> preparation = reader.server.prepareBytes(wrongRequest, true);
+    fleet.assertResult(ALL_PAGES, reader.source.readRange(ALL_PAGES));
+
+    assertThat(preparation).isCompletedExceptionally();
+    fleet.expireReads();
+    reader.cacheReplicatedPages();
+    assertThatThrownBy(() ->
+            reader.server.copyPrefix(
+                wrongRequest, MemorySegment.ofArray(new byte[wrongEntry.length()])))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  @RepeatedTest(30)
+  void faultsCancellationsAndDifferentAssignmentsChangeNoByteAndLeakNoBuffer(
+      RepetitionInfo repetition) {
+    var fleet =
+        new FillFleet(6, THREE_BY_RANGE, RETAINED_BYTES / 16, repetition.getCurrentRepetition());
+    SplittableRandom random = fleet.random;
+    for (Reader reader : fleet.readers) {
+      List<Reader> members =
+          fleet.readers.stream()
+              .filter(peer -> peer.equals(reader) || random.nextInt(3) > 0)
+              .toList();
+      reader.assignment =
+          Assignment.of(
+              1,
+              FillFleet.createPlacement(
+                  members, new SegmentRule(random.nextBoolean(), random.nextInt(1, 4))));
+      reader.isUnreachable = random.nextInt(5) == 0;
+      reader.corruptsReplies = random.nextInt(5) == 0;
+      reader.knowsVersion = random.nextBoolean();
+      reader.hasDirectory = random.nextBoolean();
+      PAGES.forEach(page -> reader.cachedKeys.set(page.firstKey(), random.nextInt(4) > 0));
+    }
+
+    for (int i = 0; i < 10; i++) {
+      int start = random.nextInt(PAGES.size());
+      RangeRequest request =
+          random.nextInt(4) == 0
+              ? WHOLE_OBJECT
+              : ALL_PAGES.slice(start, random.nextInt(start, PAGES.size()) + 1);
+      var results =
+          new ArrayList<>(
+              fleet.readers.stream().map(reader -> reader.source.readRange(request)).toList());
+      fleet.runTasks(random.nextInt(60));
+      results.removeIf(result -> random.nextInt(3) == 0 && result.cancel(false));
+      results.forEach(result -> fleet.assertResult(request, result));
+    }
+
+    fleet.expireReads();
+  }
+}

@@ -1,0 +1,134 @@
+package io.roost.reader.fill;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.bitmap.Page;
+import io.roost.cache.load.RangeRequest;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.Frames;
+import io.roost.protocol.wire.ReplyWriter;
+import io.roost.reader.net.Connection;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers the FILL frames of one connection. Confined to its event loop, except where stated.
+ *
+ * <p>Invariant: at most one reply is being built or is unsent, so a slow peer holds one buffer. The
+ * event loop only writes it; the worker copies and decodes the pages.
+ */
+public final class FillSession {
+  /** Bounds one write on an event loop that also answers checks. A directory may be longer. */
+  private static final int MAX_REPLY_LENGTH = 4 * Page.MAX_LENGTH;
+
+  private record ReadyRequest(int requestId, RangeRequest prefix) {}
+
+  private final PeerFills fills;
+  private final Connection connection;
+  private final ReplyWriter replies;
+  private final Queue<ReadyRequest> readyRequests = new ArrayDeque<>();
+  private boolean isSending;
+  private int pendingCount;
+
+  public FillSession(PeerFills fills, Connection connection, ReplyWriter replies) {
+    this.fills = fills;
+    this.connection = connection;
+    this.replies = replies;
+    var _ = connection.getChannel().closeFuture().addListener(_ -> releaseRequests(pendingCount));
+  }
+
+  /** Starts to answer a frame, or throws a {@link RoostException} that refuses it. */
+  public void handleRequest(int requestId, ByteBuf payload) {
+    FillRequest request = FillRequest.readFrom(payload);
+    if (!fills.pendingRequests.tryAcquire()) {
+      throw new RoostException(
+          ErrorCode.OVERLOADED,
+          "More than " + PeerFills.MAX_PENDING_REQUESTS + " fills are pending");
+    }
+    pendingCount++;
+    connection.whenComplete(
+        CompletableFuture.completedFuture(request.range())
+            .thenComposeAsync(
+                range -> fills.server.prepareBytes(range, request.mayLoad()), fills.worker)
+            .thenApply(
+                _ -> new ReadyRequest(requestId, request.range().getPrefix(MAX_REPLY_LENGTH))),
+        ready -> {
+          readyRequests.add(ready);
+          if (!isSending) {
+            startNextReply();
+          }
+        },
+        error -> refuseRequest(requestId, error));
+  }
+
+  private void startNextReply() {
+    ReadyRequest next = connection.getChannel().isActive() ? readyRequests.poll() : null;
+    isSending = next != null;
+    if (next != null) {
+      fills.worker.execute(() -> buildReply(next));
+    }
+  }
+
+  /** Runs on the worker. */
+  private void buildReply(ReadyRequest request) {
+    try {
+      fills.queuedReplies.acquire();
+    } catch (InterruptedException _) {
+      return; // The reader is closing.
+    }
+    try {
+      ByteBuf reply = encodeReply(request);
+      connection.execute(
+          () -> {
+            fills.queuedReplies.release();
+            releaseRequests(1);
+            var _ = connection.getChannel().writeAndFlush(reply).addListener(_ -> startNextReply());
+          },
+          () -> {
+            fills.queuedReplies.release();
+            reply.release();
+          });
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      fills.queuedReplies.release();
+      connection.execute(
+          () -> {
+            refuseRequest(request.requestId, RoostException.from(failure));
+            startNextReply();
+          },
+          () -> {});
+    }
+  }
+
+  private ByteBuf encodeReply(ReadyRequest request) {
+    int maxLength = request.prefix.getLength();
+    ByteBuf reply = connection.getChannel().alloc().ioBuffer(Frames.HEADER_LENGTH + maxLength);
+    try {
+      replies.writeFill(
+          reply,
+          request.requestId,
+          output -> {
+            int offset = output.writerIndex();
+            int length =
+                fills.server.copyPrefix(
+                    request.prefix, MemorySegment.ofBuffer(output.nioBuffer(offset, maxLength)));
+            output.writerIndex(offset + length);
+            fills.sentBytes.add(length);
+          });
+      return reply.retain();
+    } finally {
+      reply.release();
+    }
+  }
+
+  private void refuseRequest(int requestId, RoostException error) {
+    releaseRequests(1);
+    replies.writeError(connection.getOutput(), requestId, error);
+  }
+
+  private void releaseRequests(int count) {
+    pendingCount -= count;
+    fills.pendingRequests.release(count);
+  }
+}

@@ -1,0 +1,119 @@
+package io.roost.reader.fill;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoopGroup;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.load.RangeRequest;
+import io.roost.cache.peer.PeerTransport;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.Member;
+import io.roost.protocol.wire.FrameType;
+import io.roost.protocol.wire.Request;
+import java.lang.foreign.MemorySegment;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Sends FILL frames from an event loop that serves no checks.
+ *
+ * <p>Fills have their own connections, because a reader of release f3adcc0 closes one that carries
+ * the frame. Those that a check waits for do not queue behind the bulk transfers.
+ */
+final class FillTransport implements PeerTransport, AutoCloseable {
+  /** Above a slow store read, and short enough for another before a new version must be served. */
+  private static final int LOAD_TIMEOUT_MILLIS = 600;
+
+  private static final int CACHE_TIMEOUT_MILLIS = 250;
+
+  private final EventLoopGroup eventLoop = Transports.createEventLoopGroup("roost-fill-io", 1);
+  private final ConnectionPool checkConnections;
+  private final ConnectionPool urgentConnections;
+  private final ConnectionPool bulkConnections;
+
+  /** Only the failure detection of {@code checkConnections} is used. */
+  FillTransport(ConnectionPool checkConnections, ConnectionOptions options) {
+    this.checkConnections = checkConnections;
+    urgentConnections = new ConnectionPool(eventLoop, options);
+    bulkConnections = new ConnectionPool(eventLoop, options);
+  }
+
+  @Override
+  public boolean isResponsive(Member member) {
+    return Stream.of(checkConnections, urgentConnections, bulkConnections)
+        .allMatch(pool -> pool.getEndpoint(member).isResponsive());
+  }
+
+  @Override
+  public CompletableFuture<Integer> readPrefix(
+      Member member, RangeRequest request, boolean mayLoad, MemorySegment destination) {
+    var call = new FillCall(new FillRequest(request, mayLoad), destination);
+    CompletableFuture<Integer> reply =
+        (request.priority() == Priority.CHECK ? urgentConnections : bulkConnections)
+            .getEndpoint(member)
+            .send(call);
+    return reply
+        .copy()
+        .orTimeout(mayLoad ? LOAD_TIMEOUT_MILLIS : CACHE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> {
+          call.detachDestination();
+          reply.cancel(false);
+        });
+  }
+
+  /** Closes the connections to every other reader. */
+  void retainMembers(Collection<Member> members) {
+    for (ConnectionPool pool : List.of(urgentConnections, bulkConnections)) {
+      pool.retainEndpoints(members.stream().map(pool::getEndpoint).collect(Collectors.toSet()));
+    }
+  }
+
+  @Override
+  public void close() {
+    urgentConnections.close();
+    bulkConnections.close();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static final class FillCall implements Request<Integer> {
+    private final FillRequest request;
+    private MemorySegment destination;
+
+    FillCall(FillRequest request, MemorySegment destination) {
+      this.request = request;
+      this.destination = destination;
+    }
+
+    @Override
+    public FrameType getType() {
+      return FrameType.FILL;
+    }
+
+    @Override
+    public void writePayload(ByteBuf output) {
+      request.writeTo(output);
+    }
+
+    @Override
+    public synchronized Integer readReply(ByteBuf payload) {
+      int length = payload.readableBytes();
+      MemorySegment.copy(
+          MemorySegment.ofBuffer(payload.nioBuffer()),
+          0,
+          destination,
+          0,
+          Math.min(length, destination.byteSize()));
+      payload.skipBytes(length);
+      return length;
+    }
+
+    synchronized void detachDestination() {
+      destination = MemorySegment.NULL;
+    }
+  }
+}

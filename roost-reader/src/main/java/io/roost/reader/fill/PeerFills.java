@@ -1,0 +1,136 @@
+package io.roost.reader.fill;
+
+import io.roost.cache.SegmentCache;
+import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.peer.BufferAllocator;
+import io.roost.cache.peer.FillServer;
+import io.roost.cache.peer.FillStatistics;
+import io.roost.cache.peer.PeerPageSource;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.query.fetch.ScanFetcher;
+import io.roost.query.version.VersionResolver;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.store.ObjectStore;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Assembles one reader's ends of peer fills, and owns their threads. Thread-safe. */
+public final class PeerFills implements AutoCloseable {
+  static final int MAX_PENDING_REQUESTS = 1024;
+
+  /** Bounds the buffers of replies that wait for a busy event loop. */
+  private static final int MAX_QUEUED_REPLIES = 4;
+
+  /** One part in this many of the fetch buffers may hold completed reads for peers. */
+  private static final int RETAINED_BUFFER_DIVISOR = 8;
+
+  final Semaphore pendingRequests = new Semaphore(MAX_PENDING_REQUESTS);
+  final Semaphore queuedReplies = new Semaphore(MAX_QUEUED_REPLIES);
+  final LongAdder sentBytes = new LongAdder();
+  final ExecutorService worker =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("roost-fill").daemon().factory());
+  final FillServer server;
+
+  private final ReaderCache cache;
+  private final FillTransport transport;
+  private final PeerPageSource pageSource;
+  private final Supplier<LocalAssignment> assignment;
+
+  /** The members at the last {@link #runMaintenance}. */
+  private List<Member> members = List.of();
+
+  /**
+   * This reader's access to the object store.
+   *
+   * @param bufferBytes the size of the pool that {@code pages} and {@code allocator} share
+   */
+  public record Store(
+      PageSource pages, BufferAllocator allocator, long bufferBytes, ObjectStore pointers) {}
+
+  public PeerFills(
+      Store store,
+      Supplier<LocalAssignment> assignment,
+      ConnectionPool checkConnections,
+      ConnectionOptions options) {
+    this.assignment = assignment;
+    cache = new ReaderCache(store.pointers);
+    server =
+        new FillServer(store.pages, store.bufferBytes / RETAINED_BUFFER_DIVISOR, cache, worker);
+    transport = new FillTransport(checkConnections, options);
+    pageSource = new PeerPageSource(server, transport, store.allocator, assignment);
+  }
+
+  /**
+   * Call it once, before the first request.
+   *
+   * @param warmer receives each new version that a peer names before a poll does
+   */
+  public void start(
+      SegmentCache segmentCache, VersionResolver resolver, Consumer<SegmentVersion> warmer) {
+    cache.services.complete(new ReaderCache.Services(segmentCache, resolver, warmer));
+  }
+
+  public PageSource getPageSource() {
+    return pageSource;
+  }
+
+  /** Returns a fetcher that prefers the peers' caches to {@code store}. */
+  public ScanFetcher wrapScanFetcher(ScanFetcher store) {
+    return new ScanFetcher() {
+      @Override
+      public CompletableFuture<FetchedRange> fetchDeferred(
+          String objectKey,
+          long offset,
+          int length,
+          CompletableFuture<?> bufferRequest,
+          Consumer<MemorySegment> verifier) {
+        return store.fetchDeferred(objectKey, offset, length, bufferRequest, verifier);
+      }
+
+      @Override
+      public CompletableFuture<FetchedRange> fetchPages(
+          PageRequest request, CompletableFuture<?> bufferRequest) {
+        return pageSource.readCachedPages(
+            request, bufferRequest, () -> store.fetchPages(request, bufferRequest));
+      }
+    };
+  }
+
+  /** Releases expired buffers and the connections to former members. Call it every 100 ms. */
+  public void runMaintenance() {
+    server.runMaintenance();
+    Assignment current = assignment.get().getAssignment();
+    List<Member> currentMembers =
+        Stream.of(current.serving(), current.target())
+            .flatMap(placement -> placement.topology().getMembers().stream())
+            .toList();
+    if (!currentMembers.equals(members)) {
+      members = currentMembers;
+      transport.retainMembers(members);
+    }
+  }
+
+  public FillStatistics getStatistics() {
+    return pageSource.getStatistics(sentBytes.sum());
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    worker.shutdownNow();
+  }
+}

@@ -1,0 +1,63 @@
+package io.roost.reader;
+
+import static io.roost.devstore.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.Requests;
+import io.roost.storage.ObjectKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class PeerFillTest {
+  private static final int ID_COUNT = 400_000;
+
+  @Test
+  void aCountReadsDirectoryAndPagesFromThePeerThatCachesThem() {
+    EventLoopGroup eventLoop = Transports.createEventLoopGroup("test-io", 1);
+    try (var fleet = new ReaderFleet();
+        var pool = new ConnectionPool(eventLoop, new ConnectionOptions("", null))) {
+      List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
+      readers.forEach(reader -> ReaderFleet.waitForMemberCount(reader, 2));
+      var readKeys = new CopyOnWriteArrayList<String>();
+      fleet.storeHook = readKeys::add;
+      fleet.publish("sparse", IntStream.range(0, ID_COUNT).map(index -> 101 * index).toArray());
+
+      // The first round fills the replica's cache. A fill that times out needs another round.
+      waitUntil(() -> {
+        readKeys.clear();
+        for (ReaderServer reader : readers) {
+          var count = Requests.createCount(Query.forPeer("sparse", 1), listUnalignedRanges());
+          assertThat(
+                  LongStream.of(
+                          pool.getEndpoint(reader.getAddress())
+                              .send(count, Duration.ofMinutes(1))
+                              .join()
+                              .getValue())
+                      .sum())
+              .isEqualTo(ID_COUNT);
+        }
+        return readKeys.stream().noneMatch(key -> key.startsWith(ObjectKey.PREFIX));
+      });
+    } finally {
+      eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  /** Every page holds a boundary of these ranges, so a count needs them all. */
+  private static List<IdRange> listUnalignedRanges() {
+    return LongStream.range(0, 101)
+        .mapToObj(index -> new IdRange(index * ID_COUNT, (index + 1) * ID_COUNT - 1))
+        .toList();
+  }
+}
