@@ -1,61 +1,79 @@
 package io.roost.client;
 
-import io.roost.protocol.Partitioning;
+import io.roost.client.Router.Route;
+import io.roost.client.rpc.CallContext;
+import io.roost.client.rpc.Deadline;
+import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.SegmentPlacement;
+import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /** Starts queries, and holds the routing and retry state that they share. Thread-safe. */
 final class QueryDispatcher {
   final Router router;
-  final AttemptListener attemptListener;
-  final HedgeBudget hedgeBudget = new HedgeBudget();
-  final RetryPacer retryPacer = new RetryPacer(System.nanoTime());
+  final CallContext context;
   final long checkTimeoutNanos;
-
   private final long scanTimeoutNanos;
-  private volatile boolean isClosed;
 
   QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;
-    this.attemptListener = settings.attemptListener;
     this.checkTimeoutNanos = settings.checkTimeout.toNanos();
     this.scanTimeoutNanos = settings.scanTimeout.toNanos();
+    this.context = new CallContext(settings.attemptListener, checkTimeoutNanos);
   }
 
-  /** Sends {@code request} to the reader that owns most operands for {@code id}. */
+  /** Sends {@code request} to a reader that holds the most operands for {@code id}. */
   <V, T> CompletableFuture<QueryResult<T>> sendCheck(
       TrackedExpression tracked, int id, Request<Reply<V>> request, Function<V, T> valueMapper) {
-    int slot = tracked.chooseSlot(router.getPlacement(), id);
-    return startQuery(
-        new PendingQuery<>(this, tracked, request, valueMapper, slot, checkTimeoutNanos));
+    var route = new Route(tracked::locateOperands, id);
+    return startQuery(tracked, route, request, valueMapper, checkTimeoutNanos);
   }
 
-  /** Sends {@code request} to a reader that depends only on {@code routingHash}. */
-  <V, T> CompletableFuture<QueryResult<T>> sendScan(
+  /** Sends identical counts and splits to the same reader, which evaluates them once. */
+  <V, T> CompletableFuture<QueryResult<T>> sendCount(
+      TrackedExpression tracked, Request<Reply<V>> request, Function<V, T> valueMapper) {
+    String text = tracked.expression.getText();
+    Route route = createRoute(SegmentRule.DEFAULT, text, text.hashCode());
+    return startQuery(tracked, route, request, valueMapper, scanTimeoutNanos);
+  }
+
+  /** Sends {@code request} to a random reader, preferably in the client's zone. */
+  <V> CompletableFuture<QueryResult<V>> sendToAnyReader(
+      TrackedExpression tracked, Request<Reply<V>> request) {
+    Route route = createRoute(SegmentRule.ALL_READERS, "", ThreadLocalRandom.current().nextInt());
+    return startQuery(tracked, route, request, Function.identity(), scanTimeoutNanos);
+  }
+
+  private static Route createRoute(SegmentRule rule, String name, int id) {
+    return new Route(
+        placement ->
+            new SegmentPlacement[] {
+              new SegmentPlacement(
+                  placement.topology(), rule, name, PartitionScheme.SINGLE_PARTITION)
+            },
+        id);
+  }
+
+  private <V, T> CompletableFuture<QueryResult<T>> startQuery(
       TrackedExpression tracked,
-      int routingHash,
+      Route route,
       Request<Reply<V>> request,
-      Function<V, T> valueMapper) {
-    int slot = Math.floorMod(routingHash, Partitioning.SLOT_COUNT);
-    return startQuery(
-        new PendingQuery<>(this, tracked, request, valueMapper, slot, scanTimeoutNanos));
-  }
-
-  private <V, T> CompletableFuture<QueryResult<T>> startQuery(PendingQuery<V, T> query) {
-    if (isClosed) {
+      Function<V, T> valueMapper,
+      long timeoutNanos) {
+    if (context.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
-    query.start();
+    long nowNanos = context.getNowNanos();
+    var deadline = new Deadline(nowNanos + timeoutNanos);
+    var query = new PendingQuery<>(this, tracked, request, valueMapper, route, deadline);
+    query.start(Objects.requireNonNull(router.findEndpoint(route, Scope.ALL, List.of(), nowNanos)));
     return query;
-  }
-
-  boolean isClosed() {
-    return isClosed;
-  }
-
-  void close() {
-    isClosed = true;
   }
 }

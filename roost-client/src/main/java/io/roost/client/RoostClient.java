@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public final class RoostClient implements AutoCloseable {
     eventLoops = Transports.createEventLoopGroup("roost-client", settings.threadCount);
     pool = new ConnectionPool(eventLoops, settings.createConnectionOptions());
     tracker = new SegmentTracker(settings.sendsLastSeenVersions);
-    var router = new Router(pool, settings.seedAddresses, settings.routesToOwners);
+    var router = new Router(pool, settings, System::nanoTime);
     dispatcher = new QueryDispatcher(router, settings);
   }
 
@@ -75,7 +74,7 @@ public final class RoostClient implements AutoCloseable {
   public CompletableFuture<QueryResult<Boolean>> containsAsync(String expression, long id) {
     int unsignedId = Ids.checkId("id", id);
     TrackedExpression tracked = tracker.prepareExpression(expression);
-    var request = Requests.createContains(tracked.createQuery(), unsignedId);
+    var request = Requests.createContains(tracked.createQuery().withAcknowledgement(), unsignedId);
     return dispatcher.sendCheck(tracked, unsignedId, request, members -> members[0]);
   }
 
@@ -88,7 +87,7 @@ public final class RoostClient implements AutoCloseable {
       String expression, long... ids) {
     int[] unsignedIds = Arrays.stream(ids).mapToInt(id -> Ids.checkId("id", id)).toArray();
     TrackedExpression tracked = tracker.prepareExpression(expression);
-    var request = Requests.createContains(tracked.createQuery(), unsignedIds);
+    var request = Requests.createContains(tracked.createQuery().withAcknowledgement(), unsignedIds);
     int routingId = ids.length == 0 ? 0 : unsignedIds[0];
     return dispatcher.sendCheck(tracked, routingId, request, Function.identity());
   }
@@ -122,8 +121,7 @@ public final class RoostClient implements AutoCloseable {
   public CompletableFuture<QueryResult<Long>> countAsync(String expression, IdRange range) {
     TrackedExpression tracked = tracker.prepareExpression(expression);
     var request = Requests.createCount(tracked.createQuery(), List.of(range));
-    // Identical counts go to the same reader, which evaluates them once.
-    return dispatcher.sendScan(tracked, expression.hashCode(), request, counts -> counts[0]);
+    return dispatcher.sendCount(tracked, request, counts -> counts[0]);
   }
 
   /** Splits the result into {@code partCount} id ranges of nearly equal count. */
@@ -139,7 +137,7 @@ public final class RoostClient implements AutoCloseable {
       String expression, IdRange range, int partCount) {
     TrackedExpression tracked = tracker.prepareExpression(expression);
     var request = Requests.createSplit(tracked.createQuery(), range, partCount);
-    return dispatcher.sendScan(tracked, expression.hashCode(), request, Function.identity());
+    return dispatcher.sendCount(tracked, request, Function.identity());
   }
 
   /** Returns the result's ids in ascending order. Blocks until the first page has arrived. */
@@ -170,13 +168,12 @@ public final class RoostClient implements AutoCloseable {
             ? tracked.createQuery()
             : Query.withExactVersions(expression, exactVersions);
     var request = Requests.createPage(query.withObjectIds(), range, maxIds, maxBytes);
-    int routingHash = ThreadLocalRandom.current().nextInt();
-    return dispatcher.sendScan(tracked, routingHash, request, Function.identity());
+    return dispatcher.sendToAnyReader(tracked, request);
   }
 
   /** Returns the readers that the client knows of. Replies to queries keep the list current. */
   public List<Member> getReaders() {
-    return dispatcher.router.getPlacement().getMembers();
+    return dispatcher.router.getMembers();
   }
 
   /** Asks one reader for its status, without retries. */
@@ -188,13 +185,13 @@ public final class RoostClient implements AutoCloseable {
   /** Fails the queries in flight and stops the I/O threads, without waiting for either. */
   @Override
   public void close() {
-    dispatcher.close();
+    dispatcher.context.close();
     pool.close();
     var unused = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  void loadMembers(Duration timeout) {
-    awaitResult(dispatcher.router.loadMembers(timeout));
+  void loadAssignment(Duration timeout) {
+    awaitResult(dispatcher.router.loadAssignment(timeout));
   }
 
   /** Waits for {@code future}. An interrupt cancels it and leaves the interrupt status set. */

@@ -6,6 +6,7 @@ import io.roost.client.connection.Transports;
 import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ public final class RoostClientBuilder {
   Duration checkTimeout = Duration.ofSeconds(5);
   Duration scanTimeout = Duration.ofMinutes(5);
   int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+  String zone = Member.NO_ZONE;
   boolean routesToOwners = true;
   boolean sendsLastSeenVersions = true;
   AttemptListener attemptListener = (reader, kind) -> {};
@@ -91,6 +93,15 @@ public final class RoostClientBuilder {
     return this;
   }
 
+  /**
+   * Prefers replicas on readers with this {@code --zone}. The default is none, as for null or the
+   * empty string.
+   */
+  public RoostClientBuilder setZone(@Nullable String zone) {
+    this.zone = zone == null ? Member.NO_ZONE : zone;
+    return this;
+  }
+
   /** With false, only the given addresses are used, as a load balancer needs. Default: true. */
   public RoostClientBuilder setOwnerRouting(boolean enabled) {
     routesToOwners = enabled;
@@ -116,7 +127,7 @@ public final class RoostClientBuilder {
   public RoostClient connect() {
     var client = new RoostClient(this);
     try {
-      client.loadMembers(connectTimeout);
+      client.loadAssignment(connectTimeout);
       return client;
     } catch (RuntimeException failure) {
       client.close();

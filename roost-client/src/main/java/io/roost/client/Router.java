@@ -2,9 +2,17 @@ package io.roost.client;
 
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.ReaderEndpoint;
-import io.roost.protocol.HostPort;
+import io.roost.client.rpc.CallListener;
+import io.roost.client.rpc.Deadline;
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.ReplicaSelector;
+import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Member;
-import io.roost.protocol.Placement;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentPlacement;
+import io.roost.protocol.placement.Topology;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
 import java.util.HashSet;
@@ -13,6 +21,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,94 +35,149 @@ final class Router {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
-  private record View(Placement placement, List<ReaderEndpoint> endpoints) {}
+  /** Readers lag each other by less. An epoch that no reply carries for this long was abandoned. */
+  static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(2);
+
+  /** What a query is routed by: its operands in a placement, and one unsigned id. */
+  record Route(Function<Placement, SegmentPlacement[]> operands, int id) {}
+
+  /** {@code epoch} is the reply header's, where release f3adcc0 sends a hash of its members. */
+  private record View(int epoch, Assignment assignment, ReplicaSelector selector) {}
 
   private final ConnectionPool pool;
   private final List<ReaderEndpoint> seeds;
   private final boolean routesToOwners;
-  private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
-  private volatile View view = new View(new Placement(List.of()), List.of());
+  private final String zone;
+  private final LongSupplier nanoClock;
+  private final AtomicLong nextRefreshNanos;
+  private volatile View view;
 
-  Router(ConnectionPool pool, List<HostPort> seedAddresses, boolean routesToOwners) {
+  /** Null unless every reply since some instant has carried another epoch than the view's. */
+  private volatile @Nullable Deadline mismatchDeadline;
+
+  Router(ConnectionPool pool, RoostClientBuilder settings, LongSupplier nanoClock) {
     this.pool = pool;
-    this.seeds = seedAddresses.stream().map(pool::getEndpoint).toList();
-    this.routesToOwners = routesToOwners;
+    this.nanoClock = nanoClock;
+    seeds = settings.seedAddresses.stream().map(pool::getEndpoint).toList();
+    routesToOwners = settings.routesToOwners;
+    zone = settings.zone;
+    nextRefreshNanos = new AtomicLong(nanoClock.getAsLong());
+    view =
+        new View(
+            0,
+            Assignment.EMPTY,
+            ReplicaSelector.forClient(Topology.EMPTY, pool::getEndpoint, zone));
   }
 
-  /** Installs the member list of the first seed that answers. Fails if every seed fails. */
-  CompletableFuture<List<Member>> loadMembers(Duration timeout) {
-    var firstReply = new CompletableFuture<List<Member>>();
-    var remainingCount = new AtomicInteger(seeds.size());
-    for (ReaderEndpoint seed : seeds) {
-      var unused =
-          seed.send(Requests.MEMBER_LIST, timeout)
-              .whenComplete((members, failure) -> {
-                if (failure == null) {
-                  firstReply.complete(members);
-                } else if (remainingCount.decrementAndGet() == 0) {
-                  firstReply.completeExceptionally(failure);
-                }
-              });
-    }
-    return firstReply.thenApply(this::installMembers);
+  /** Installs the assignment of the first seed that answers. Fails if every seed fails. */
+  CompletableFuture<Assignment> loadAssignment(Duration timeout) {
+    return fetchAssignment(seeds, timeout);
   }
 
-  Placement getPlacement() {
-    return view.placement();
+  List<Member> getMembers() {
+    return view.selector().getTopology().getMembers();
   }
 
-  /** Fetches the member list of {@code source} if its hash differs, at a bounded rate. */
-  void refreshMembers(ReaderEndpoint source, int memberListHash) {
-    if (memberListHash == view.placement().getMemberListHash()) {
+  /** Fetches the assignment of {@code source} if its epoch supersedes ours, at a bounded rate. */
+  void recordEpoch(Endpoint source, int epoch) {
+    int epochDifference = epoch - view.epoch();
+    Deadline deadline = mismatchDeadline;
+    if (epochDifference == 0) {
+      if (deadline != null) {
+        mismatchDeadline = null;
+      }
       return;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = nanoClock.getAsLong();
+    if (deadline == null) {
+      deadline = new Deadline(nowNanos + MAX_EPOCH_MISMATCH.toNanos());
+      mismatchDeadline = deadline;
+    }
     long dueNanos = nextRefreshNanos.get();
-    if (nowNanos - dueNanos >= 0
+    if ((epochDifference > 0 || deadline.isExpired(nowNanos))
+        && nowNanos - dueNanos >= 0
         && nextRefreshNanos.compareAndSet(dueNanos, nowNanos + MIN_REFRESH_INTERVAL.toNanos())) {
-      // After a failure, the next reply with a different hash triggers another attempt.
-      var unused =
-          source.send(Requests.MEMBER_LIST, REFRESH_TIMEOUT).thenApply(this::installMembers);
+      // After a failure, the next such reply triggers another attempt.
+      var unused = fetchAssignment(List.of(source), REFRESH_TIMEOUT);
     }
   }
 
-  private synchronized List<Member> installMembers(List<Member> members) {
-    var placement = new Placement(members);
-    view = new View(placement, placement.getMembers().stream().map(pool::getEndpoint).toList());
-    Set<ReaderEndpoint> retained = new HashSet<>(view.endpoints());
-    retained.addAll(seeds);
-    pool.retainEndpoints(retained);
-    return members;
+  private CompletableFuture<Assignment> fetchAssignment(
+      List<? extends Endpoint> sources, Duration timeout) {
+    View previous = view;
+    var firstReply = new CompletableFuture<Assignment>();
+    var remainingCount = new AtomicInteger(sources.size());
+    var listener =
+        new CallListener<Assignment>() {
+          @Override
+          public void onReply(Assignment assignment, int epoch) {
+            installAssignment(previous, assignment, epoch);
+            firstReply.complete(assignment);
+          }
+
+          @Override
+          public void onFailure(RoostException failure) {
+            if (remainingCount.decrementAndGet() == 0) {
+              firstReply.completeExceptionally(failure);
+            }
+          }
+        };
+    var request = Requests.createAssignment(previous.assignment());
+    sources.forEach(source -> source.startCall(request, Deadline.after(timeout), listener));
+    return firstReply;
   }
 
-  /** Returns the first responsive choice for {@code slot} that is not in {@code excluded}. */
-  @Nullable ReaderEndpoint findEndpoint(int slot, List<ReaderEndpoint> excluded) {
-    View current = view;
+  /** Replaces {@code previous}, or a view with an older epoch that has replaced it meanwhile. */
+  private synchronized void installAssignment(View previous, Assignment assignment, int epoch) {
+    if (!view.equals(previous) && epoch - view.epoch() <= 0) {
+      return;
+    }
+    Topology topology = assignment.serving().topology();
+    ReplicaSelector selector = view.selector();
+    if (!topology.equals(selector.getTopology())) {
+      selector = ReplicaSelector.forClient(topology, pool::getEndpoint, zone);
+      Set<ReaderEndpoint> retained = new HashSet<>(seeds);
+      topology.getMembers().forEach(member -> retained.add(pool.getEndpoint(member)));
+      pool.retainEndpoints(retained);
+    }
+    view = new View(epoch, assignment, selector);
+    mismatchDeadline = null;
+  }
+
+  /**
+   * Returns a responsive reader that is not in {@code excluded}, or null. For the scope {@code ALL}
+   * without exclusions, an unresponsive seed is the last resort.
+   */
+  @Nullable Endpoint findEndpoint(
+      Route route, Scope scope, List<Endpoint> excluded, long nowNanos) {
+    Endpoint endpoint = null;
     if (routesToOwners) {
-      int index =
-          current
-              .placement()
-              .chooseMemberIndex(slot, i -> isEligible(current.endpoints().get(i), excluded));
-      if (index != Placement.NO_MEMBER) {
-        return current.endpoints().get(index);
+      View current = view;
+      ReplicaSelector selector = current.selector();
+      SegmentPlacement[] operands = route.operands().apply(current.assignment().serving());
+      endpoint = selector.selectEndpoint(operands, route.id(), scope, excluded, nowNanos);
+      if (endpoint != null || scope != Scope.ALL) {
+        return endpoint;
       }
+      int memberCount = selector.getTopology().getMemberCount();
+      endpoint = findEligible(selector::getEndpoint, memberCount, route, excluded);
     }
-    for (int i = 0; i < seeds.size(); i++) {
-      ReaderEndpoint seed = seeds.get((slot + i) % seeds.size());
-      if (isEligible(seed, excluded)) {
-        return seed;
+    if (endpoint == null && scope != Scope.REPLICAS) {
+      endpoint = findEligible(seeds::get, seeds.size(), route, excluded);
+    }
+    return endpoint == null && scope == Scope.ALL && excluded.isEmpty()
+        ? seeds.get(Math.floorMod(route.id(), seeds.size()))
+        : endpoint;
+  }
+
+  private static @Nullable Endpoint findEligible(
+      IntFunction<Endpoint> endpoints, int count, Route route, List<Endpoint> excluded) {
+    for (int i = 0; i < count; i++) {
+      Endpoint endpoint = endpoints.apply(Math.floorMod((long) route.id() + i, count));
+      if (ReplicaSelector.isEligible(endpoint, excluded)) {
+        return endpoint;
       }
     }
     return null;
-  }
-
-  /** Returns the first responsive choice for {@code slot}, or a seed if none is responsive. */
-  ReaderEndpoint chooseEndpoint(int slot) {
-    ReaderEndpoint endpoint = findEndpoint(slot, List.of());
-    return endpoint != null ? endpoint : seeds.get(slot % seeds.size());
-  }
-
-  private static boolean isEligible(ReaderEndpoint endpoint, List<ReaderEndpoint> excluded) {
-    return endpoint.isResponsive() && !excluded.contains(endpoint);
   }
 }

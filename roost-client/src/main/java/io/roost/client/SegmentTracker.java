@@ -1,7 +1,7 @@
 package io.roost.client;
 
 import io.roost.protocol.Expression;
-import io.roost.protocol.Partitioning;
+import io.roost.protocol.placement.PartitionScheme;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +21,7 @@ final class SegmentTracker {
   /** The newest version seen of one segment, and that version's layout. */
   static final class SegmentState {
     volatile long version;
-    volatile int layout = Partitioning.SINGLE_PARTITION;
+    volatile int layout = PartitionScheme.SINGLE_PARTITION;
 
     void recordVersion(long seenVersion, int seenLayout) {
       if (seenVersion > version) {
@@ -72,6 +72,6 @@ final class SegmentTracker {
 
   /** Records a tombstone, so that a lagging reader cannot serve the deleted content again. */
   void recordDeletion(String segment, long version) {
-    getOrCreateState(segment).recordVersion(version, Partitioning.SINGLE_PARTITION);
+    getOrCreateState(segment).recordVersion(version, PartitionScheme.SINGLE_PARTITION);
   }
 }

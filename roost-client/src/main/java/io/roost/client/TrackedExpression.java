@@ -2,8 +2,9 @@ package io.roost.client;
 
 import io.roost.client.SegmentTracker.SegmentState;
 import io.roost.protocol.Expression;
-import io.roost.protocol.Partitioning;
-import io.roost.protocol.Placement;
+import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReplyVersions;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -45,39 +46,17 @@ final class TrackedExpression {
     }
   }
 
-  /** Returns a slot of the reader that owns most operands for {@code id}. Colocation wins ties. */
-  int chooseSlot(Placement placement, int id) {
-    int operandCount = Math.min(states.length(), MAX_ROUTED_OPERANDS);
-    int bestSlot = 0;
-    int bestScore = 0;
-    for (int i = 0; i < operandCount; i++) {
-      int slot = getSlot(placement, i, id);
-      int score = Partitioning.isColocated(getLayout(i), placement.getMemberCount()) ? 2 : 1;
-      for (int j = i + 1; j < operandCount; j++) {
-        score +=
-            placement.getOwnerIndex(getSlot(placement, j, id)) == placement.getOwnerIndex(slot)
-                ? 2
-                : 0;
-      }
-      if (score > bestScore) {
-        bestScore = score;
-        bestSlot = slot;
-      }
+  SegmentPlacement[] locateOperands(Placement placement) {
+    var operands = new SegmentPlacement[Math.min(states.length(), MAX_ROUTED_OPERANDS)];
+    for (int i = 0; i < operands.length; i++) {
+      operands[i] = placement.locateSegment(expression.getSegment(i), getLayout(i));
     }
-    return bestSlot;
-  }
-
-  private int getSlot(Placement placement, int segmentIndex, int id) {
-    return Partitioning.getSlot(
-        expression.getSegment(segmentIndex),
-        getLayout(segmentIndex),
-        placement.getMemberCount(),
-        id);
+    return operands;
   }
 
   private int getLayout(int segmentIndex) {
     SegmentState state = findState(segmentIndex);
-    return state == null ? Partitioning.SINGLE_PARTITION : state.layout;
+    return state == null ? PartitionScheme.SINGLE_PARTITION : state.layout;
   }
 
   private @Nullable SegmentState findState(int segmentIndex) {

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.FakeReader.Fault;
 import io.roost.protocol.ErrorCode;
-import io.roost.protocol.Partitioning;
-import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
-import io.roost.protocol.wire.Reply;
+import io.roost.protocol.placement.Assignment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,21 +24,19 @@ class FailoverTest {
   @AutoClose private final FakeReader nextChoice = new FakeReader("reader-1");
   @AutoClose private RoostClient client;
 
-  private final Placement placement = new Placement(List.of(owner.member, nextChoice.member));
+  private final Assignment assignment =
+      Assignment.createDefault(List.of(owner.member, nextChoice.member), 0);
   private final String segment =
       IntStream.range(0, 100)
           .mapToObj(i -> "segment-" + i)
-          .filter(name ->
-              placement.getOwnerIndex(
-                      Partitioning.getSlot(name, Partitioning.SINGLE_PARTITION, 1, 0))
-                  == 0)
+          .filter(name -> assignment.serving().locateSegment(name, 0).getChoice(0, 0) == 0)
           .findFirst()
           .orElseThrow();
 
   @BeforeEach
   void connectClient() {
-    owner.placement = placement;
-    nextChoice.placement = placement;
+    owner.assignment = assignment;
+    nextChoice.assignment = assignment;
     client = nextChoice.createClientBuilder().connect();
   }
 
@@ -64,25 +60,13 @@ class FailoverTest {
   @Test
   void reportsAHedgeToTheListener() {
     owner.fault = Fault.PAUSED;
-    assertReportedAttempts(AttemptListener.Kind.HEDGE);
-  }
-
-  @Test
-  void reportsARetryToTheListener() {
-    // The kernel refuses the connection at once. A disconnect that took 50 ms would be hedged.
-    owner.close();
-    assertReportedAttempts(AttemptListener.Kind.RETRY);
-  }
-
-  private void assertReportedAttempts(AttemptListener.Kind expectedKind) {
     List<String> attempts = new CopyOnWriteArrayList<>();
     AttemptListener listener = (reader, kind) -> attempts.add(kind + " " + reader);
     try (var observed = nextChoice.createClientBuilder().setAttemptListener(listener).connect()) {
       observed.contains(segment, 0);
     }
     assertThat(attempts)
-        .containsExactly(
-            "FIRST " + owner.member.address(), expectedKind + " " + nextChoice.member.address());
+        .containsExactly("FIRST " + owner.member.address(), "HEDGE " + nextChoice.member.address());
   }
 
   @Test
@@ -135,36 +119,12 @@ class FailoverTest {
 
   @Test
   void learnsOfMemberChangesFromReplies() {
-    owner.placement = new Placement(List.of(nextChoice.member));
-    nextChoice.placement = owner.placement;
+    owner.assignment =
+        Assignment.of(1, Assignment.createDefault(List.of(nextChoice.member), 0).serving());
+    nextChoice.assignment = owner.assignment;
     while (client.getReaders().size() > 1) {
       client.contains(segment, 0);
     }
     assertThat(client.getReaders()).containsExactly(nextChoice.member);
-  }
-
-  @Test
-  void prefersTheOwnerOfColocatedOperands() {
-    TrackedExpression tracked = new SegmentTracker(true).prepareExpression(segment + " AND global");
-    byte[] layouts = {
-      Partitioning.SINGLE_PARTITION, (byte) Partitioning.chooseLayout(300 << 20, 0, 39_999)
-    };
-    tracked.recordVersions(new Reply<>(new long[] {1, 1}, layouts, true));
-    for (int partition = 0; partition < 100; partition++) {
-      int id = partition << Partitioning.COLOCATED_SHIFT;
-      assertThat(placement.getOwnerIndex(tracked.chooseSlot(placement, id)))
-          .isEqualTo(
-              placement.getOwnerIndex(
-                  Partitioning.getSlot("global", layouts[1], placement.getMemberCount(), id)));
-    }
-  }
-
-  @Test
-  void limitsHedgesToAShareOfReplies() {
-    var budget = new HedgeBudget();
-    assertThat(IntStream.range(0, 2 * HedgeBudget.MAX_BURST).filter(i -> budget.tryAcquire()))
-        .hasSize(HedgeBudget.MAX_BURST);
-    IntStream.range(0, HedgeBudget.REPLIES_PER_HEDGE).forEach(i -> budget.recordReply());
-    assertThat(List.of(budget.tryAcquire(), budget.tryAcquire())).containsExactly(true, false);
   }
 }

@@ -12,9 +12,8 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
-import io.roost.protocol.Partitioning;
-import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
@@ -35,7 +34,7 @@ final class FakeReader implements AutoCloseable {
     NONE,
     /** Answers nothing, like a stopped process. */
     PAUSED,
-    /** Answers pings but no checks, like a reader that waits for the store. */
+    /** Only acknowledges checks, like a reader that waits for the store. */
     STALLED,
     DISCONNECTS,
     TRUNCATES_REPLIES
@@ -48,12 +47,12 @@ final class FakeReader implements AutoCloseable {
   final Semaphore cancellations = new Semaphore(0);
   final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
   volatile Fault fault = Fault.NONE;
-  volatile Placement placement = new Placement(List.of());
+  volatile Assignment assignment = Assignment.EMPTY;
   volatile long version = 1;
   volatile String token = "";
 
   private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("fake-reader", 1);
-  private final ReplyWriter replies = new ReplyWriter(() -> placement.getMemberListHash());
+  private final ReplyWriter replies = new ReplyWriter(() -> assignment.epoch());
 
   FakeReader(String id) {
     Channel listener =
@@ -123,8 +122,7 @@ final class FakeReader implements AutoCloseable {
           replies.writeEmpty(output, frame.getRequestId());
         }
         case CANCEL -> cancellations.release();
-        case MEMBER_LIST ->
-            replies.writeMemberList(output, frame.getRequestId(), placement.getMembers());
+        case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);
         case CONTAINS -> answerCheck(output);
         default -> replies.writeEmpty(output, frame.getRequestId());
       }
@@ -143,13 +141,14 @@ final class FakeReader implements AutoCloseable {
       for (int i = 0; i < versions.length; i++) {
         versions[i] =
             expression.getPinnedVersion(i) != 0 ? expression.getPinnedVersion(i) : version;
-        layouts[i] = Partitioning.SINGLE_PARTITION;
       }
       boolean[] members = new boolean[fault == Fault.TRUNCATES_REPLIES ? 0 : frame.getIdCount()];
       for (int i = 0; i < members.length; i++) {
         members[i] = frame.getId(i) % 2 == 0;
       }
-      if (!isStalled) {
+      if (isStalled) {
+        replies.writeAcknowledgement(output, frame);
+      } else {
         replies.writeContains(
             output, frame.getRequestId(), new Reply<>(versions, layouts, true), members);
       }

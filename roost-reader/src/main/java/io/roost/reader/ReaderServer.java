@@ -20,7 +20,7 @@ import io.roost.reader.cluster.Cluster;
 import io.roost.reader.fill.PeerFills;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
-import io.roost.reader.scan.ClusterScanFleet;
+import io.roost.reader.peer.Peers;
 import io.roost.reader.service.ReaderMonitor;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.ReaderStatistics;
@@ -129,7 +129,9 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(resolver::close);
     fills.start(cache, resolver, cache::onNewVersion);
-    var checks = new CheckEngine(resolver, cache, cluster, memory.getCheckHeapBytes());
+    var peers = new Peers(cluster.getSelf(), cluster::getAssignment, peerConnections);
+    var checks =
+        new CheckEngine(resolver, cache, peers.createCheckRouter(), memory.getCheckHeapBytes());
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(
@@ -137,7 +139,7 @@ public final class ReaderServer implements AutoCloseable {
                 scanThreadCount, fetcher.getScanBudgetBytes(), memory.getScanHeapBytes()),
             cache,
             fills.wrapScanFetcher(fetcher),
-            new ClusterScanFleet(cluster, peerConnections));
+            peers.createScanFleet());
     closeActions.push(scans::close);
 
     var requestMetrics = new RequestMetrics();

@@ -39,14 +39,15 @@ final class ZoneClients implements CheckClient, AutoCloseable {
       AttemptListener listener = (reader, kind) -> countRequest(kind, zoneReaders.contains(reader));
       clients.add(
           switch (settings.client()) {
-            case JAVA -> connectJavaClient(listener);
+            case JAVA -> connectJavaClient(zones.getName(zone), listener);
             case HTTP -> createHttpClient(listener);
           });
     }
   }
 
-  private CheckClient connectJavaClient(AttemptListener listener) {
-    RoostClient client = fleet.createClientBuilder().setAttemptListener(listener).connect();
+  private CheckClient connectJavaClient(String zone, AttemptListener listener) {
+    RoostClient client =
+        fleet.createClientBuilder().setZone(zone).setAttemptListener(listener).connect();
     closeActions.add(client::close);
     return (query, id) ->
         client

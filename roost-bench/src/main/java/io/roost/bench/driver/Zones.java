@@ -5,6 +5,11 @@ import java.util.stream.IntStream;
 
 /** Assigns readers and clients to {@code count} zones, round-robin by index. */
 record Zones(int count) {
+  /** Returns the {@code --zone} of the readers and clients in {@code zone}. */
+  String getName(int zone) {
+    return "zone-" + zone;
+  }
+
   <T> List<T> selectReaders(List<T> readers, int zone) {
     return IntStream.range(0, readers.size())
         .filter(index -> index % count == zone)

@@ -17,7 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Member;
-import io.roost.protocol.Placement;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
@@ -46,12 +46,12 @@ public final class StubReaders {
 
   private static final class NativeHandler extends ByteToMessageDecoder {
     private final RequestFrame frame = new RequestFrame();
-    private final List<Member> members;
+    private final Assignment assignment;
     private final ReplyWriter replies;
 
     NativeHandler(List<Member> members) {
-      this.members = members;
-      replies = new ReplyWriter(new Placement(members)::getMemberListHash);
+      assignment = Assignment.createDefault(members, 0);
+      replies = new ReplyWriter(assignment::epoch);
     }
 
     @Override
@@ -60,7 +60,7 @@ public final class StubReaders {
       while (frame.readFrom(input)) {
         frame.validatePayload();
         switch (frame.getType()) {
-          case MEMBER_LIST -> replies.writeMemberList(output, frame.getRequestId(), members);
+          case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);
           case CONTAINS -> answerCheck(output);
           case HELLO, PING -> replies.writeEmpty(output, frame.getRequestId());
           default -> {}

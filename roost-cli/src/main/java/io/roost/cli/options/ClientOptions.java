@@ -51,6 +51,13 @@ public final class ClientOptions {
       description = "Connect with TLS and trust these PEM certificates. Default: ROOST_TLS_CA.")
   public @Nullable Path trustedCertificates;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Discover the fleet and prefer its readers in this zone. By default, only the given readers are used.")
+  private @Nullable String zone;
+
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
@@ -72,13 +79,13 @@ public final class ClientOptions {
     return isTlsRequested || trustedCertificates != null;
   }
 
-  /** Connects to the given readers only: for one query, a second connection saves no time. */
+  /** Without a zone, uses only the given readers: a second connection would delay one query. */
   public RoostClient connect() {
     RoostClientBuilder builder =
         RoostClient.builder(getReaders().stream().map(HostPort::toString).toList());
     if (usesTls()) {
       builder.enableTls(trustedCertificates);
     }
-    return builder.setToken(getToken()).setOwnerRouting(false).connect();
+    return builder.setToken(getToken()).setZone(zone).setOwnerRouting(zone != null).connect();
   }
 }

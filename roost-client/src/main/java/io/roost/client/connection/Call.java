@@ -1,56 +1,42 @@
 package io.roost.client.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.roost.protocol.RoostException;
+import io.roost.client.rpc.CallListener;
+import io.roost.client.rpc.Deadline;
+import io.roost.client.rpc.Endpoint;
 import io.roost.protocol.wire.Request;
 
-/**
- * One attempt of a request on one reader. It ends with exactly one of {@link #onReply} and {@link
- * #onFailure}, unless it is cancelled. Callbacks run on an event loop and must not block or throw.
- */
-public abstract class Call<T> {
+/** One request on one connection. */
+final class Call<T> implements Endpoint.Cancellable {
   final ReaderConnection connection;
   final Request<T> request;
-  final long deadlineNanos;
+  final Deadline deadline;
+  final CallListener<T> listener;
 
   // Only the connection's event loop uses these.
   int requestId;
-  boolean isSilenceReported;
+  long sentNanos;
+  boolean isUnacknowledged;
+  boolean isUnresponsiveReported;
   boolean isCancelled;
 
-  /** Creates a call that fails at {@code deadlineNanos}, a value of {@link System#nanoTime}. */
-  protected Call(ReaderEndpoint endpoint, Request<T> request, long deadlineNanos) {
-    this.connection = endpoint.getConnection();
+  Call(
+      ReaderConnection connection,
+      Request<T> request,
+      Deadline deadline,
+      CallListener<T> listener) {
+    this.connection = connection;
     this.request = request;
-    this.deadlineNanos = deadlineNanos;
+    this.deadline = deadline;
+    this.listener = listener;
   }
 
-  /** Sends the request. Call it once, from any thread. */
-  public final void start() {
-    connection.scheduler.submit(this);
-  }
-
-  /** Tells the reader to abandon the request. A callback may still run concurrently. */
-  public final void cancel() {
+  @Override
+  public void cancel() {
     connection.scheduler.execute(() -> connection.cancel(this));
   }
 
-  public final ReaderEndpoint getEndpoint() {
-    return connection.endpoint;
-  }
-
-  protected abstract void onReply(T reply, int memberListHash);
-
-  protected abstract void onFailure(RoostException failure);
-
-  /**
-   * Reports that the reader does not answer pings. The call stays in flight.
-   *
-   * @return false to be called again if the silence continues
-   */
-  protected abstract boolean onSilence();
-
-  final void decodeReply(ByteBuf payload, int memberListHash) {
-    onReply(request.readReply(payload), memberListHash);
+  void decodeReply(ByteBuf payload, int epoch) {
+    listener.onReply(request.readReply(payload), epoch);
   }
 }

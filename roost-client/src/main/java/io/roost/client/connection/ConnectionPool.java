@@ -2,6 +2,8 @@ package io.roost.client.connection;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.roost.client.rpc.FailureDetector;
+import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import java.util.ArrayList;
@@ -17,12 +19,13 @@ public final class ConnectionPool implements AutoCloseable {
 
   private final List<ConnectionScheduler> schedulers = new ArrayList<>();
   private final ConnectionOptions options;
+  private final FleetLatency fleetLatency = new FleetLatency();
   private final Map<Key, ReaderEndpoint> endpoints = new ConcurrentHashMap<>();
   private final AtomicInteger createdCount = new AtomicInteger();
 
   public ConnectionPool(EventLoopGroup group, ConnectionOptions options) {
     group.forEach(
-        executor -> schedulers.add(new ConnectionScheduler((EventLoop) executor, endpoints::size)));
+        executor -> schedulers.add(new ConnectionScheduler((EventLoop) executor, fleetLatency)));
     this.options = options;
   }
 
@@ -52,7 +55,9 @@ public final class ConnectionPool implements AutoCloseable {
 
   private ReaderEndpoint createEndpoint(Key key) {
     int defaultIndex = Math.floorMod(createdCount.getAndIncrement(), schedulers.size());
-    return new ReaderEndpoint(key.address(), key.incarnation(), options, schedulers, defaultIndex);
+    var detector = new FailureDetector(fleetLatency, System.nanoTime());
+    return new ReaderEndpoint(
+        key.address(), key.incarnation(), options, detector, schedulers, defaultIndex);
   }
 
   /** Closes all connections asynchronously. Calls in flight and later calls fail. */

@@ -1,14 +1,16 @@
 package io.roost.client.connection;
 
 import io.netty.channel.EventLoop;
+import io.roost.client.rpc.FleetLatency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the connections of one event loop. A batch of calls costs one wake-up and one write per
@@ -18,24 +20,27 @@ import java.util.function.IntSupplier;
  * re-enters a connection.
  */
 final class ConnectionScheduler {
-  static final int TICK_MILLIS = 10;
+  /** Bounds the timer's rate. */
+  private static final long MIN_TIMER_DELAY_NANOS = 1_000_000;
 
   /** Bounds the time between two socket reads while callers keep submitting. */
   private static final int MAX_BATCH_SIZE = 1024;
 
   final EventLoop eventLoop;
-  final SilenceThreshold silenceThreshold;
+  final FleetLatency fleetLatency;
 
   private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final Runnable sendTask = this::sendBatch;
   private final List<ReaderConnection> unflushedConnections = new ArrayList<>();
   private final List<ReaderConnection> monitoredConnections = new ArrayList<>();
+  private @Nullable Future<?> timer;
+  private long timerDueNanos;
   private volatile boolean isClosed;
 
-  ConnectionScheduler(EventLoop eventLoop, IntSupplier readerCount) {
+  ConnectionScheduler(EventLoop eventLoop, FleetLatency fleetLatency) {
     this.eventLoop = eventLoop;
-    this.silenceThreshold = new SilenceThreshold(readerCount, System.nanoTime());
+    this.fleetLatency = fleetLatency;
   }
 
   void submit(Call<?> call) {
@@ -56,11 +61,11 @@ final class ConnectionScheduler {
     }
   }
 
-  /** Runs {@code task} after a delay, unless the scheduler is closed. */
-  void schedule(Runnable task, long delayMillis) {
-    if (!isClosed && !eventLoop.isShuttingDown()) {
-      var unused = eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-    }
+  /** Runs {@code task} after a delay. Returns null if the scheduler is closed. */
+  @Nullable Future<?> schedule(Runnable task, long delayNanos) {
+    return isClosed || eventLoop.isShuttingDown()
+        ? null
+        : eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Flushes {@code connection} at the end of the current batch, or of one that it starts. */
@@ -69,12 +74,24 @@ final class ConnectionScheduler {
     scheduleSend();
   }
 
-  /** Calls {@link ReaderConnection#checkTimeouts} on every tick until it returns false. */
+  /**
+   * Calls {@link ReaderConnection#checkTimeouts} whenever the timer fires, until it returns false.
+   */
   void startMonitoring(ReaderConnection connection) {
-    if (monitoredConnections.isEmpty()) {
-      schedule(this::runTick, TICK_MILLIS);
-    }
     monitoredConnections.add(connection);
+  }
+
+  /** Makes the timer fire within {@code delayNanos}. */
+  void armTimer(long nowNanos, long delayNanos) {
+    long boundedDelayNanos = Math.max(delayNanos, MIN_TIMER_DELAY_NANOS);
+    if (timer != null) {
+      if (timerDueNanos - nowNanos <= boundedDelayNanos) {
+        return;
+      }
+      timer.cancel(false);
+    }
+    timerDueNanos = nowNanos + boundedDelayNanos;
+    timer = schedule(this::runTimer, boundedDelayNanos);
   }
 
   void close() {
@@ -93,10 +110,10 @@ final class ConnectionScheduler {
     long nowNanos = System.nanoTime();
     Call<?> call;
     for (int i = 0; i < MAX_BATCH_SIZE && (call = submittedCalls.poll()) != null; i++) {
-      if (call.deadlineNanos - nowNanos > 0 || call.isCancelled) {
-        call.connection.send(call);
+      if (!call.deadline.isExpired(nowNanos) || call.isCancelled) {
+        call.connection.send(call, nowNanos);
       } else {
-        call.onFailure(
+        call.listener.onFailure(
             call.connection.createError(
                 "was not sent the request, whose timeout expired in the client's send queue"));
       }
@@ -107,22 +124,36 @@ final class ConnectionScheduler {
     if (!submittedCalls.isEmpty()) {
       // A scheduled task runs after the next socket poll, whereas execute could precede it.
       isSendScheduled.set(true);
-      schedule(sendTask, 0);
+      var unused = schedule(sendTask, 0);
     }
   }
 
-  private void runTick() {
+  private void runTimer() {
+    if (System.nanoTime() - timerDueNanos > MIN_TIMER_DELAY_NANOS) {
+      // This process was paused, so the sockets are polled before any reader is judged.
+      timer = schedule(this::checkTimeouts, 0);
+    } else {
+      checkTimeouts();
+    }
+  }
+
+  private void checkTimeouts() {
+    timer = null;
     long nowNanos = System.nanoTime();
     monitoredConnections.removeIf(connection -> !connection.checkTimeouts(nowNanos));
+    long delayNanos = Long.MAX_VALUE;
+    for (ReaderConnection connection : monitoredConnections) {
+      delayNanos = Math.min(delayNanos, connection.getTimerDelayNanos(nowNanos));
+    }
     if (!monitoredConnections.isEmpty()) {
-      schedule(this::runTick, TICK_MILLIS);
+      armTimer(nowNanos, delayNanos);
     }
   }
 
   private void failSubmittedCalls() {
     Call<?> call;
     while ((call = submittedCalls.poll()) != null) {
-      call.onFailure(call.connection.createClosedError());
+      call.listener.onFailure(call.connection.createClosedError());
     }
   }
 }

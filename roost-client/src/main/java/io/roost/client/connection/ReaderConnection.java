@@ -9,8 +9,10 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +21,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: while {@code pendingCalls} is not empty, a socket is open or opening and the
  * connection is monitored, so every call ends by reply, failure or deadline.
  *
- * <p>A slow reply cannot be told from a paused reader by waiting, because a cache miss takes longer
- * than a failover may. So a connection that receives nothing sends a ping, which a live reader
- * answers on its event loop. Silence is counted in timer ticks, not in elapsed time: a pause of
- * this process counts as one tick, and the socket is polled between any two. The threshold grows by
- * the shortest round trip seen, so that a distant reader does not appear silent.
+ * <p>A reader handles frames in order, and answers or acknowledges each check at once. So a check
+ * without either is overdue after the hedge delay, however long the store takes. A cancelled check
+ * stays pending until that response, which is the sample that reveals a slow reader.
+ *
+ * <p>A connection that receives nothing for half the read idle timeout sends a ping. The reader is
+ * unresponsive if nothing arrives in the other half either.
  */
 final class ReaderConnection {
-  private static final int PING_TICKS = 2;
-
   /** Repeating a count elsewhere can read gigabytes, so a short pause must not cause it. */
-  private static final int COSTLY_CALL_SILENCE_TICKS = 80;
+  private static final long COSTLY_CALL_PING_TIMEOUT_NANOS = 750_000_000;
 
-  private static final int RECONNECT_TICKS = 5_000 / ConnectionScheduler.TICK_MILLIS;
+  private static final long RECONNECT_NANOS = 5_000_000_000L;
+
+  /** A slower handshake is followed by a ping, which measures the round trip alone. */
+  private static final long MAX_HANDSHAKE_NANOS = 10_000_000;
+
   private static final int MAX_UNSENT_BYTES = 4 << 20;
-  private static final int UNMEASURED = -1;
 
   /** The id of HELLO, of pings, and of the error that a reader sends before it closes. */
   private static final int CONTROL_REQUEST_ID = 0;
@@ -45,12 +49,24 @@ final class ReaderConnection {
   final ConnectionScheduler scheduler;
 
   private final IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
+
+  // The unacknowledged checks in the order of sending: first the overdue ones, then the rest.
+  private final Queue<Call<?>> overdueChecks = new ArrayDeque<>(0);
+  private final Queue<Call<?>> recentChecks = new ArrayDeque<>(2);
+
   private @Nullable FrameSocket socket;
   private int lastRequestId;
   private boolean isMonitored;
-  private int silentTickCount;
-  private boolean isSilenceReported;
-  private int roundTripTicks = UNMEASURED;
+
+  /** The later of the last input and the instant at which a call found none pending. */
+  private long idleStartNanos;
+
+  private boolean isEstablished;
+  private long establishedNanos;
+
+  /** The shortest one seen. It extends the timeouts, so that a distant reader stays responsive. */
+  private long roundTripNanos;
+
   private boolean isControlReplyPending;
   private long controlSentNanos;
 
@@ -62,20 +78,25 @@ final class ReaderConnection {
     this.scheduler = scheduler;
   }
 
-  void send(Call<?> call) {
+  /** May be called from any thread. */
+  int estimatePendingCount() {
+    return pendingCalls.size();
+  }
+
+  void send(Call<?> call, long nowNanos) {
     if (call.isCancelled) {
       return;
     }
     if (socket != null && socket.getUnsentByteCount() > MAX_UNSENT_BYTES) {
       String message = "more than " + MAX_UNSENT_BYTES + " bytes are queued for reader " + endpoint;
-      call.onFailure(new RoostException(ErrorCode.OVERLOADED, message));
+      call.listener.onFailure(new RoostException(ErrorCode.OVERLOADED, message));
       return;
     }
-    registerCall(call);
+    registerCall(call, nowNanos);
     if (socket == null) {
       socket = new FrameSocket(this);
       socket.open();
-      roundTripTicks = UNMEASURED;
+      isEstablished = false;
       sendControlRequest(
           Requests.createHello(endpoint.options.tokens().getFirst(), endpoint.incarnation));
     } else if (!socket.hasUnflushedRequests()) {
@@ -84,20 +105,28 @@ final class ReaderConnection {
     write(call.requestId, call.request);
   }
 
-  private void registerCall(Call<?> call) {
-    if (pendingCalls.isEmpty() || call.deadlineNanos - nextDeadlineNanos < 0) {
-      nextDeadlineNanos = call.deadlineNanos;
+  private void registerCall(Call<?> call, long nowNanos) {
+    if (pendingCalls.isEmpty()) {
+      idleStartNanos = nowNanos;
+    }
+    if (pendingCalls.isEmpty() || call.deadline.isExpired(nextDeadlineNanos)) {
+      nextDeadlineNanos = call.deadline.nanos();
     }
     do {
       lastRequestId += REQUEST_ID_STEP;
     } while (lastRequestId == CONTROL_REQUEST_ID || pendingCalls.containsKey(lastRequestId));
     call.requestId = lastRequestId;
     pendingCalls.put(lastRequestId, call);
+    if (Frames.requestsAcknowledgement(call.request)) {
+      call.sentNanos = nowNanos;
+      call.isUnacknowledged = true;
+      recentChecks.add(call);
+    }
     if (!isMonitored) {
       isMonitored = true;
-      silentTickCount = 0;
       scheduler.startMonitoring(this);
     }
+    scheduler.armTimer(nowNanos, getTimerDelayNanos(nowNanos));
   }
 
   private void write(int requestId, Request<?> request) {
@@ -126,117 +155,204 @@ final class ReaderConnection {
 
   /** Abandons {@code call}, and returns whether it was in flight. */
   boolean cancel(Call<?> call) {
+    boolean wasPending = !call.isCancelled && pendingCalls.containsKey(call.requestId);
     call.isCancelled = true;
-    boolean wasPending = pendingCalls.remove(call.requestId) != null;
-    if (wasPending) {
-      if (socket != null && !socket.hasUnflushedRequests()) {
-        scheduler.requestFlush(this);
-      }
-      write(call.requestId, Requests.CANCEL);
+    if (wasPending && !call.isUnacknowledged) {
+      sendCancellation(call);
     }
     return wasPending;
   }
 
-  void recordInput() {
-    if (isSilenceReported) {
-      scheduler.silenceThreshold.recordFalsePositive(System.nanoTime());
+  private void sendCancellation(Call<?> call) {
+    pendingCalls.remove(call.requestId);
+    if (socket != null && !socket.hasUnflushedRequests()) {
+      scheduler.requestFlush(this);
     }
-    resetSilence();
+    write(call.requestId, Requests.CANCEL);
   }
 
-  private void resetSilence() {
-    silentTickCount = 0;
-    isSilenceReported = false;
+  void recordInput() {
+    idleStartNanos = System.nanoTime();
+    endpoint.getFailureDetector().setOverdue(false);
   }
 
   /** Handles the frame whose payload is the readable bytes. Throws if the frame is malformed. */
   void handleFrame(ByteBuf input, int frameOffset) {
     int requestId = Frames.getRequestId(input, frameOffset);
     FrameType type = Frames.getType(input, frameOffset);
-    Call<?> call = pendingCalls.get(requestId);
-    if (type == FrameType.ERROR) {
-      RoostException error = Requests.readError(input);
-      if (call != null) {
-        call.onFailure(error);
-      } else if (requestId == CONTROL_REQUEST_ID) {
-        fail(error);
-      }
-    } else if (type != FrameType.REPLY) {
+    if (type != FrameType.REPLY && type != FrameType.ERROR) {
       throw new IllegalStateException("frame type " + type + " is not a reply");
-    } else if (call != null) {
-      call.decodeReply(input, Frames.getMemberListHash(input, frameOffset));
-    } else if (requestId == CONTROL_REQUEST_ID) {
-      recordRoundTrip();
     }
-    // Removed last, so that a malformed reply fails its call together with the connection.
-    pendingCalls.remove(requestId);
+    Call<?> call = pendingCalls.get(requestId);
+    if (call != null) {
+      handleResponse(call, input, frameOffset);
+    } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
+      fail(Requests.readError(input));
+    } else if (requestId == CONTROL_REQUEST_ID) {
+      handleControlReply();
+    }
   }
 
-  private void recordRoundTrip() {
-    isControlReplyPending = false;
-    long elapsedMillis = (System.nanoTime() - controlSentNanos) / 1_000_000;
-    int ticks = (int) (elapsedMillis / ConnectionScheduler.TICK_MILLIS);
-    if (roundTripTicks != UNMEASURED) {
-      roundTripTicks = Math.min(roundTripTicks, ticks);
+  private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {
+    if (call.isUnacknowledged) {
+      acknowledgeChecksBefore(call);
+      removeOldestCheck();
+      recordResponseTime(call);
+    }
+    if (Frames.isAcknowledgement(input, frameOffset)) {
+      if (call.isCancelled) {
+        sendCancellation(call);
+      }
       return;
     }
-    roundTripTicks = ticks;
-    if (ticks > 0) {
-      // The time of HELLO includes the TCP and TLS handshakes.
+    if (!call.isCancelled && Frames.getType(input, frameOffset) == FrameType.ERROR) {
+      call.listener.onFailure(Requests.readError(input));
+    } else if (!call.isCancelled) {
+      call.decodeReply(input, Frames.getMemberListHash(input, frameOffset));
+    }
+    // Removed last, so that a malformed reply fails its call together with the connection.
+    pendingCalls.remove(call.requestId);
+  }
+
+  private void recordResponseTime(Call<?> call) {
+    if (call.sentNanos - establishedNanos >= 0) {
+      long responseNanos = idleStartNanos - call.sentNanos;
+      roundTripNanos = Math.min(roundTripNanos, responseNanos);
+      endpoint.getFailureDetector().recordResponse(responseNanos, idleStartNanos);
+    }
+  }
+
+  private void handleControlReply() {
+    isControlReplyPending = false;
+    long elapsedNanos = idleStartNanos - controlSentNanos;
+    if (isEstablished) {
+      roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
+      Call<?> check;
+      while ((check = findOldestCheck()) != null && check.sentNanos - controlSentNanos < 0) {
+        acknowledgeOldestCheck();
+      }
+      return;
+    }
+    isEstablished = true;
+    establishedNanos = idleStartNanos;
+    roundTripNanos = elapsedNanos;
+    if (elapsedNanos > MAX_HANDSHAKE_NANOS) {
       sendControlRequest(Requests.PING);
     }
   }
 
-  /** Handles one timer tick, and returns whether the connection needs another. */
+  /** Any response proves that the earlier checks arrived. Release f3adcc0 acknowledges none. */
+  private void acknowledgeChecksBefore(Call<?> call) {
+    while (!call.equals(findOldestCheck())) {
+      acknowledgeOldestCheck();
+    }
+  }
+
+  private void acknowledgeOldestCheck() {
+    Call<?> check = removeOldestCheck();
+    if (check.isCancelled) {
+      sendCancellation(check);
+    }
+  }
+
+  private @Nullable Call<?> findOldestCheck() {
+    return (overdueChecks.isEmpty() ? recentChecks : overdueChecks).peek();
+  }
+
+  private Call<?> removeOldestCheck() {
+    Call<?> check = (overdueChecks.isEmpty() ? recentChecks : overdueChecks).remove();
+    check.isUnacknowledged = false;
+    return check;
+  }
+
+  /** Handles whatever is due, and returns whether the connection still needs the timer. */
   boolean checkTimeouts(long nowNanos) {
     if (!pendingCalls.isEmpty() && nowNanos - nextDeadlineNanos >= 0) {
       expireCalls(nowNanos);
     }
+    if (!pendingCalls.isEmpty()) {
+      reportOverdueChecks(nowNanos);
+      checkReadIdleTimeout(nowNanos);
+    }
     isMonitored = !pendingCalls.isEmpty();
-    if (isMonitored) {
-      checkSilence(nowNanos);
-    } else if (endpoint.isRetired()) {
+    if (!isMonitored && endpoint.isRetired()) {
       close();
     }
     return isMonitored;
   }
 
+  /** Returns the time until {@link #checkTimeouts} has work, given that a call is pending. */
+  long getTimerDelayNanos(long nowNanos) {
+    long intervalNanos = getPingIntervalNanos();
+    long idleDelayNanos = intervalNanos - getIdleNanos(nowNanos);
+    long delayNanos =
+        Math.min(nextDeadlineNanos - nowNanos, idleDelayNanos > 0 ? idleDelayNanos : intervalNanos);
+    Call<?> check = recentChecks.peek();
+    return check == null
+        ? delayNanos
+        : Math.min(
+            delayNanos, check.sentNanos + scheduler.fleetLatency.getHedgeDelayNanos() - nowNanos);
+  }
+
+  private long getPingIntervalNanos() {
+    return scheduler.fleetLatency.getReadIdleTimeoutNanos() / 2 + roundTripNanos;
+  }
+
+  /** Returns the time without input, counted from the ping if one is in flight. */
+  private long getIdleNanos(long nowNanos) {
+    long idleNanos = nowNanos - idleStartNanos;
+    return isControlReplyPending ? Math.min(idleNanos, nowNanos - controlSentNanos) : idleNanos;
+  }
+
   private void expireCalls(long nowNanos) {
     long shortestRemainingNanos = Long.MAX_VALUE / 2;
     for (Call<?> call : copyPendingCalls()) {
-      long remainingNanos = call.deadlineNanos - nowNanos;
+      long remainingNanos = call.deadline.getRemainingNanos(nowNanos);
       if (remainingNanos > 0) {
         shortestRemainingNanos = Math.min(shortestRemainingNanos, remainingNanos);
       } else if (cancel(call)) {
-        call.onFailure(createError("did not reply before the request's timeout"));
+        call.listener.onFailure(createError("did not reply before the request's timeout"));
       }
     }
     nextDeadlineNanos = nowNanos + shortestRemainingNanos;
   }
 
-  private void checkSilence(long nowNanos) {
-    silentTickCount++;
-    if (silentTickCount >= RECONNECT_TICKS) {
-      fail(
-          createError(
-              "sent nothing for " + silentTickCount * ConnectionScheduler.TICK_MILLIS + " ms"));
-    } else if (silentTickCount
-        >= scheduler.silenceThreshold.getTickCount(nowNanos) + 2 * Math.max(0, roundTripTicks)) {
-      reportSilence();
-    } else if (!isControlReplyPending && (silentTickCount >= PING_TICKS || roundTripTicks > 0)) {
-      // A long round trip is measured again, since a slow start-up may have caused it.
-      sendControlRequest(Requests.PING);
+  private void reportOverdueChecks(long nowNanos) {
+    long hedgeDelayNanos = scheduler.fleetLatency.getHedgeDelayNanos();
+    Call<?> check;
+    while ((check = recentChecks.peek()) != null && nowNanos - check.sentNanos >= hedgeDelayNanos) {
+      overdueChecks.add(recentChecks.remove());
+      if (nowNanos - idleStartNanos >= hedgeDelayNanos) {
+        endpoint.getFailureDetector().setOverdue(true);
+      }
+      if (!check.isCancelled) {
+        check.listener.onOverdue();
+      }
     }
   }
 
-  private void reportSilence() {
-    isSilenceReported = true;
+  private void checkReadIdleTimeout(long nowNanos) {
+    long idleNanos = getIdleNanos(nowNanos);
+    // A handshake has the whole timeout, since no ping precedes it.
+    if (idleNanos < (isEstablished ? 1 : 2) * getPingIntervalNanos()) {
+      return;
+    }
+    if (!isControlReplyPending) {
+      sendControlRequest(Requests.PING);
+    } else if (idleNanos >= RECONNECT_NANOS) {
+      fail(createError("sent nothing for " + idleNanos / 1_000_000 + " ms"));
+    } else {
+      reportUnresponsive(idleNanos >= COSTLY_CALL_PING_TIMEOUT_NANOS);
+    }
+  }
+
+  private void reportUnresponsive(boolean includesCostlyCalls) {
     endpoint.markUnresponsive();
     for (Call<?> call : pendingCalls.values()) {
       FrameType type = call.request.getType();
       boolean isCostly = type == FrameType.COUNT || type == FrameType.SPLIT;
-      if (!call.isSilenceReported && (!isCostly || silentTickCount >= COSTLY_CALL_SILENCE_TICKS)) {
-        call.isSilenceReported = call.onSilence();
+      if (!call.isUnresponsiveReported && !call.isCancelled && (includesCostlyCalls || !isCostly)) {
+        call.isUnresponsiveReported = call.listener.onUnresponsive();
       }
     }
   }
@@ -258,12 +374,15 @@ final class ReaderConnection {
       socket.close();
       socket = null;
     }
-    resetSilence();
+    endpoint.getFailureDetector().setOverdue(false);
     if (!pendingCalls.isEmpty()) {
       List<Call<?>> calls = copyPendingCalls();
+      calls.removeIf(call -> call.isCancelled);
       pendingCalls.clear();
+      overdueChecks.clear();
+      recentChecks.clear();
       endpoint.markUnresponsive();
-      calls.forEach(call -> call.onFailure(error));
+      calls.forEach(call -> call.listener.onFailure(error));
     }
   }
 

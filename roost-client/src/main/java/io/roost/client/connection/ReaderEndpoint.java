@@ -1,5 +1,9 @@
 package io.roost.client.connection;
 
+import io.roost.client.rpc.CallListener;
+import io.roost.client.rpc.Deadline;
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.FailureDetector;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
@@ -7,13 +11,13 @@ import io.roost.protocol.wire.Requests;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One reader as its callers see it. It connects on first use, with one socket for each event loop
- * that calls it, so that a reply arrives on the caller's own loop. Thread-safe.
+ * The connections to one reader. It connects on first use, with one socket for each event loop that
+ * calls it, so that a reply arrives on the caller's own loop. Thread-safe.
  */
-public final class ReaderEndpoint {
+public final class ReaderEndpoint implements Endpoint {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
   private static final int MIN_PROBE_DELAY_MILLIS = 25;
   private static final int MAX_PROBE_DELAY_MILLIS = 500;
@@ -25,8 +29,8 @@ public final class ReaderEndpoint {
   private final ReaderConnection[] connections;
   private final int defaultConnectionIndex;
 
-  /** Exactly one probe is in flight or scheduled while this is false, until retirement. */
-  private final AtomicBoolean isResponsive = new AtomicBoolean(true);
+  /** Exactly one probe is in flight or scheduled while it says unresponsive, until retirement. */
+  private final FailureDetector failureDetector;
 
   private volatile boolean isRetired;
 
@@ -34,11 +38,13 @@ public final class ReaderEndpoint {
       HostPort address,
       long incarnation,
       ConnectionOptions options,
+      FailureDetector failureDetector,
       List<ConnectionScheduler> schedulers,
       int defaultConnectionIndex) {
     this.address = address;
     this.incarnation = incarnation;
     this.options = options;
+    this.failureDetector = failureDetector;
     this.defaultConnectionIndex = defaultConnectionIndex;
     this.connections =
         schedulers.stream()
@@ -46,26 +52,54 @@ public final class ReaderEndpoint {
             .toArray(ReaderConnection[]::new);
   }
 
+  @Override
   public HostPort getAddress() {
     return address;
   }
 
-  /** Returns false from a connection failure or silence until the reader answers a probe. */
+  @Override
+  public FailureDetector getFailureDetector() {
+    return failureDetector;
+  }
+
+  @Override
+  public int getPendingCount() {
+    int pendingCount = 0;
+    for (ReaderConnection connection : connections) {
+      pendingCount += connection.estimatePendingCount();
+    }
+    return pendingCount;
+  }
+
+  @Override
+  public <R> Cancellable startCall(
+      Request<R> request, Deadline deadline, CallListener<R> listener) {
+    var call = new Call<>(getConnection(), request, deadline, listener);
+    call.connection.scheduler.submit(call);
+    return call;
+  }
+
+  /** Returns false from a connection failure or read idle timeout until a probe is answered. */
   public boolean isResponsive() {
-    return isResponsive.get();
+    return failureDetector.isResponsive();
   }
 
   /**
    * Sends {@code request} for a caller that has an alternative: the future fails with {@link
-   * UnreachableException} as soon as the reader is silent. Cancelling it cancels the request.
+   * UnreachableException} as soon as the reader is unresponsive. Cancelling it cancels the request.
    */
   public <T> CompletableFuture<T> send(Request<T> request) {
-    return new ReplyFuture<>(request, DEFAULT_TIMEOUT, true).start();
+    return sendWhileResponsive(request, DEFAULT_TIMEOUT);
   }
 
-  /** As {@link #send(Request)}, but waits for a silent reader until {@code timeout}. */
+  /** As {@link #send(Request)}, but also fails after {@code timeout}. */
+  public <T> CompletableFuture<T> sendWhileResponsive(Request<T> request, Duration timeout) {
+    return new ReplyFuture<T>(true).start(request, timeout);
+  }
+
+  /** As {@link #send(Request)}, but waits for an unresponsive reader until {@code timeout}. */
   public <T> CompletableFuture<T> send(Request<T> request, Duration timeout) {
-    return new ReplyFuture<>(request, timeout, false).start();
+    return new ReplyFuture<T>(false).start(request, timeout);
   }
 
   ReaderConnection getConnection() {
@@ -79,7 +113,7 @@ public final class ReaderEndpoint {
 
   /** Called on the event loop of the connection that failed, which then carries the probes. */
   void markUnresponsive() {
-    if (isResponsive.compareAndSet(true, false)) {
+    if (failureDetector.setResponsive(false)) {
       sendProbe(MIN_PROBE_DELAY_MILLIS);
     }
   }
@@ -105,9 +139,11 @@ public final class ReaderEndpoint {
         send(Requests.PING, DEFAULT_TIMEOUT)
             .whenComplete((reply, failure) -> {
               if (failure == null) {
-                isResponsive.set(true);
+                failureDetector.setResponsive(true);
               } else {
-                scheduler.schedule(() -> sendProbe(nextDelayMillis), retryDelayMillis);
+                var unusedTimer =
+                    scheduler.schedule(
+                        () -> sendProbe(nextDelayMillis), retryDelayMillis * 1_000_000L);
               }
             });
   }
@@ -117,44 +153,49 @@ public final class ReaderEndpoint {
     return address.toString();
   }
 
-  private final class ReplyFuture<T> extends CompletableFuture<T> {
-    private final Call<T> call;
+  private final class ReplyFuture<T> extends CompletableFuture<T> implements CallListener<T> {
+    private final boolean failsIfUnresponsive;
+    private volatile @Nullable Cancellable call;
 
-    ReplyFuture(Request<T> request, Duration timeout, boolean failsOnSilence) {
-      call =
-          new Call<>(ReaderEndpoint.this, request, System.nanoTime() + timeout.toNanos()) {
-            @Override
-            protected void onReply(T reply, int memberListHash) {
-              complete(reply);
-            }
-
-            @Override
-            protected void onFailure(RoostException failure) {
-              completeExceptionally(failure);
-            }
-
-            @Override
-            protected boolean onSilence() {
-              if (failsOnSilence) {
-                this.cancel();
-                onFailure(new UnreachableException(address, "does not answer pings", null));
-              }
-              return true;
-            }
-          };
+    ReplyFuture(boolean failsIfUnresponsive) {
+      this.failsIfUnresponsive = failsIfUnresponsive;
     }
 
-    CompletableFuture<T> start() {
-      call.start();
+    CompletableFuture<T> start(Request<T> request, Duration timeout) {
+      call = startCall(request, Deadline.after(timeout), this);
       return this;
     }
 
     @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      if (!isDone()) {
-        call.cancel();
+    public void onReply(T reply, int epoch) {
+      complete(reply);
+    }
+
+    @Override
+    public void onFailure(RoostException failure) {
+      completeExceptionally(failure);
+    }
+
+    @Override
+    public boolean onUnresponsive() {
+      if (failsIfUnresponsive) {
+        cancelCall();
+        onFailure(new UnreachableException(address, "does not answer pings", null));
       }
+      return true;
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      cancelCall();
       return super.cancel(mayInterruptIfRunning);
+    }
+
+    private void cancelCall() {
+      Cancellable startedCall = call;
+      if (startedCall != null && !isDone()) {
+        startedCall.cancel();
+      }
     }
   }
 }

@@ -24,6 +24,9 @@ public final class Frames {
   static final int NO_FORWARD_FLAG = 2;
   static final int OBJECT_IDS_FLAG = 4;
 
+  /** A request with this flag asks for an acknowledgement, and a reply with it is one. */
+  static final int ACKNOWLEDGEMENT_FLAG = 8;
+
   /** Added to a reply's segment count if its versions include object ids. */
   static final int OBJECT_IDS_BIT = 0x8000;
 
@@ -77,6 +80,15 @@ public final class Frames {
 
   public static int getMemberListHash(ByteBuf input, int frameOffset) {
     return input.getIntLE(frameOffset + MEMBER_LIST_HASH_OFFSET);
+  }
+
+  /** Returns whether a REPLY frame only announces that the reply will follow. */
+  public static boolean isAcknowledgement(ByteBuf input, int frameOffset) {
+    return (getFlags(input, frameOffset) & ACKNOWLEDGEMENT_FLAG) != 0;
+  }
+
+  public static boolean requestsAcknowledgement(Request<?> request) {
+    return (request.getFlags() & ACKNOWLEDGEMENT_FLAG) != 0;
   }
 
   static int getFlags(ByteBuf input, int frameOffset) {

@@ -41,6 +41,11 @@ public final class Query {
     return new Query(expression, versions, flags | Frames.OBJECT_IDS_FLAG);
   }
 
+  /** Returns this check with a request to acknowledge it at once if its reply has to wait. */
+  public Query withAcknowledgement() {
+    return new Query(expression, versions, flags | Frames.ACKNOWLEDGEMENT_FLAG);
+  }
+
   int getFlags() {
     return flags;
   }

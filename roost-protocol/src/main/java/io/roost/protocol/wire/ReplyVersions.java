@@ -9,7 +9,7 @@ public interface ReplyVersions {
 
   long getVersionNumber(int segmentIndex);
 
-  /** Returns the version's {@link io.roost.protocol.Partitioning} layout. */
+  /** Returns the version's {@link io.roost.protocol.placement.PartitionScheme} layout. */
   int getLayout(int segmentIndex);
 
   /** Returns false if the request did not ask for object ids, or the reader predates them. */

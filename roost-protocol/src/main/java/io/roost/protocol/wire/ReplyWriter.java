@@ -36,6 +36,13 @@ public final class ReplyWriter {
     Frames.endFrame(output, beginReply(output, requestId));
   }
 
+  /** Tells a caller that asks for it that the reply to {@code request} will follow later. */
+  public void writeAcknowledgement(ByteBuf output, RequestFrame request) {
+    int flags = Frames.ACKNOWLEDGEMENT_FLAG;
+    Frames.endFrame(
+        output, Frames.beginFrame(output, FrameType.REPLY, flags, request.getRequestId(), 0));
+  }
+
   /** Refuses a request. Request id 0 gives the reason for closing the connection. */
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
   public void writeError(ByteBuf output, int requestId, RoostException error) {

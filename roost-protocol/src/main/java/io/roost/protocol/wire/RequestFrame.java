@@ -128,6 +128,10 @@ public final class RequestFrame {
     return (Frames.getFlags(buffer, frameOffset) & Frames.EXACT_VERSIONS_FLAG) != 0;
   }
 
+  public boolean requestsAcknowledgement() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.ACKNOWLEDGEMENT_FLAG) != 0;
+  }
+
   public boolean requestsObjectIds() {
     return (Frames.getFlags(buffer, frameOffset) & Frames.OBJECT_IDS_FLAG) != 0;
   }

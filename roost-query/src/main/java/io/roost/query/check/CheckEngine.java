@@ -12,6 +12,7 @@ import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -36,14 +37,12 @@ public final class CheckEngine {
   private static final long SATURATED_MISS_BUDGET_BYTES = 64 << 10;
 
   private static final long SATURATION_NANOS = 1_000_000_000;
-  private static final long CONGESTION_NANOS = 1_000_000_000;
 
   final VersionResolver resolver;
   final SegmentCache cache;
-  final HotCopies hotCopies;
+  final ForwardedCounts forwardedCounts = new ForwardedCounts();
   final LongAdder forwardedCheckCount = new LongAdder();
   final LongAdder peerRequestCount = new LongAdder();
-  final LongAdder peerFailureCount = new LongAdder();
 
   /** Platform threads, so that large batches cannot starve the virtual threads of store reads. */
   final Executor batchExecutor =
@@ -54,7 +53,6 @@ public final class CheckEngine {
   private final long maxPendingBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
   private volatile long saturationEndNanos;
-  private volatile long congestionEndNanos;
 
   /**
    * Creates an engine.
@@ -66,13 +64,10 @@ public final class CheckEngine {
       VersionResolver resolver, SegmentCache cache, PeerRouter peers, long heapBytes) {
     this.resolver = resolver;
     this.cache = cache;
-    this.hotCopies =
-        new HotCopies(cache, resolver.getTimeSource(), resolver::isRecoveringFromOutage);
     this.peers = peers;
     this.expressions = new ExpressionCache(heapBytes / 2);
     this.maxPendingBytes = heapBytes / 2;
     this.saturationEndNanos = resolver.getTimeSource().nanoTime();
-    this.congestionEndNanos = saturationEndNanos;
   }
 
   /** Returns the expression with the given UTF-8 bytes, or throws {@code invalid_argument}. */
@@ -127,26 +122,26 @@ public final class CheckEngine {
     return new CheckStatistics(
         forwardedCheckCount.sum(),
         peerRequestCount.sum(),
-        peerFailureCount.sum(),
+        peers.getFailureCount(),
         pendingBytes.get());
   }
 
-  /** Notes a failed load. One that timed out or was refused suggests a congested store. */
-  void recordLoadFailure(RoostException error) {
-    if (error.getCode().isRetryable()) {
-      congestionEndNanos = resolver.getTimeSource().nanoTime() + CONGESTION_NANOS;
-    }
+  /**
+   * Returns the most frequent operand lists of the checks that needed a peer since the last call.
+   */
+  public Map<List<String>, Integer> drainForwardedCounts() {
+    return forwardedCounts.drainCounts();
   }
 
   PeerRouter getRouter(boolean mayForward) {
     return mayForward ? peers : PeerRouter.LOCAL;
   }
 
-  /** Probes the cache for a slot that this reader serves, or for a segment that it copies. */
-  byte probeLocally(PeerRouter router, ResolvedVersions versions, int segmentIndex, int id) {
-    return router.findPeer(versions.getSlot(segmentIndex, router.getReaderCount(), id)) == null
-        ? cache.probe(versions.getVersion(segmentIndex), id)
-        : hotCopies.probeCopy(router, versions.getVersion(segmentIndex), id);
+  /** Checks {@code ids} against the only segment of {@code versions}. */
+  CompletableFuture<boolean[]> checkSegment(
+      PeerRouter router, ResolvedVersions versions, int[] ids) {
+    Expression expression = prepare(versions.getVersion(0).segment()).getExpression();
+    return startCheck(router, expression, versions, ids, null).thenApply(CheckResult::members);
   }
 
   /**
@@ -174,9 +169,8 @@ public final class CheckEngine {
     pendingBytes.addAndGet(-byteCount);
   }
 
-  /** Returns the reason why a check must not read {@code id} from the store now, or null. */
-  @Nullable RoostException findMissRefusal(
-      ResolvedVersions versions, int segmentIndex, int id, long reservedBytes) {
+  /** Returns the reason why a check must not read from the store now, or null. */
+  @Nullable RoostException findMissRefusal(long reservedBytes) {
     // Misses leave a quarter of the budget to checks that peers can answer from their caches.
     if (pendingBytes.get() - reservedBytes >= maxPendingBytes * 3 / 4) {
       return createOverloadError();
@@ -185,25 +179,7 @@ public final class CheckEngine {
         && resolver.getTimeSource().nanoTime() - saturationEndNanos < 0) {
       return new RoostException(ErrorCode.OVERLOADED, "a saturated reader limits cache misses");
     }
-    // Owners resume at different instants, and the clients' retries then delay their pings.
-    if (resolver.isRecoveringFromOutage() && !ownsPartition(versions, segmentIndex, id)) {
-      return new RoostException(
-          ErrorCode.STORE_UNAVAILABLE,
-          "the reader that caches "
-              + versions.getVersion(segmentIndex).segment()
-              + " has not resumed after a store outage");
-    }
-    // Otherwise each read that times out at its owner is repeated by several other readers.
-    if (resolver.getTimeSource().nanoTime() - congestionEndNanos < 0
-        && !ownsPartition(versions, segmentIndex, id)) {
-      return new RoostException(
-          ErrorCode.OVERLOADED, "a reader whose store reads fail reads only its own partitions");
-    }
     return null;
-  }
-
-  private boolean ownsPartition(ResolvedVersions versions, int segmentIndex, int id) {
-    return peers.ownsSlot(versions.getSlot(segmentIndex, peers.getReaderCount(), id));
   }
 
   private RoostException createOverloadError() {

@@ -72,7 +72,7 @@ public final class Checker {
     PeerRouter router = engine.getRouter(mayForward);
     boolean isDecided = true;
     for (int i = 0; i < idCount; i++) {
-      byte result = probeSegments(router, expression, versions, ids[i], i);
+      byte result = probeSegments(expression, versions, ids[i], i);
       members[i] = result == Expression.TRUE;
       isDecided &= result != UNKNOWN;
     }
@@ -102,7 +102,6 @@ public final class Checker {
   public void checkAll(PreparedExpression[] expressions, int[] ids, int count, byte[] results) {
     long nowNanos = resolver.getTimeSource().nanoTime();
     long nowMillis = resolver.getTimeSource().currentTimeMillis();
-    PeerRouter router = engine.getRouter(true);
     PreparedExpression previous = null;
     ResolvedVersions versions = null;
     int probeCount = 0;
@@ -115,9 +114,7 @@ public final class Checker {
       if (versions == null) {
         results[i] = UNKNOWN;
       } else if (!prepared.isSingleOperand()) {
-        results[i] = probeSegments(router, prepared.getExpression(), versions, ids[i], 0);
-      } else if (router.findPeer(versions.getSlot(0, router.getReaderCount(), ids[i])) != null) {
-        results[i] = UNKNOWN;
+        results[i] = probeSegments(prepared.getExpression(), versions, ids[i], 0);
       } else {
         probeVersions[probeCount] = versions.getVersion(0);
         probeIds[probeCount] = ids[i];
@@ -148,14 +145,12 @@ public final class Checker {
     }
   }
 
-  /**
-   * Fills one row of {@code values} from the segments that this reader serves, and evaluates it.
-   */
+  /** Fills one row of {@code values} from the cache, and evaluates it. */
   private byte probeSegments(
-      PeerRouter router, Expression expression, ResolvedVersions versions, int id, int rowIndex) {
+      Expression expression, ResolvedVersions versions, int id, int rowIndex) {
     int offset = rowIndex * versions.getSegmentCount();
     for (int i = 0; i < versions.getSegmentCount(); i++) {
-      values[offset + i] = engine.probeLocally(router, versions, i, id);
+      values[offset + i] = cache.probe(versions.getVersion(i), id);
     }
     return expression.evaluate(values, offset);
   }

@@ -2,36 +2,35 @@ package io.roost.query.check;
 
 import io.roost.storage.SegmentVersion;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the reader that serves a placement slot. No method may block. */
+/** Finds the reader to ask for an id that this reader has not cached. No method may block. */
 public interface PeerRouter {
-  /** Serves every slot locally. */
-  PeerRouter LOCAL = _ -> null;
+  /** Loads everything on this reader. */
+  PeerRouter LOCAL = (_, _) -> null;
 
-  /** Another reader. The same reader is the same instance. */
+  /** Another reader. Instances for the same reader are equal. */
   interface Peer {
     /**
-     * Checks {@code ids} against exactly {@code version}. The peer does not forward the request.
+     * Checks {@code ids} against exactly {@code version}, with hedges and failovers. The peer does
+     * not forward the request. Cancelling the future cancels it.
+     *
+     * @param retry checks the same ids on this reader through another router, if the peers fail
      */
-    CompletableFuture<boolean[]> checkIds(SegmentVersion version, int[] ids);
+    CompletableFuture<boolean[]> checkIds(
+        SegmentVersion version,
+        int[] ids,
+        Function<PeerRouter, CompletableFuture<boolean[]>> retry);
   }
 
-  /** Returns the first responsive choice for {@code slot}, or null if that is this reader. */
-  @Nullable Peer findPeer(int slot);
+  /**
+   * Returns the best replica for the unsigned {@code id}, or null if this reader should load it.
+   */
+  @Nullable Peer findPeer(SegmentVersion version, int id);
 
-  /** Returns whether this reader is assigned {@code slot}, as opposed to being a later choice. */
-  default boolean ownsSlot(int slot) {
-    return findPeer(slot) == null;
-  }
-
-  /** Returns the number of readers that own slots. */
-  default int getReaderCount() {
-    return 1;
-  }
-
-  /** As {@link #findPeer}, but skips {@code failedPeer}. */
-  default @Nullable Peer findOtherPeer(int slot, Peer failedPeer) {
-    return null;
+  /** Returns the number of requests to peers that have failed. */
+  default long getFailureCount() {
+    return 0;
   }
 }

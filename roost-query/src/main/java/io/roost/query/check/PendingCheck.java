@@ -2,7 +2,6 @@ package io.roost.query.check;
 
 import static io.roost.protocol.Expression.UNKNOWN;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.query.check.PeerRouter.Peer;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A check of one or more ids that waits for peers or the store.
  *
  * <p>{@code values} has one row per id and one column per segment. After the local probes, every
- * unknown cell that can still affect its row is requested from its owner or loaded, in parallel
+ * unknown cell that can still affect its row is requested from a replica or loaded, in parallel
  * within a window. The check completes as soon as every row is decided, even with requests in
  * flight, and fails only if a failed request leaves a row undecided. Its memory reservation lasts
  * until the last request has ended, because requests retain it.
@@ -46,9 +45,6 @@ final class PendingCheck {
   /** A batch load takes one request of the window per this many stored bytes, up to half of it. */
   private static final int BATCH_BYTES_PER_REQUEST = 32 << 10;
 
-  /** The owner and its next choice. After that, this reader loads the data itself. */
-  private static final int MAX_PEER_ATTEMPTS = 2;
-
   /** A row of a batch with fewer unknown cells than this is evaluated after every reply. */
   private static final int EAGER_CELL_COUNT = 8;
 
@@ -60,15 +56,13 @@ final class PendingCheck {
   private static final class Lookup {
     final int segmentIndex;
     final @Nullable Peer peer;
-    final int attemptCount;
     int[] rows = new int[1];
     int rowCount;
     int nextRowIndex;
 
-    Lookup(int segmentIndex, @Nullable Peer peer, int attemptCount) {
+    Lookup(int segmentIndex, @Nullable Peer peer) {
       this.segmentIndex = segmentIndex;
       this.peer = peer;
-      this.attemptCount = attemptCount;
     }
 
     void addRow(int row) {
@@ -183,7 +177,7 @@ final class PendingCheck {
       int offset = row * segmentCount;
       for (int i = 0; i < segmentCount; i++) {
         if (values[offset + i] == UNKNOWN) {
-          values[offset + i] = engine.probeLocally(router, versions, i, ids[row]);
+          values[offset + i] = engine.cache.probe(versions.getVersion(i), ids[row]);
         }
       }
       evaluateRow(row);
@@ -209,10 +203,7 @@ final class PendingCheck {
     for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
       for (int row = 0; row < ids.length; row++) {
         if (relevantCells.get(row * segmentCount + segmentIndex)) {
-          relevantCells.clear(row * segmentCount + segmentIndex);
-          Lookup unrouted = new Lookup(segmentIndex, null, 0);
-          unrouted.addRow(row);
-          routeRows(unrouted);
+          routeCells(segmentIndex, row + 1);
           break;
         }
       }
@@ -227,7 +218,7 @@ final class PendingCheck {
         if (nextSegmentIndex == segmentCount || routedIdCount >= MAX_ROUTED_ID_COUNT) {
           break;
         }
-        routeSegment(nextSegmentIndex++);
+        routeCells(nextSegmentIndex++, ids.length);
       } else if (lookup.peer != null) {
         askPeer(lookup.peer, lookups.remove());
       } else if (lookup.rowCount > MAX_SINGLE_LOAD_COUNT) {
@@ -249,45 +240,24 @@ final class PendingCheck {
     }
   }
 
-  private void routeSegment(int segmentIndex) {
-    Lookup unrouted = new Lookup(segmentIndex, null, 0);
-    for (int row = 0; row < ids.length; row++) {
-      if (relevantCells.get(row * segmentCount + segmentIndex)) {
-        unrouted.addRow(row);
-      }
-    }
-    routeRows(unrouted);
-  }
-
-  /** Queues the next attempt for the undecided rows of {@code previous}, grouped by reader. */
-  private void routeRows(Lookup previous) {
+  /** Queues one segment's relevant cells below {@code endRow}, grouped by reader. */
+  private void routeCells(int segmentIndex, int endRow) {
     Map<@Nullable Peer, Lookup> lookupByPeer = HashMap.newHashMap(1);
-    for (int i = 0; i < previous.rowCount; i++) {
-      int row = previous.rows[i];
-      if (isDecided[row]) {
+    for (int row = 0; row < endRow; row++) {
+      if (isDecided[row] || !relevantCells.get(row * segmentCount + segmentIndex)) {
         continue;
       }
-      Peer peer =
-          choosePeer(
-              previous, versions.getSlot(previous.segmentIndex, router.getReaderCount(), ids[row]));
+      relevantCells.clear(row * segmentCount + segmentIndex);
+      Peer peer = router.findPeer(versions.getVersion(segmentIndex), ids[row]);
       Lookup lookup = lookupByPeer.get(peer);
       if (lookup == null) {
-        lookup = new Lookup(previous.segmentIndex, peer, previous.attemptCount + 1);
+        lookup = new Lookup(segmentIndex, peer);
         lookupByPeer.put(peer, lookup);
         lookups.add(lookup);
       }
       lookup.addRow(row);
       routedIdCount++;
     }
-  }
-
-  private @Nullable Peer choosePeer(Lookup previous, int slot) {
-    if (previous.peer == null) {
-      return router.findPeer(slot);
-    }
-    return previous.attemptCount < MAX_PEER_ATTEMPTS
-        ? router.findOtherPeer(slot, previous.peer)
-        : null;
   }
 
   private void askPeer(Peer peer, Lookup lookup) {
@@ -297,42 +267,34 @@ final class PendingCheck {
     if (!isForwarded) {
       isForwarded = true;
       engine.forwardedCheckCount.increment();
+      engine.forwardedCounts.recordCheck(expression);
     }
-    engine.hotCopies.recordPeerRequest(
-        router, versions.getVersion(lookup.segmentIndex), peerIds[0]);
     registerReplyCallback(
         1,
-        peer.checkIds(versions.getVersion(lookup.segmentIndex), peerIds),
+        peer.checkIds(
+            versions.getVersion(lookup.segmentIndex),
+            peerIds,
+            nextRouter ->
+                engine.checkSegment(
+                    nextRouter, versions.selectSegment(lookup.segmentIndex), peerIds)),
         answers -> {
           routedIdCount -= lookup.rowCount;
           for (int i = 0; i < lookup.rowCount; i++) {
             setCell(lookup.rows[i], lookup.segmentIndex, toValue(answers[i]));
           }
         },
-        error -> {
-          routedIdCount -= lookup.rowCount;
-          engine.peerFailureCount.increment();
-          if (error.getCode() == ErrorCode.OVERLOADED
-              || (error.getCode() == ErrorCode.STORE_UNAVAILABLE
-                  && engine.resolver.isOutageSuspected())) {
-            // Readers that all bypassed an owner which is busy, or which shares their outage,
-            // would each fetch its data from the store.
-            failure = error;
-          } else {
-            routeRows(lookup);
-          }
-        });
+        error -> failure = error);
   }
 
   private void loadCell(int row, int segmentIndex) {
-    if (!needsLoad(row, segmentIndex) || !admitMiss(row, segmentIndex)) {
+    if (!needsLoad(row, segmentIndex) || !admitMiss()) {
       return;
     }
     registerReplyCallback(
         1,
         engine.cache.load(versions.getVersion(segmentIndex), ids[row]),
         isMember -> setCell(row, segmentIndex, toValue(isMember)),
-        this::recordLoadFailure);
+        error -> failure = error);
   }
 
   private void loadRows(Lookup lookup) {
@@ -343,7 +305,7 @@ final class PendingCheck {
     for (int i = 0; i < lookup.rowCount; i++) {
       int row = lookup.rows[i];
       if (needsLoad(row, lookup.segmentIndex)) {
-        if (!admitMiss(row, lookup.segmentIndex)) {
+        if (!admitMiss()) {
           return;
         }
         idRowPairs[missCount++] = Integer.toUnsignedLong(ids[row]) * ids.length + row;
@@ -372,12 +334,7 @@ final class PendingCheck {
             setCell(rows[i], lookup.segmentIndex, toValue(answers[i]));
           }
         },
-        this::recordLoadFailure);
-  }
-
-  private void recordLoadFailure(RoostException error) {
-    engine.recordLoadFailure(error);
-    failure = error;
+        error -> failure = error);
   }
 
   /** Probes the cell again, because an earlier load may have cached its page. */
@@ -396,9 +353,8 @@ final class PendingCheck {
    * Returns whether a load may start. A refusal takes effect like a failed request, once the window
    * is filled, so that the other operands can decide the check whatever their order.
    */
-  private boolean admitMiss(int row, int segmentIndex) {
-    RoostException refusal =
-        engine.findMissRefusal(versions, segmentIndex, ids[row], reservedBytes);
+  private boolean admitMiss() {
+    RoostException refusal = engine.findMissRefusal(reservedBytes);
     if (refusal != null) {
       registerReplyCallback(
           1, CompletableFuture.failedFuture(refusal), _ -> {}, error -> failure = error);

@@ -2,49 +2,35 @@ package io.roost.query.scan;
 
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
-import io.roost.protocol.Placement;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.scan.plan.ScanQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The readers that a count may be spread over. No method may block. */
 public interface ScanFleet {
-  /** A fleet without peers. */
-  ScanFleet LOCAL =
-      new ScanFleet() {
-        private final Placement placement = new Placement(List.of());
+  /**
+   * The count of some ranges.
+   *
+   * @param counts cancelling it cancels every attempt
+   * @param hedge starts another attempt, unless there is one or the retry budget is exhausted
+   */
+  record Part(CompletableFuture<long[]> counts, Runnable hedge) {}
 
-        @Override
-        public Placement getPlacement() {
-          return placement;
-        }
-
-        @Override
-        public String getSelfId() {
-          return "local";
-        }
-
-        @Override
-        public boolean isAvailable(Member peer) {
-          return false;
-        }
-
-        @Override
-        public CompletableFuture<long[]> countRanges(
-            Member peer, ScanQuery query, List<IdRange> ranges) {
-          throw new IllegalArgumentException("peer " + peer.id() + " is not a member");
-        }
-      };
-
-  /** Returns the current members, which exclude this reader while it joins or drains. */
-  Placement getPlacement();
-
-  /** Returns this reader's member id. */
-  String getSelfId();
+  LocalAssignment getAssignment();
 
   /** Returns false for a peer that is known not to respond. */
   boolean isAvailable(Member peer);
 
-  /** Counts each range on {@code peer} alone. Cancelling the future cancels the request. */
-  CompletableFuture<long[]> countRanges(Member peer, ScanQuery query, List<IdRange> ranges);
+  /**
+   * Counts each range on {@code peer} alone.
+   *
+   * @param retry counts the same ranges without {@code peer}, if that fails or is hedged
+   */
+  Part countRanges(
+      Member peer,
+      ScanQuery query,
+      List<IdRange> ranges,
+      Supplier<CompletableFuture<long[]>> retry);
 }

@@ -59,7 +59,6 @@ public final class ScanService implements AutoCloseable {
 
   private final ScanFleet fleet;
   private final ScanExecutor executor;
-  private final CountPartitioner partitioner;
   private final ByteBudget requestBudget;
 
   /** Separate, because clients that read slowly hold it for long and must not block counts. */
@@ -81,7 +80,6 @@ public final class ScanService implements AutoCloseable {
     this.requestBudget = new ByteBudget("waiting requests", settings.heapBytes() / 4);
     this.exportBudget = new ByteBudget("open exports", settings.heapBytes() / 4);
     this.executor = new ScanExecutor(settings, settings.heapBytes() / 2, cache, fetcher);
-    this.partitioner = new CountPartitioner(cache);
   }
 
   /** Counts the result ids in {@code range}, on several readers if that is faster. */
@@ -208,15 +206,21 @@ public final class ScanService implements AutoCloseable {
   }
 
   private long[] countOnFleet(ScanQuery query, List<IdRange> ranges) throws InterruptedException {
-    Readers readers = Readers.of(fleet);
-    DistributedCount.PartSender sender =
-        (memberIndex, partRanges) ->
-            memberIndex == readers.selfIndex()
-                ? localCounts.joinCount(
-                    query, partRanges, () -> startRequest(0, () -> countLocally(query, partRanges)))
-                : fleet.countRanges(readers.placement().getMember(memberIndex), query, partRanges);
-    return new DistributedCount(ranges, readers, sender, hedgeCount)
-        .countRanges(partitioner.assignKeys(query, ranges, readers));
+    var runner =
+        new DistributedCount.Runner() {
+          @Override
+          public CompletableFuture<long[]> startLocalCount(List<IdRange> partRanges) {
+            return localCounts.joinCount(
+                query, partRanges, () -> startRequest(0, () -> countLocally(query, partRanges)));
+          }
+
+          @Override
+          public CompletableFuture<long[]> startCount(DistributedCount count) {
+            hedgeCount.increment();
+            return startRequest(0, count::countRanges);
+          }
+        };
+    return new DistributedCount(fleet, runner, query, ranges, Readers.of(fleet)).countRanges();
   }
 
   /** Returns the number of result ids inside {@code range} for each of the 65,536 chunk keys. */

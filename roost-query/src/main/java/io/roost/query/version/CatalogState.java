@@ -40,9 +40,6 @@ final class CatalogState {
 
   static final long MAX_DEFERRAL_MILLIS = 1700;
 
-  /** Readers notice the start or the end of an outage well within this time of each other. */
-  private static final long OUTAGE_SKEW_MILLIS = 1000;
-
   private static final int MAX_DEFERRAL_COUNT = 4096;
   private static final int RETRY_AFTER_MILLIS = 100;
 
@@ -65,7 +62,6 @@ final class CatalogState {
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
   private volatile Timestamp storeReachedAt = Timestamp.NEVER;
-  private volatile Timestamp storeRegainedAt = Timestamp.NEVER;
 
   CatalogState(TimeSource time, VersionListener listener, long maxTableBytes) {
     this.known = new KnownVersions(maxTableBytes);
@@ -280,19 +276,7 @@ final class CatalogState {
     return storeReachedAt.isYoungerThan(FRESHNESS_MILLIS, now);
   }
 
-  boolean isOutageSuspected(Timestamp now) {
-    return !storeReachedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now);
-  }
-
-  boolean isRecoveringFromOutage(Timestamp now) {
-    return storeRegainedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now);
-  }
-
   private synchronized void recordStoreAccess(Timestamp sentAt) {
-    Timestamp now = Timestamp.read(time);
-    if (!storeReachedAt.equals(Timestamp.NEVER) && !isStoreReachable(now)) {
-      storeRegainedAt = now;
-    }
     storeReachedAt = storeReachedAt.selectLater(sentAt);
   }
 

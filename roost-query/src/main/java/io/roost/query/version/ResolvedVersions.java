@@ -1,6 +1,5 @@
 package io.roost.query.version;
 
-import io.roost.protocol.Partitioning;
 import io.roost.protocol.wire.ReplyVersions;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
@@ -32,7 +31,7 @@ public final class ResolvedVersions implements ReplyVersions {
     this.deferredSince = deferredSince;
     this.layouts = new byte[versions.length];
     for (int i = 0; i < versions.length; i++) {
-      layouts[i] = (byte) versions[i].getLayout();
+      layouts[i] = (byte) versions[i].chooseLayout();
     }
   }
 
@@ -65,10 +64,9 @@ public final class ResolvedVersions implements ReplyVersions {
     return versions[segmentIndex].nonce();
   }
 
-  /** Returns the placement slot of the unsigned {@code id} in the segment. */
-  public int getSlot(int segmentIndex, int readerCount, int id) {
-    return Partitioning.getSlot(
-        versions[segmentIndex].segment(), layouts[segmentIndex], readerCount, id);
+  /** Returns one segment's version, for the expression that names only that segment. */
+  public ResolvedVersions selectSegment(int segmentIndex) {
+    return new ResolvedVersions(new SegmentVersion[] {versions[segmentIndex]}, deferredSince);
   }
 
   public List<SegmentVersion> toList() {

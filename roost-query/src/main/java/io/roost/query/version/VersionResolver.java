@@ -120,16 +120,6 @@ public final class VersionResolver implements AutoCloseable {
     return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
   }
 
-  /** Returns whether no poll of the last second was answered, so an outage may be starting. */
-  public boolean isOutageSuspected() {
-    return state.isOutageSuspected(Timestamp.read(time));
-  }
-
-  /** Returns whether an outage ended within the last second, so peers may still be refusing. */
-  public boolean isRecoveringFromOutage() {
-    return state.isRecoveringFromOutage(Timestamp.read(time));
-  }
-
   /**
    * Throws {@code store_unavailable} if new requests are refused for an outage. An answer that has
    * waited since its resolution must pass this test before it is sent.

@@ -12,16 +12,15 @@ import io.roost.cache.WarmHint;
 import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
-import io.roost.protocol.Partitioning;
 import io.roost.protocol.RoostException;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolverFixture;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore;
-import io.roost.storage.store.StoreException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,13 +46,8 @@ class CheckEngineTest {
 
   private final class TestFleet implements PeerRouter, CacheEnvironment {
     @Override
-    public Peer findPeer(int slot) {
-      return peerBySlot[slot];
-    }
-
-    @Override
-    public Peer findOtherPeer(int slot, Peer failedPeer) {
-      return nextChoice;
+    public Peer findPeer(SegmentVersion version, int id) {
+      return peerBySegment.get(version.segment());
     }
 
     @Override
@@ -63,7 +57,7 @@ class CheckEngineTest {
 
     @Override
     public boolean ownsSlot(int slot) {
-      return peerBySlot[slot] == null;
+      return true;
     }
 
     @Override
@@ -71,9 +65,7 @@ class CheckEngineTest {
   }
 
   private final ResolverFixture fixture = new ResolverFixture();
-  private final Peer[] peerBySlot = new Peer[Partitioning.SLOT_COUNT];
-  private Peer nextChoice;
-  private volatile StoreException storeFailure;
+  private final Map<String, Peer> peerBySegment = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Boolean> storeAvailability =
       CompletableFuture.completedFuture(true);
   private final FetchScheduler fetcher =
@@ -82,9 +74,6 @@ class CheckEngineTest {
             @Override
             protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
               storeAvailability.join();
-              if (storeFailure != null) {
-                throw storeFailure;
-              }
               return request.get();
             }
           },
@@ -126,9 +115,9 @@ class CheckEngineTest {
       fixture.publishIds("s" + i, members.toArray());
       if (i % 2 == 0) {
         assignOwner(
-            "s" + i, (_, ids) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
+            "s" + i, (_, ids, _) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
       } else if (i % 4 == 1) {
-        assignOwner("s" + i, createFailingPeer(ErrorCode.STORE_UNAVAILABLE));
+        assignOwner("s" + i, (_, _, retry) -> retry.apply(PeerRouter.LOCAL));
       }
     }
     fixture.resolver.pollCatalog();
@@ -169,7 +158,7 @@ class CheckEngineTest {
       fixture.publishIds(segment, 1);
       assignOwner(
           segment,
-          (version, ids) -> {
+          (version, ids, _) -> {
             requestedSegments.add(version.segment());
             if (requestedSegments.size() == segments.size()) {
               allRequested.complete(true);
@@ -251,17 +240,21 @@ class CheckEngineTest {
   @Test
   void countsACheckWithTwoPeerRequestsAsForwardedOnce() {
     for (String segment : List.of("a", "b")) {
-      assignOwner(segment, (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+      assignOwner(
+          segment, (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     }
     checkIds("a OR b", 4);
     assertThat(engine.getStatistics().peerRequestCount()).isEqualTo(2);
     assertThat(engine.getStatistics().forwardedCheckCount()).isOne();
+    checkIds("a", 4);
+    assertThat(engine.drainForwardedCounts()).isEqualTo(Map.of(List.of("a", "b"), 1));
+    assertThat(engine.drainForwardedCounts()).isEmpty();
   }
 
   @Test
   void answersAsSoonAsAPeerDecidesWhileTheStoreIsSlow() {
     storeAvailability = new CompletableFuture<>();
-    assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("a AND b", 1)).containsExactly(false);
     assertThat(engine.getStatistics().pendingBytes()).as("retained by the fetch").isPositive();
   }
@@ -286,7 +279,7 @@ class CheckEngineTest {
       var _ = engine.check(engine.prepare("a"), 1);
     }
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
-    assignOwner("b", (_, ids) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("b", 1)).containsExactly(false);
   }
 
@@ -299,43 +292,31 @@ class CheckEngineTest {
     }
     assignOwner(
         "b",
-        (_, ids) -> CompletableFuture.completedFuture(testIds(RoaringBitmap.bitmapOf(2), ids)));
+        (_, ids, _) -> CompletableFuture.completedFuture(testIds(RoaringBitmap.bitmapOf(2), ids)));
     assertThat(checkIds(text, 1)).containsExactly(false);
     assertThat(checkIds(text, new int[1000])).hasSize(1000).containsOnly(false);
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds(text, 2));
   }
 
   @Test
-  void copiesAPeersSmallSegmentOnlyWhileItIsHot() {
-    assignOwner("b", (_, _) -> CompletableFuture.completedFuture(new boolean[] {true}));
-    assertThat(countPeerRequests(20)).as("at 50 checks/s").isEqualTo(1000);
-    assertThat(cache.getStatistics().backgroundLoadCount()).isZero();
+  void answersFromItsCacheWhateverThePlacement() {
+    checkIds("b", 2);
+    assignOwner("b", createFailingPeer(ErrorCode.INTERNAL));
 
-    countPeerRequests(5);
-    assertThat(cache.getStatistics().missCount()).isZero();
-    assertThat(cache.getStatistics().backgroundLoadCount())
-        .as("background loads at 200 checks/s")
-        .isPositive();
-    cache.load(fixture.resolver.findLatestVersion("b"), 2).join();
-    assertThat(countPeerRequests(15)).as("at 67 checks/s, once copied").isZero();
-
-    countPeerRequests(100);
-    assertThat(countPeerRequests(100)).as("at 10 checks/s").isEqualTo(1000);
+    assertThat(checkIds("b", 2)).containsExactly(true);
   }
 
   @Test
-  void failsOverToTheNextChoiceAndThenToTheStoreOnTheSameVersion() {
-    CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
-    assignOwner("a", (_, _) -> ownerReply);
-    nextChoice = createFailingPeer(ErrorCode.STORE_UNAVAILABLE);
+  void retriesAnOperandOnTheSameVersion() {
+    var ownerFailure = new CompletableFuture<Boolean>();
+    assignOwner("a", (_, _, retry) -> ownerFailure.thenCompose(_ -> retry.apply(PeerRouter.LOCAL)));
     CompletableFuture<CheckResult> check = engine.check(engine.prepare("a"), 1);
     fixture.publishIds("a", 9);
     fixture.resolver.pollCatalog();
-    ownerReply.completeExceptionally(new RoostException(ErrorCode.READER_UNAVAILABLE, "closed"));
+    ownerFailure.complete(true);
 
     assertThat(check.join().members()).containsExactly(true);
     assertThat(check.join().versions().toMap()).isEqualTo(Map.of("a", 1L));
-    assertThat(engine.getStatistics().peerFailureCount()).isEqualTo(2);
   }
 
   @Test
@@ -344,41 +325,6 @@ class CheckEngineTest {
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     assertThat(cache.getStatistics().missCount()).isZero();
     assertThat(checkIds("a OR b", 4)).containsExactly(true);
-  }
-
-  @Test
-  void doesNotBypassAnOwnerThatLostTheStoreAtTheSameTime() {
-    assignOwner("a", createFailingPeer(ErrorCode.STORE_UNAVAILABLE));
-    fixture.advanceMillis(1000);
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
-    assertThat(cache.getStatistics().missCount()).isZero();
-  }
-
-  @Test
-  void readsOnlyItsOwnPartitionsForOneSecondAfterAnOutage() {
-    assignOwner("a", createFailingPeer(ErrorCode.READER_UNAVAILABLE));
-    fixture.advanceMillis(2000);
-    fixture.resolver.pollCatalog();
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", new int[100]));
-    assertThat(cache.getStatistics().missCount()).isZero();
-    assertThat(checkIds("b", 2)).containsExactly(true);
-
-    fixture.advanceMillis(1000);
-    assertThat(checkIds("a", 1)).containsExactly(true);
-  }
-
-  @Test
-  void readsOnlyItsOwnPartitionsForOneSecondAfterAFailedRead() {
-    assignOwner("a", createFailingPeer(ErrorCode.READER_UNAVAILABLE));
-    storeFailure = new StoreException(StoreException.Kind.REJECTED, "injected failure");
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("b", 2));
-    storeFailure = null;
-    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
-    assertThat(checkIds("b", 2)).containsExactly(true);
-
-    fixture.advanceMillis(1000);
-    assertThat(checkIds("a", 1)).containsExactly(true);
   }
 
   @Test
@@ -401,7 +347,7 @@ class CheckEngineTest {
   void refusesWaitingChecksBeyondTheBudgetButStillAnswersHits() {
     checkIds("a", 1);
     CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
-    assignOwner("b", (_, _) -> ownerReply);
+    assignOwner("b", (_, _, _) -> ownerReply);
     for (int i = 0; i < 20_000; i++) {
       var _ = engine.check(engine.prepare("b"), 1);
     }
@@ -430,16 +376,6 @@ class CheckEngineTest {
     assertThat(explanation.segmentMembers()).containsExactly(false, true);
   }
 
-  private long countPeerRequests(int intervalMillis) {
-    long countBefore = engine.getStatistics().peerRequestCount();
-    for (int i = 0; i < 1000; i++) {
-      fixture.advanceMillis(intervalMillis);
-      fixture.resolver.pollCatalog();
-      assertThat(checkIds("b", 2)).containsExactly(true);
-    }
-    return engine.getStatistics().peerRequestCount() - countBefore;
-  }
-
   private boolean[] checkIds(String text, int... ids) {
     var pending =
         checker.check(engine.prepare(text), RequestedVersions.NONE, ids, ids.length, true);
@@ -449,11 +385,12 @@ class CheckEngineTest {
   }
 
   private void assignOwner(String segment, Peer peer) {
-    peerBySlot[Partitioning.getSlot(segment, Partitioning.SINGLE_PARTITION, 1, 0)] = peer;
+    peerBySegment.put(segment, peer);
   }
 
   private static Peer createFailingPeer(ErrorCode code) {
-    return (_, _) -> CompletableFuture.failedFuture(new RoostException(code, "injected failure"));
+    return (_, _, _) ->
+        CompletableFuture.failedFuture(new RoostException(code, "injected failure"));
   }
 
   private static boolean[] testIds(RoaringBitmap members, int[] ids) {

@@ -3,23 +3,15 @@ package io.roost.query.scan;
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
-import io.roost.protocol.Partitioning;
 import io.roost.protocol.RoostException;
 import io.roost.query.scan.plan.ScanQuery;
-import io.roost.storage.SegmentVersion;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -49,36 +41,6 @@ class DistributedCountTest extends ScanFixture {
             ranges.stream()
                 .mapToLong(range -> expected.rangeCardinality(range.from(), range.to() + 1))
                 .toArray());
-  }
-
-  @Test
-  void colocatedOperandsGoToTheirOwnersOnceCachedOrRepeated() {
-    var object = new ObjectDescriptor(328_000_000, 0, 0, 0, 2_000_000_000, 0, 39_999);
-    var largeQuery =
-        new ScanQuery(
-            query.expression(),
-            Stream.of("a", "b").map(name -> new SegmentVersion(name, 1, 0, 0, object)).toList());
-    var readers = new CountPartitioner.Readers(placement, 0, BitSet.valueOf(new long[] {0b111}));
-    var partitioner = new CountPartitioner(storage);
-    BooleanSupplier followsOwners =
-        () -> {
-          IntUnaryOperator assignment =
-              partitioner.assignKeys(largeQuery, List.of(IdRange.ALL), readers);
-          return IntStream.range(0, 40_000)
-              .allMatch(key ->
-                  assignment.applyAsInt(key)
-                      == placement.getOwnerIndex(
-                          Partitioning.getSlot(
-                              "b", Partitioning.chooseLayout(300 << 20, 0, 39_999), 1, key << 16)));
-        };
-
-    storage.freeBytes = 300_000_000;
-    assertThat(followsOwners.getAsBoolean()).as("first count").isFalse();
-    assertThat(followsOwners.getAsBoolean()).as("repeated, with free cache space").isTrue();
-    storage.freeBytes = 0;
-    assertThat(followsOwners.getAsBoolean()).as("repeated, with a full cache").isFalse();
-    storage.isCached = _ -> true;
-    assertThat(followsOwners.getAsBoolean()).as("cached").isTrue();
   }
 
   @Test

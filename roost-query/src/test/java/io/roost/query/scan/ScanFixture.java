@@ -7,8 +7,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
-import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.Placement;
 import io.roost.query.scan.execution.ScanSettings;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportSink;
@@ -22,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,14 +70,15 @@ abstract class ScanFixture {
   /** Starts the readers r0, r1, ... and returns r0. */
   ScanService startReaders(int readerCount, long windowBytes) {
     placement =
-        new Placement(
-            IntStream.range(0, readerCount)
-                .mapToObj(i -> new Member("r" + i, HostPort.parse("127.0.0.1:" + (i + 1))))
-                .toList());
+        Assignment.createDefault(
+                IntStream.range(0, readerCount)
+                    .mapToObj(i -> new Member("r" + i, HostPort.parse("127.0.0.1:" + (i + 1))))
+                    .toList(),
+                256 << 20)
+            .serving();
     var settings = new ScanSettings(2, windowBytes, 16 << 20, getDirectoryBytes());
-    for (Member member : placement.getMembers()) {
-      services.put(
-          member.id(), new ScanService(settings, storage, storage, createFleet(member.id())));
+    for (Member member : placement.topology().getMembers()) {
+      services.put(member.id(), new ScanService(settings, storage, storage, createFleet(member)));
     }
     return services.get("r0");
   }
@@ -123,16 +127,11 @@ abstract class ScanFixture {
         .isEmpty();
   }
 
-  private ScanFleet createFleet(String selfId) {
+  private ScanFleet createFleet(Member self) {
     return new ScanFleet() {
       @Override
-      public Placement getPlacement() {
-        return placement;
-      }
-
-      @Override
-      public String getSelfId() {
-        return selfId;
+      public LocalAssignment getAssignment() {
+        return new LocalAssignment(Assignment.of(0, placement), self);
       }
 
       @Override
@@ -141,12 +140,36 @@ abstract class ScanFixture {
       }
 
       @Override
-      public CompletableFuture<long[]> countRanges(
-          Member peer, ScanQuery query, List<IdRange> ranges) {
+      public Part countRanges(
+          Member peer,
+          ScanQuery query,
+          List<IdRange> ranges,
+          Supplier<CompletableFuture<long[]>> retry) {
         sentParts.add(new SentPart(peer, ranges));
-        return peerBehavior.handlePart(
-            peer.id(), () -> services.get(peer.id()).countRanges(query, ranges, false));
+        var counts = new CompletableFuture<long[]>();
+        Runnable hedge = () -> linkAttempt(retry.get(), counts, counts::completeExceptionally);
+        linkAttempt(
+            peerBehavior.handlePart(
+                peer.id(), () -> services.get(peer.id()).countRanges(query, ranges, false)),
+            counts,
+            _ -> hedge.run());
+        return new Part(counts, hedge);
       }
     };
+  }
+
+  private static void linkAttempt(
+      CompletableFuture<long[]> attempt,
+      CompletableFuture<long[]> result,
+      Consumer<Throwable> onFailure) {
+    var _ = result.whenComplete((_, _) -> attempt.cancel(true));
+    var _ =
+        attempt.whenComplete((counts, failure) -> {
+          if (failure == null) {
+            result.complete(counts);
+          } else if (!result.isDone()) {
+            onFailure.accept(failure);
+          }
+        });
   }
 }

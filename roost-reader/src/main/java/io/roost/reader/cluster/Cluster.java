@@ -10,7 +10,6 @@ import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment;
-import io.roost.query.check.PeerRouter;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.store.ObjectStore;
 import java.security.SecureRandom;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <p>A reader answers any request in any state. While it is joining, and after it has left, it owns
  * no slots and forwards to the owners.
  */
-public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseable {
+public final class Cluster implements CacheEnvironment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -111,16 +110,6 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
   }
 
   @Override
-  public @Nullable Peer findPeer(int slot) {
-    return membership.getView().findPeer(slot);
-  }
-
-  @Override
-  public @Nullable Peer findOtherPeer(int slot, Peer failedPeer) {
-    return membership.getView().findOtherPeer(slot, failedPeer);
-  }
-
-  @Override
   public int getReaderCount() {
     return membership.getView().getReaderCount();
   }
@@ -133,16 +122,13 @@ public final class Cluster implements PeerRouter, CacheEnvironment, AutoCloseabl
 
   @Override
   public void sendHint(WarmHint hint) {
-    RemoteReader owner = membership.getView().findPeer(hint.slot());
+    var owner = membership.getView().findPeer(hint.slot());
     if (owner == null) {
       applyReadAhead(hint);
     } else {
       var _ =
           membership.sendMessage(
-              owner.endpoint(),
-              PeerMessage.Type.READ_AHEAD,
-              List.of(hint),
-              Discovery.STATUS_TIMEOUT);
+              owner, PeerMessage.Type.READ_AHEAD, List.of(hint), Discovery.STATUS_TIMEOUT);
     }
   }
 

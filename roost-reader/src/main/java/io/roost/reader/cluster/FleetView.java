@@ -1,17 +1,17 @@
 package io.roost.reader.cluster;
 
 import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.ReaderEndpoint;
 import io.roost.protocol.Member;
 import io.roost.protocol.Placement;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
-import io.roost.query.check.PeerRouter;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable view of who owns each slot now, and who will once handovers have finished. */
-final class FleetView implements PeerRouter {
+final class FleetView {
   final LocalAssignment assignment;
   private final Placement current;
   private final Placement next;
@@ -19,7 +19,7 @@ final class FleetView implements PeerRouter {
   private final int nextSelfIndex;
 
   /** By member index of {@code current}; null for this reader. */
-  private final @Nullable RemoteReader[] readers;
+  private final @Nullable ReaderEndpoint[] readers;
 
   private final IntPredicate isEligible = this::isResponsive;
 
@@ -35,10 +35,10 @@ final class FleetView implements PeerRouter {
     next = nextMembers.equals(members) ? current : new Placement(nextMembers);
     selfIndex = current.getMembers().indexOf(self);
     nextSelfIndex = next.getMembers().indexOf(self);
-    readers = new RemoteReader[members.size()];
+    readers = new ReaderEndpoint[members.size()];
     for (int i = 0; i < readers.length; i++) {
       if (i != selfIndex) {
-        readers[i] = new RemoteReader(pool.getEndpoint(current.getMember(i)));
+        readers[i] = pool.getEndpoint(current.getMember(i));
       }
     }
   }
@@ -52,8 +52,7 @@ final class FleetView implements PeerRouter {
     return next;
   }
 
-  @Override
-  public int getReaderCount() {
+  int getReaderCount() {
     return readers.length;
   }
 
@@ -65,26 +64,19 @@ final class FleetView implements PeerRouter {
     return next.isOwner(nextSelfIndex, slot);
   }
 
-  @Override
-  public @Nullable RemoteReader findPeer(int slot) {
+  @Nullable ReaderEndpoint findPeer(int slot) {
     if (readers.length == 1 && selfIndex == 0) {
       return null;
     }
     return getReader(current.chooseMemberIndex(slot, isEligible));
   }
 
-  @Override
-  public @Nullable RemoteReader findOtherPeer(int slot, Peer failedPeer) {
-    return getReader(
-        current.chooseMemberIndex(slot, i -> isResponsive(i) && !failedPeer.equals(readers[i])));
-  }
-
-  private @Nullable RemoteReader getReader(int memberIndex) {
+  private @Nullable ReaderEndpoint getReader(int memberIndex) {
     return memberIndex == Placement.NO_MEMBER ? null : readers[memberIndex];
   }
 
   private boolean isResponsive(int memberIndex) {
-    RemoteReader reader = readers[memberIndex];
-    return reader == null || reader.endpoint().isResponsive();
+    ReaderEndpoint reader = readers[memberIndex];
+    return reader == null || reader.isResponsive();
   }
 }

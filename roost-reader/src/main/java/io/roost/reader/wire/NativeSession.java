@@ -189,6 +189,9 @@ final class NativeSession implements Session {
             ids.length,
             frame.isForwardingAllowed());
     if (pending != null) {
+      if (frame.requestsAcknowledgement() && !pending.isDone()) {
+        replies.writeAcknowledgement(connection.getOutput(), frame);
+      }
       replyLater(
           requestId,
           Operation.CHECK,

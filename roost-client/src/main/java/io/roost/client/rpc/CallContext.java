@@ -1,0 +1,67 @@
+package io.roost.client.rpc;
+
+import io.roost.client.AttemptListener;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+
+/** What the {@link HedgedCall}s of one process share. Thread-safe. */
+public final class CallContext {
+  final AttemptListener attemptListener;
+  final RetryBudget budget;
+  final long maxOutageNanos;
+  final LongAdder failureCount = new LongAdder();
+
+  /** Runs a task after a delay in nanoseconds. */
+  final ObjLongConsumer<Runnable> timer;
+
+  private final LongSupplier nanoClock;
+  private volatile boolean isClosed;
+
+  /**
+   * Creates a context on the system clock.
+   *
+   * @param maxOutageNanos the total backoff of one call for unavailable readers or store
+   */
+  public CallContext(AttemptListener attemptListener, long maxOutageNanos) {
+    this(
+        attemptListener,
+        maxOutageNanos,
+        System::nanoTime,
+        (task, delayNanos) ->
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                .execute(task));
+  }
+
+  CallContext(
+      AttemptListener attemptListener,
+      long maxOutageNanos,
+      LongSupplier nanoClock,
+      ObjLongConsumer<Runnable> timer) {
+    this.attemptListener = attemptListener;
+    this.maxOutageNanos = maxOutageNanos;
+    this.nanoClock = nanoClock;
+    this.timer = timer;
+    budget = new RetryBudget(nanoClock.getAsLong());
+  }
+
+  public long getNowNanos() {
+    return nanoClock.getAsLong();
+  }
+
+  /** Returns the number of attempts that have failed. */
+  public long getFailureCount() {
+    return failureCount.sum();
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Makes every later failure of an attempt final. */
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,66 @@
+package io.roost.client.rpc;
+
+/**
+ * The response time of a normal reader, and the timeouts that follow from it. Both estimates are
+ * stochastic quantiles, which take a small step per sample. Threads may race and lose a step.
+ */
+public final class FleetLatency {
+  static final int MIN_HEDGE_DELAY_NANOS = 3_000_000;
+  static final long MIN_READ_IDLE_TIMEOUT_NANOS = 100_000_000;
+
+  private static final long MAX_READ_IDLE_TIMEOUT_NANOS = 1_500_000_000;
+  private static final int HEDGE_DELAYS_PER_READ_IDLE_TIMEOUT = 12;
+  private static final float MAX_ESTIMATE_NANOS = 1e9f;
+  private static final float MIN_MEDIAN_NANOS = 100_000;
+
+  /** The share of normal readers' responses that take longer than the hedge delay. */
+  private static final float HEDGED_SHARE = 0.025f;
+
+  private static final float HEDGE_DELAY_STEP = 0.08f;
+  private static final float MEDIAN_STEP = 0.02f;
+
+  /** About the cost of leaving the zone. A smaller difference is no reason to avoid a reader. */
+  private static final float SLOW_MARGIN_NANOS = 1_500_000;
+
+  private float hedgeDelayNanos = 10_000_000;
+
+  /** The median of the readers' mean response times, weighted by their requests. */
+  private float medianNanos = 1_000_000;
+
+  /** Returns how long a check waits for a reply or an acknowledgement before it is hedged. */
+  public long getHedgeDelayNanos() {
+    return (long) hedgeDelayNanos;
+  }
+
+  /**
+   * Returns how long a reader with requests in flight may send nothing before it is unresponsive.
+   * It grows when the whole fleet is slow, where bypassing readers would only add cache misses.
+   */
+  public long getReadIdleTimeoutNanos() {
+    return Math.min(
+        MAX_READ_IDLE_TIMEOUT_NANOS,
+        Math.max(
+            MIN_READ_IDLE_TIMEOUT_NANOS,
+            HEDGE_DELAYS_PER_READ_IDLE_TIMEOUT * getHedgeDelayNanos()));
+  }
+
+  /** Returns the mean response time above which a reader is slow. */
+  float getSlowThresholdNanos() {
+    return 2 * medianNanos + SLOW_MARGIN_NANOS;
+  }
+
+  /** Records a response of a reader whose mean was {@code readerMeanNanos} before it. */
+  void recordResponse(long responseNanos, float readerMeanNanos) {
+    if (readerMeanNanos <= getSlowThresholdNanos()) {
+      float direction = responseNanos > getHedgeDelayNanos() ? 1 - HEDGED_SHARE : -HEDGED_SHARE;
+      hedgeDelayNanos =
+          applyStep(hedgeDelayNanos, direction * HEDGE_DELAY_STEP, MIN_HEDGE_DELAY_NANOS);
+    }
+    float step = readerMeanNanos > medianNanos ? MEDIAN_STEP : -MEDIAN_STEP;
+    medianNanos = applyStep(medianNanos, step, MIN_MEDIAN_NANOS);
+  }
+
+  private static float applyStep(float estimateNanos, float step, float minNanos) {
+    return Math.min(MAX_ESTIMATE_NANOS, Math.max(minNanos, estimateNanos * (1 + step)));
+  }
+}

@@ -1,0 +1,196 @@
+package io.roost.client.rpc;
+
+import static io.roost.protocol.placement.Topology.NO_MEMBER;
+
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.SegmentPlacement;
+import io.roost.protocol.placement.Topology;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses among the members of one topology. Immutable and thread-safe.
+ *
+ * <p>The preferred replica is, in this order: not suspected, holding the most operands, not slow,
+ * in the caller's zone, and with the fewest requests in flight. A hash of the id breaks ties, so
+ * that operands with the same replicas are requested from the same one, in one packet.
+ */
+public final class ReplicaSelector {
+  /** Of a partition with more replicas than this, a random sample is compared. */
+  private static final int MAX_CANDIDATE_COUNT = 12;
+
+  // A candidate's cost is one number. These are the positions of its fields above the tie-breaker.
+  private static final int PENDING_SHIFT = 16;
+  private static final int OTHER_ZONE_SHIFT = 32;
+  private static final int EXCESS_MILLIS_SHIFT = 33;
+  private static final int MISSING_OPERANDS_SHIFT = 48;
+  private static final int SUSPECTED_SHIFT = 61;
+  private static final int MAX_PENDING_COUNT = 0xFFFF;
+  private static final long INELIGIBLE = Long.MAX_VALUE;
+
+  /** The readers that an attempt may go to. */
+  public enum Scope {
+    REPLICAS,
+    /** The replicas, or the only replica and its standby. */
+    COPIES,
+    /** Also the later choices, which may have to read the store. */
+    ALL
+  }
+
+  private final Topology topology;
+  private final Endpoint[] endpoints;
+  private final boolean[] isInOtherZone;
+  private final boolean isReader;
+  private final int selfIndex;
+  private final long seed = ThreadLocalRandom.current().nextLong();
+
+  private ReplicaSelector(
+      Topology topology, Function<Member, Endpoint> pool, String zone, @Nullable Member self) {
+    this.topology = topology;
+    endpoints = topology.getMembers().stream().map(pool).toArray(Endpoint[]::new);
+    isInOtherZone = new boolean[endpoints.length];
+    for (int i = 0; i < endpoints.length; i++) {
+      isInOtherZone[i] = !zone.isEmpty() && !zone.equals(topology.getMember(i).zone());
+    }
+    isReader = self != null;
+    selfIndex = self == null ? NO_MEMBER : topology.findMemberIndex(self);
+  }
+
+  /** Returns a client's selector. An empty {@code zone} prefers none. */
+  public static ReplicaSelector forClient(
+      Topology topology, Function<Member, Endpoint> pool, String zone) {
+    return new ReplicaSelector(topology, pool, zone, null);
+  }
+
+  /** Returns a reader's selector, which never chooses {@code self} or a later choice than it. */
+  public static ReplicaSelector forReader(
+      Topology topology, Function<Member, Endpoint> pool, Member self) {
+    return new ReplicaSelector(topology, pool, self.zone(), self);
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public Endpoint getEndpoint(int memberIndex) {
+    return endpoints[memberIndex];
+  }
+
+  /** Returns whether this reader is a replica of {@code id}, or no earlier choice is responsive. */
+  public boolean isActingReplica(SegmentPlacement segment, int id) {
+    return segment.isReplica(id, selfIndex) || findFirstChoice(segment, id, List.of()) == null;
+  }
+
+  /**
+   * Returns the best responsive reader for {@code id} that is not in {@code excluded}, or null.
+   *
+   * @param operands at least one segment, located in this selector's topology
+   */
+  public @Nullable Endpoint selectEndpoint(
+      SegmentPlacement[] operands, int id, Scope scope, List<Endpoint> excluded, long nowNanos) {
+    if (endpoints.length == 0) {
+      return null;
+    }
+    SegmentPlacement primary = choosePrimaryOperand(operands, id);
+    int replicaCount = primary.getReplicaCount();
+    boolean isSampled = replicaCount > MAX_CANDIDATE_COUNT;
+    var random = new SplittableRandom(seed + id);
+    Endpoint best = null;
+    long bestCost = INELIGIBLE;
+    int preferredCount = 0;
+    for (int i = 0; i < Math.min(replicaCount, MAX_CANDIDATE_COUNT) && preferredCount < 2; i++) {
+      int rank = isSampled ? random.nextInt(replicaCount) : i;
+      int member = replicaCount == endpoints.length ? rank : primary.getChoice(id, rank);
+      long cost =
+          computeCost(
+                  member, countMissingOperands(operands, primary, id, member), excluded, nowNanos)
+              | random.nextInt(1 << PENDING_SHIFT);
+      if (cost < bestCost) {
+        best = endpoints[member];
+        bestCost = cost;
+      }
+      preferredCount += isSampled && cost < 1L << OTHER_ZONE_SHIFT ? 1 : 0;
+    }
+    if (bestCost >= 1L << SUSPECTED_SHIFT
+        && scope != Scope.REPLICAS
+        && isStandbyEligible(primary, id, nowNanos)) {
+      int standby = primary.getChoice(id, 1);
+      if (computeCost(standby, operands.length, excluded, nowNanos) < bestCost) {
+        return endpoints[standby];
+      }
+    }
+    return best == null && scope == Scope.ALL ? findFirstChoice(primary, id, excluded) : best;
+  }
+
+  /**
+   * A standby forwards a client's request that it cannot answer, but must load the page for a
+   * reader's. So one late response is not enough evidence for a reader.
+   */
+  private boolean isStandbyEligible(SegmentPlacement segment, int id, long nowNanos) {
+    FailureDetector replica = endpoints[segment.getChoice(id, 0)].getFailureDetector();
+    return segment.getReplicaCount() == 1
+        && endpoints.length > 1
+        && (!isReader || replica.getExcessLatencyNanos(nowNanos) > 0);
+  }
+
+  /** Follows the ranks alone, so that all callers agree on the reader that acts as the replica. */
+  private @Nullable Endpoint findFirstChoice(
+      SegmentPlacement segment, int id, List<Endpoint> excluded) {
+    for (int rank = 0; rank < segment.getChoiceCount(); rank++) {
+      int member = segment.getChoice(id, rank);
+      if (member == selfIndex) {
+        return null;
+      }
+      if (isEligible(endpoints[member], excluded)) {
+        return endpoints[member];
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code endpoint} is responsive and not in {@code excluded}. */
+  public static boolean isEligible(Endpoint endpoint, List<Endpoint> excluded) {
+    return endpoint.getFailureDetector().isResponsive() && !excluded.contains(endpoint);
+  }
+
+  private long computeCost(int member, int missingCount, List<Endpoint> excluded, long nowNanos) {
+    Endpoint endpoint = endpoints[member];
+    if (member == selfIndex || !isEligible(endpoint, excluded)) {
+      return INELIGIBLE;
+    }
+    FailureDetector detector = endpoint.getFailureDetector();
+    long excessMillis = (detector.getExcessLatencyNanos(nowNanos) + 999_999) / 1_000_000;
+    return (detector.isSuspected(nowNanos) ? 1L << SUSPECTED_SHIFT : 0)
+        | ((long) missingCount << MISSING_OPERANDS_SHIFT)
+        | (excessMillis << EXCESS_MILLIS_SHIFT)
+        | (isInOtherZone[member] ? 1L << OTHER_ZONE_SHIFT : 0)
+        | ((long) Math.min(endpoint.getPendingCount(), MAX_PENDING_COUNT) << PENDING_SHIFT);
+  }
+
+  /** Returns the operand whose first replica holds the most others, with the fewest replicas. */
+  private static SegmentPlacement choosePrimaryOperand(SegmentPlacement[] operands, int id) {
+    SegmentPlacement best = operands[0];
+    long bestCost = Long.MAX_VALUE;
+    for (SegmentPlacement operand : operands) {
+      long missingCount = countMissingOperands(operands, operand, id, operand.getChoice(id, 0));
+      long cost = (missingCount << Integer.SIZE) | operand.getReplicaCount();
+      if (cost < bestCost) {
+        best = operand;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private static int countMissingOperands(
+      SegmentPlacement[] operands, SegmentPlacement held, int id, int member) {
+    int missingCount = 0;
+    for (SegmentPlacement operand : operands) {
+      missingCount += operand.equals(held) || operand.isReplica(id, member) ? 0 : 1;
+    }
+    return missingCount;
+  }
+}

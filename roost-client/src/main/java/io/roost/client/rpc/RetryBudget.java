@@ -1,0 +1,68 @@
+package io.roost.client.rpc;
+
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Limits the hedges and retries of one process, so that they cannot sustain an overload.
+ * Thread-safe.
+ *
+ * <p>Each takes a token from a bucket that replies and time refill. Without a token, a hedge or an
+ * immediate retry is not sent. A retry after a backoff is postponed instead, to at most 20,000 per
+ * second plus one per reply, because an outage earns no tokens and should fail no check that can
+ * still meet its deadline.
+ */
+public final class RetryBudget {
+  static final int MAX_TOKEN_COUNT = 1000;
+  static final int REPLIES_PER_TOKEN = 25;
+  static final long NANOS_PER_TOKEN = 100_000_000;
+  static final long RETRY_INTERVAL_NANOS = 50_000;
+
+  /** The replies since {@code refillNanos}. A reply takes no lock. */
+  private final AtomicLong replyCount = new AtomicLong();
+
+  // Guarded by this.
+  private long refillNanos;
+  private double tokenCount = MAX_TOKEN_COUNT;
+  private long backlogNanos;
+
+  public RetryBudget(long nowNanos) {
+    refillNanos = nowNanos;
+  }
+
+  public void recordReply() {
+    replyCount.incrementAndGet();
+  }
+
+  /** Returns whether a hedge or an immediate retry may be sent. */
+  public synchronized boolean tryAcquire(long nowNanos) {
+    refillTokens(nowNanos);
+    if (tokenCount < 1) {
+      return false;
+    }
+    tokenCount--;
+    return true;
+  }
+
+  /** Returns the extra delay of one retry, or nothing if it would reach {@code maxDelayNanos}. */
+  synchronized OptionalLong reserveDelay(long nowNanos, long maxDelayNanos) {
+    refillTokens(nowNanos);
+    long delayNanos = backlogNanos;
+    if (delayNanos >= maxDelayNanos) {
+      return OptionalLong.empty();
+    }
+    tokenCount = Math.max(0, tokenCount - 1);
+    backlogNanos += RETRY_INTERVAL_NANOS;
+    return OptionalLong.of(delayNanos);
+  }
+
+  private void refillTokens(long nowNanos) {
+    long newReplyCount = replyCount.getAndSet(0);
+    long elapsedNanos = Math.max(0, nowNanos - refillNanos);
+    refillNanos += elapsedNanos;
+    double earnedCount =
+        (double) newReplyCount / REPLIES_PER_TOKEN + (double) elapsedNanos / NANOS_PER_TOKEN;
+    tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + earnedCount);
+    backlogNanos = Math.max(0, backlogNanos - elapsedNanos - newReplyCount * RETRY_INTERVAL_NANOS);
+  }
+}

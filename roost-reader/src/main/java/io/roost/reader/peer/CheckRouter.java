@@ -1,0 +1,102 @@
+package io.roost.reader.peer;
+
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.HedgedCall.Fallback;
+import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.placement.SegmentPlacement;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.Requests;
+import io.roost.query.check.PeerRouter;
+import io.roost.storage.SegmentVersion;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the operands of checks to their replicas.
+ *
+ * @param failedEndpoints the peers that have already failed these ids
+ */
+record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerRouter {
+  @Override
+  public @Nullable Peer findPeer(SegmentVersion version, int id) {
+    SegmentPlacement segment = locateSegment(version);
+    if (peers.getSelector(segment.getTopology()).isActingReplica(segment, id)) {
+      return null;
+    }
+    Endpoint endpoint = findEndpoint(segment, id, Scope.ALL, failedEndpoints);
+    return endpoint == null ? null : new RemoteReader(this, endpoint);
+  }
+
+  @Override
+  public long getFailureCount() {
+    return peers.context.getFailureCount();
+  }
+
+  private SegmentPlacement locateSegment(SegmentVersion version) {
+    return peers
+        .assignment
+        .get()
+        .getAssignment()
+        .serving()
+        .locateSegment(version.segment(), version.chooseLayout());
+  }
+
+  /** Selects by the partition and not by {@code id}, so that a batch needs few requests. */
+  private @Nullable Endpoint findEndpoint(
+      SegmentPlacement segment, int id, Scope scope, List<Endpoint> excluded) {
+    SegmentPlacement[] operands = {segment};
+    int partitionId = segment.getLastKey(id >>> 16) << 16;
+    return peers
+        .getSelector(segment.getTopology())
+        .selectEndpoint(operands, partitionId, scope, excluded, peers.context.getNowNanos());
+  }
+
+  private List<Endpoint> addFailedEndpoints(List<Endpoint> endpoints) {
+    return Stream.concat(failedEndpoints.stream(), endpoints.stream()).toList();
+  }
+
+  /**
+   * The ids of several partitions have no common next choice, so the fallback routes them again.
+   */
+  private CompletableFuture<boolean[]> startCall(
+      Endpoint endpoint,
+      SegmentVersion version,
+      int[] ids,
+      Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
+    SegmentPlacement segment = locateSegment(version);
+    int lastKey = segment.getLastKey(ids[0] >>> 16);
+    boolean isOnePartition =
+        ids.length == 1
+            || Arrays.stream(ids).allMatch(id -> segment.getLastKey(id >>> 16) == lastKey);
+    Query query = Query.forPeer(version.segment(), version.version()).withAcknowledgement();
+    Fallback<boolean[]> fallback =
+        failed ->
+            retry.apply(
+                isOnePartition ? LOCAL : new CheckRouter(peers, addFailedEndpoints(failed)));
+    var call =
+        new PeerCall<>(peers, List.of(version), Requests.createContains(query, ids), fallback) {
+          @Override
+          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            return isOnePartition
+                ? findEndpoint(segment, ids[0], scope, addFailedEndpoints(excluded))
+                : null;
+          }
+        };
+    call.start(endpoint);
+    return call;
+  }
+
+  private record RemoteReader(CheckRouter router, Endpoint endpoint) implements Peer {
+    @Override
+    public CompletableFuture<boolean[]> checkIds(
+        SegmentVersion version,
+        int[] ids,
+        Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
+      return router.startCall(endpoint, version, ids, retry);
+    }
+  }
+}

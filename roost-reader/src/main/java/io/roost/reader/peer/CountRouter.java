@@ -1,0 +1,54 @@
+package io.roost.reader.peer;
+
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.Requests;
+import io.roost.query.scan.ScanFleet;
+import io.roost.query.scan.plan.ScanQuery;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the parts of counts to peers. */
+record CountRouter(Peers peers) implements ScanFleet {
+  @Override
+  public LocalAssignment getAssignment() {
+    return peers.assignment.get();
+  }
+
+  @Override
+  public boolean isAvailable(Member peer) {
+    return peers.pool.getEndpoint(peer).isResponsive();
+  }
+
+  @Override
+  public Part countRanges(
+      Member peer,
+      ScanQuery query,
+      List<IdRange> ranges,
+      Supplier<CompletableFuture<long[]>> retry) {
+    var peerQuery = Query.forPeer(query.expression().getText(), query.getVersionNumbers());
+    var request = Requests.createCount(peerQuery, ranges);
+    var call =
+        new PeerCall<>(peers, query.versions(), request, _ -> retry.get()) {
+          // The ranges have no common next choice, so {@code retry} partitions them again.
+          @Override
+          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            return null;
+          }
+
+          // Passing the refusal on would discard the work of all other parts.
+          @Override
+          protected Scope getOverloadScope() {
+            return Scope.ALL;
+          }
+        };
+    call.start(peers.pool.getEndpoint(peer));
+    return new Part(call, () -> call.startHedge(Scope.ALL));
+  }
+}

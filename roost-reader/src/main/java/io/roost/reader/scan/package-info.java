@@ -1,5 +1,0 @@
-/** Sends the parts of a count to peers. */
-@NullMarked
-package io.roost.reader.scan;
-
-import org.jspecify.annotations.NullMarked;
