@@ -71,14 +71,29 @@ paths:
           description: The answer, and each segment's own.
           content:
             application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [member, operands, versions]
-                properties:
-                  member: {type: boolean}
-                  operands: {type: object, additionalProperties: {type: boolean}}
-                  versions: {$ref: "#/components/schemas/Versions"}
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      tags: [reader]
+      operationId: explainIdFromBody
+      summary: Explain an expression that is too long for a URL
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [q, id]
+              properties:
+                q: {type: string}
+                id: {$ref: "#/components/schemas/Id"}
+      responses:
+        "200":
+          description: The answer, and each segment's own.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
         default: {$ref: "#/components/responses/Error"}
   /v1/count:
     get:
@@ -266,51 +281,151 @@ paths:
           in: query
           description: The number of lines to discard at the start of a text, CSV or TSV body.
           schema: {type: integer, format: int32, minimum: 0, default: 0}
-        - name: base
-          in: query
-          description: The version to replace, or 0 for a new or deleted segment. Default is the current one.
-          schema: {type: integer, format: int64, minimum: 0}
-        - name: load_id
-          in: query
-          description: Repeating a load id that won returns its original version.
-          schema: {type: string, minLength: 1, maxLength: 256}
+        - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/load_id"}
         - name: mode
           in: query
-          description: Whether the body replaces, extends or is removed from the base version.
+          description: Whether the body replaces, extends or is removed from the base version. An addition without base never conflicts.
           schema: {enum: [replace, add, remove], default: replace}
-        - name: expect_rows
-          in: query
-          description: The exact number of ids in the body, including duplicates.
-          schema: {type: integer, format: int64, minimum: 0}
-        - name: allow_empty
-          in: query
-          description: Accept a body or a result without ids.
-          schema: {type: boolean, default: false}
-        - name: override_policy
-          in: query
-          description: Skip the segment's limit on removed ids. The history records it.
-          schema: {type: boolean, default: false}
-        - name: dry_run
-          in: query
-          description: Apply the guards and return a Preview without writing.
-          schema: {type: boolean, default: false}
-        - name: source
-          in: query
-          description: Where the ids came from, for the history.
-          schema: {type: string, default: http}
+        - {$ref: "#/components/parameters/expect_rows"}
+        - {$ref: "#/components/parameters/allow_empty"}
+        - {$ref: "#/components/parameters/override_policy"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/source"}
       requestBody:
         required: true
         content:
           application/octet-stream: {}
       responses:
-        "200":
-          description: The acknowledged version, or the preview of a dry run.
-          content:
-            application/json:
-              schema:
-                oneOf:
-                  - {$ref: "#/components/schemas/Published"}
-                  - {$ref: "#/components/schemas/Preview"}
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [writer]
+      operationId: deleteSegment
+      summary: Publish a tombstone
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/load_id"}
+        - {$ref: "#/components/parameters/override_policy"}
+        - {$ref: "#/components/parameters/source"}
+      responses:
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/freeze:
+    post:
+      tags: [writer]
+      operationId: freezeQuery
+      summary: Publish an expression's result
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/load_id"}
+        - {$ref: "#/components/parameters/override_policy"}
+        - {$ref: "#/components/parameters/source"}
+        - {$ref: "#/components/parameters/expect_rows"}
+        - {$ref: "#/components/parameters/allow_empty"}
+        - {$ref: "#/components/parameters/dry_run"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [q]
+              properties:
+                q: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/rollback:
+    post:
+      tags: [writer]
+      operationId: rollBackSegment
+      summary: Publish a copy of a retained version
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/load_id"}
+        - {$ref: "#/components/parameters/override_policy"}
+        - {$ref: "#/components/parameters/source"}
+        - name: version
+          in: query
+          required: true
+          description: The version to copy.
+          schema: {$ref: "#/components/schemas/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/history:
+    get:
+      tags: [writer]
+      operationId: listHistory
+      summary: Read a page of a segment's versions
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - name: limit
+          in: query
+          description: The page size.
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+        - name: cursor
+          in: query
+          description: The previous page's next_cursor.
+          schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/History"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/policy:
+    get:
+      tags: [writer]
+      operationId: getPolicy
+      summary: Read a segment's policy
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      tags: [writer]
+      operationId: updatePolicy
+      summary: Change the given parts of a segment's policy
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - name: max_removed_share
+          in: query
+          description: The largest share of ids that one version may remove.
+          schema: {type: number, minimum: 0, maximum: 1}
+        - name: retention_seconds
+          in: query
+          description: How long replaced versions are kept at least. 0 restores the default.
+          schema: {type: integer, minimum: 0, maximum: 315360000}
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
         default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
@@ -393,7 +508,66 @@ components:
       required: true
       description: A segment name.
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    base:
+      name: base
+      in: query
+      description: The version to replace, or 0 for a new or deleted segment. Default is the current one.
+      schema: {type: integer, format: int64, minimum: 0}
+    load_id:
+      name: load_id
+      in: query
+      description: Repeating a load id that won returns its original version.
+      schema: {type: string, minLength: 1, maxLength: 256}
+    expect_rows:
+      name: expect_rows
+      in: query
+      description: The exact number of ids in the body, including duplicates.
+      schema: {type: integer, format: int64, minimum: 0}
+    allow_empty:
+      name: allow_empty
+      in: query
+      description: Accept a body or a result without ids.
+      schema: {type: boolean, default: false}
+    override_policy:
+      name: override_policy
+      in: query
+      description: Skip the segment's limit on removed ids. The history records it.
+      schema: {type: boolean, default: false}
+    dry_run:
+      name: dry_run
+      in: query
+      description: Apply the guards and return a Preview without writing.
+      schema: {type: boolean, default: false}
+    source:
+      name: source
+      in: query
+      description: Where the ids came from, for the history.
+      schema: {type: string, default: http}
   responses:
+    Published:
+      description: The acknowledged version, or the preview of a dry run.
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - {$ref: "#/components/schemas/Published"}
+              - {$ref: "#/components/schemas/Preview"}
+    Policy:
+      description: The segment's policy.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Policy"}
+    History:
+      description: Versions, newest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [history, next_cursor]
+            properties:
+              history: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+              next_cursor: {type: [string, "null"]}
     Error:
       description: A refusal or failure. docs/http-api.md maps codes to statuses.
       headers:
@@ -441,6 +615,35 @@ components:
         removed: {$ref: "#/components/schemas/Count"}
         added_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
         removed_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [member, operands, versions]
+      properties:
+        member: {type: boolean}
+        operands: {type: object, additionalProperties: {type: boolean}}
+        versions: {$ref: "#/components/schemas/Versions"}
+    HistoryEntry:
+      type: object
+      additionalProperties: false
+      required: [version, state, cardinality, published_at, load_id, source, notes, combined_load_ids]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        state: {enum: [current, retained, expired, deleted, lost]}
+        cardinality: {$ref: "#/components/schemas/Count"}
+        published_at: {type: string, format: date-time}
+        load_id: {type: string}
+        source: {type: string}
+        notes: {type: object, additionalProperties: {type: string}}
+        combined_load_ids: {type: array, items: {type: string}}
+    Policy:
+      type: object
+      additionalProperties: false
+      required: [segment, max_removed_share, retention_seconds]
+      properties:
+        segment: {type: string}
+        max_removed_share: {type: number}
+        retention_seconds: {type: integer}
     Part:
       type: object
       additionalProperties: false

@@ -46,6 +46,7 @@ public final class Main {
           "bench-catalog",
           "bench-scan",
           "bench-overload",
+          "bench-unsubscribe",
           "fault-test");
 
   private static final List<CommandGroup> COMMAND_GROUPS =

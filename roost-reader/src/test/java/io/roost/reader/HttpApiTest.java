@@ -92,6 +92,11 @@ class HttpApiTest {
   void explainsEveryOperand() throws Exception {
     assertThat(api.getJson("/v1/explain?id=4&q=" + AUDIENCE, 200).get("operands").toString())
         .isEqualTo("{\"even\":true,\"triple\":false,\"opted-out\":false}");
+    assertThat(api.postJson("/v1/explain", "{\"q\":\"even\",\"id\":4}", 200))
+        .isEqualTo(api.getJson("/v1/explain?id=4&q=even", 200));
+    for (String id : List.of("-1", "4.5", "[4]", "{}", "null", "4294967296")) {
+      api.postJson("/v1/explain", "{\"q\":\"even\",\"id\":" + id + "}", 400);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Downloads whole versions into memory, for diffs, rollbacks and verification. Thread-safe. */
@@ -38,7 +39,17 @@ public final class ObjectLoader {
    *     {@code corrupt_data} if its object is damaged, or missing although the version is current
    */
   public SegmentObject loadObject(SegmentVersion version) {
-    return metadata.readVerified(() -> downloadObject(version));
+    return loadRange(
+        version,
+        0,
+        version.object().length(),
+        bytes -> SegmentObject.parse(version.object(), bytes));
+  }
+
+  /** As {@link #loadObject}, for a range of bytes that {@code verifier} verifies and converts. */
+  public <T> T loadRange(
+      SegmentVersion version, int start, int length, Function<MemorySegment, T> verifier) {
+    return metadata.readVerified(() -> downloadRange(version, start, length, verifier));
   }
 
   /** Derives the reference to an object that no record names from its footer and directory. */
@@ -57,9 +68,9 @@ public final class ObjectLoader {
     }
   }
 
-  private SegmentObject downloadObject(SegmentVersion version) {
+  private <T> T downloadRange(
+      SegmentVersion version, int start, int length, Function<MemorySegment, T> verifier) {
     String key = version.getObjectKey();
-    int length = version.object().length();
     MemorySegment bytes =
         length < MIN_OFF_HEAP_LENGTH
             ? MemorySegment.ofArray(new byte[length])
@@ -73,9 +84,9 @@ public final class ObjectLoader {
           PARALLELISM,
           offset -> {
             MemorySegment range = bytes.asSlice(offset, Math.min(RANGE_LENGTH, length - offset));
-            retrier.run(() -> store.getRange(key, offset, range));
+            retrier.run(() -> store.getRange(key, start + offset, range));
           });
-      return SegmentObject.parse(version.object(), bytes);
+      return verifier.apply(bytes);
     } catch (CorruptDataException failure) {
       throw new RoostException(ErrorCode.CORRUPT_DATA, key + ": " + failure.getMessage(), failure);
     } catch (StoreException failure) {
@@ -89,7 +100,7 @@ public final class ObjectLoader {
       if (isMissing || failure.getKind() == StoreException.Kind.INVALID_RANGE) {
         throw new RoostException(
             ErrorCode.CORRUPT_DATA,
-            key + (isMissing ? " is missing" : " has fewer than " + length + " bytes"),
+            key + (isMissing ? " is missing" : " has fewer than " + (start + length) + " bytes"),
             failure);
       }
       throw failure;

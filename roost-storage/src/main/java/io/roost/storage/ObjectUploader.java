@@ -29,7 +29,8 @@ public final class ObjectUploader {
     return encodeObject(ids, OutputStream.nullOutputStream());
   }
 
-  private static ObjectDescriptor encodeObject(IdSet ids, OutputStream output) {
+  /** Writes {@code ids} to {@code output} as a whole object. */
+  public static ObjectDescriptor encodeObject(IdSet ids, OutputStream output) {
     try {
       return ObjectEncoder.encode(ids, output);
     } catch (IOException failure) {

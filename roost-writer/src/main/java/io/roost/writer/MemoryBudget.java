@@ -1,8 +1,11 @@
 package io.roost.writer;
 
 import io.roost.bitmap.Chunks;
+import io.roost.storage.SegmentVersion;
 import io.roost.writer.input.ReadListener;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap of concurrent loads, whose sizes become known only while they are read.
@@ -10,6 +13,9 @@ import java.util.concurrent.Semaphore;
  * <p>Each size class has a fixed number of permits, and a load waits when it outgrows its class.
  * Invariant: a load waits only for a larger class than the one it holds, and the largest class
  * never waits. So waiting cannot deadlock.
+ *
+ * <p>The base object and upload buffers of an update have a separate budget, so that an addition
+ * never waits for a large load. It is reserved last, and its holder waits for no class.
  */
 final class MemoryBudget {
   /** The upper bounds of all classes but the largest. The smallest needs no permit. */
@@ -18,9 +24,21 @@ final class MemoryBudget {
   /** A full base object, a full set under construction and the upload buffers. */
   private static final long MAX_LOAD_BYTES = 1280L << 20;
 
+  private static final int MAX_UPLOAD_BUFFER_BYTES = 125 << 20;
+
+  /** The largest object and its upload buffers. */
+  private static final int MAX_REWRITE_BYTES = 640 << 20;
+
   private final Semaphore[] permits = new Semaphore[CLASS_LIMITS.length + 1];
 
-  MemoryBudget(long heapBytes) {
+  private final Semaphore rewriteBytes = new Semaphore(MAX_REWRITE_BYTES, true);
+  private final Duration timeout;
+
+  /**
+   * Creates a budget that refuses a load with {@code overloaded} after a wait of {@code timeout}.
+   */
+  MemoryBudget(long heapBytes, Duration timeout) {
+    this.timeout = timeout;
     for (int index = 1; index < permits.length; index++) {
       long permitCount =
           index < CLASS_LIMITS.length
@@ -42,6 +60,17 @@ final class MemoryBudget {
     private long bufferBytes = 1 << 20;
     private long totalRowCount;
     private int classIndex;
+    private int reservedRewriteBytes;
+
+    /**
+     * Reserves the memory to download {@code source} and to upload a changed copy. Call it once.
+     */
+    synchronized void reserveRewrite(@Nullable SegmentVersion source) {
+      int length = source == null ? 0 : source.object().length();
+      int byteCount = length + Math.min(length, MAX_UPLOAD_BUFFER_BYTES);
+      Permits.acquirePermits(rewriteBytes, byteCount, timeout, byteCount + " bytes of memory");
+      reservedRewriteBytes += byteCount;
+    }
 
     @Override
     public synchronized void addRows(long rowCount) {
@@ -65,14 +94,20 @@ final class MemoryBudget {
         requiredIndex++;
       }
       if (requiredIndex > classIndex) {
-        permits[requiredIndex].acquireUninterruptibly();
-        close();
+        Permits.acquirePermits(permits[requiredIndex], 1, timeout, bytes + " bytes of memory");
+        releaseClass();
         classIndex = requiredIndex;
       }
     }
 
     @Override
     public synchronized void close() {
+      releaseClass();
+      rewriteBytes.release(reservedRewriteBytes);
+      reservedRewriteBytes = 0;
+    }
+
+    private void releaseClass() {
       if (classIndex > 0) {
         permits[classIndex].release();
         classIndex = 0;

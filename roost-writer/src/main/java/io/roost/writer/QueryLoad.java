@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Prepares the publish of a query's result. */
 public final class QueryLoad {
   private static final int POINTER_READ_PARALLELISM = 32;
+
+  /** A started query: its ids, and the version of each operand. */
+  private record Evaluation(IdSource source, Map<String, Long> versions) {}
 
   private QueryLoad() {}
 
@@ -45,6 +49,53 @@ public final class QueryLoad {
       String query,
       LoadOptions options,
       @Nullable Long expectedRowCount) {
+    return prepareRequest(
+        store,
+        segment,
+        query,
+        options,
+        expectedRowCount,
+        (metadata, expression) -> queryReader(client, metadata, expression));
+  }
+
+  /** As above, but this process evaluates {@code query} from the store's objects. */
+  public static LoadRequest createRequest(
+      ObjectStore store,
+      String segment,
+      String query,
+      LoadOptions options,
+      @Nullable Long expectedRowCount) {
+    return prepareRequest(
+        store,
+        segment,
+        query,
+        options,
+        expectedRowCount,
+        (_, expression) -> {
+          var source = new StoreQuery(store, expression);
+          return new Evaluation(source, source.getVersions());
+        });
+  }
+
+  private static Evaluation queryReader(
+      RoostClient client, MetadataReader metadata, Expression expression) {
+    QueryResult<ResultIterator> result =
+        client.iterateMembers(requireCurrentVersions(metadata, expression));
+    StorageEnvironment.SYSTEM.forEachInParallel(
+        result.getVersions().keySet(),
+        POINTER_READ_PARALLELISM,
+        operand -> checkSourceObject(metadata, result, operand));
+    return new Evaluation(
+        listener -> InputReader.readResult(result.getValue(), listener), result.getVersions());
+  }
+
+  private static LoadRequest prepareRequest(
+      ObjectStore store,
+      String segment,
+      String query,
+      LoadOptions options,
+      @Nullable Long expectedRowCount,
+      BiFunction<MetadataReader, Expression, Evaluation> evaluator) {
     Expression expression = Expression.parse(query);
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
     Pointer target = metadata.readPointer(SegmentNames.checkName(segment)).pointer();
@@ -71,19 +122,12 @@ public final class QueryLoad {
                 return new InputIds(ids, ids.getCardinality());
               });
     } else {
-      QueryResult<ResultIterator> result =
-          client.iterateMembers(requireCurrentVersions(metadata, expression));
-      StorageEnvironment.SYSTEM.forEachInParallel(
-          result.getVersions().keySet(),
-          POINTER_READ_PARALLELISM,
-          operand -> checkSourceObject(metadata, result, operand));
-      change =
-          new SegmentChange.Query(
-              query, listener -> InputReader.readResult(result.getValue(), listener));
+      Evaluation evaluation = evaluator.apply(metadata, expression);
+      change = new SegmentChange.Query(query, evaluation.source());
       annotated =
           annotated.withNote(
               "source_versions",
-              result.getVersions().entrySet().stream()
+              evaluation.versions().entrySet().stream()
                   .map(entry -> entry.getKey() + "@" + entry.getValue())
                   .collect(Collectors.joining(" ")));
     }
@@ -133,7 +177,7 @@ public final class QueryLoad {
     return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
   }
 
-  private static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {
+  static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {
     return new PointerVerifier(metadata, StorageEnvironment.SYSTEM.executor())
         .readServablePointer(operand)
         .pointer();

@@ -1,23 +1,23 @@
 package io.roost.writer;
 
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.IdSetBuilder;
-import io.roost.bitmap.ObjectDescriptor;
-import io.roost.bitmap.ObjectEncoder;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.Addition;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.HexFormat;
+import java.time.Duration;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentLoader {
   static final String QUERY_NOTE = "query";
 
-  /** Identifies the ids that an update added and removed, whatever its base. */
-  private static final String UPDATE_NOTE = "update";
+  private record UpdateInput(IdUpdate update, long rowCount) {}
 
   /** See {@link Load#publishIds(IdSet, Map)} for {@code derivation}. */
   private record Content(IdSet ids, long rowCount, Map<String, String> derivation) {
@@ -40,21 +39,48 @@ public final class SegmentLoader {
 
   private final Publisher publisher;
   private final LongConsumer progress;
-  private final MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory());
+  private final MemoryBudget budget;
+  private final SegmentQueues queues;
 
   /**
    * Creates a loader that passes the size of each batch of rows to the thread-safe {@code
    * progress}.
    */
   public SegmentLoader(Publisher publisher, LongConsumer progress) {
-    this.publisher = publisher;
-    this.progress = progress;
+    this(publisher, progress, Duration.ofMillis(Long.MAX_VALUE));
   }
 
-  /** Publishes one version. See {@link Publisher} for the outcomes. */
+  /**
+   * As above. A load that waits for others for {@code waitTimeout} fails with {@code overloaded}.
+   */
+  public SegmentLoader(Publisher publisher, LongConsumer progress, Duration waitTimeout) {
+    this.publisher = publisher;
+    this.progress = progress;
+    this.budget = new MemoryBudget(Runtime.getRuntime().maxMemory(), waitTimeout);
+    this.queues = new SegmentQueues(publisher, waitTimeout);
+  }
+
+  /**
+   * Publishes one version. See {@link Publisher} for the outcomes. An update that only adds and
+   * names no base never conflicts, and may share its version with concurrent ones.
+   */
   public VersionRecord publishSegment(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      if (request.change() instanceof SegmentChange.Update(IdSource added, IdSource removed)
+          && added != null
+          && removed == null
+          && request.options().baseVersion() == null) {
+        Addition addition = readAddition(request, added, reservation);
+        return queues.publishAddition(
+            addition, () -> reservation.reserveRewrite(addition.getStartData()));
+      }
       Load load = publisher.beginLoad(request.segment(), request.options());
+      if (request.change() instanceof SegmentChange.Update change) {
+        load.checkUpdateBase();
+        UpdateInput input = readUpdate(change, observeRead(reservation));
+        checkRowCount(request, input.rowCount());
+        return publishUpdate(load, input, reservation);
+      }
       if (request.change() instanceof SegmentChange.Repeat repeat) {
         checkRowCount(request, repeat.original().getCardinality());
         return load.repeatVersion(repeat.original()::equals);
@@ -65,9 +91,47 @@ public final class SegmentLoader {
         reserveBase(load, reservation);
       }
       return load.publishIds(content.ids(), content.derivation());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
+  }
+
+  /**
+   * As {@link #publishSegment}, but a removal that names no base is queued with the additions. Its
+   * base is the version that is current when it leaves the queue, so additions cannot starve it.
+   */
+  public VersionRecord publishInOrder(LoadRequest request) {
+    if (!(request.change() instanceof SegmentChange.Update change)
+        || change.removed() == null
+        || request.options().baseVersion() != null) {
+      return publishSegment(request);
+    }
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      UpdateInput input = readUpdate(change, observeRead(reservation));
+      checkRowCount(request, input.rowCount());
+      return queues.runLoad(
+          request.segment(),
+          () ->
+              publishUpdate(
+                  publisher.beginLoad(request.segment(), request.options()), input, reservation));
+    }
+  }
+
+  /** Queues {@link Publisher#rollBackSegment} with the segment's additions. */
+  public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      return queues.runLoad(
+          segment,
+          () -> publisher.rollBackSegment(segment, version, options, reservation::reserveRewrite));
+    }
+  }
+
+  /** Queues {@link Publisher#deleteSegment} with the segment's additions. */
+  public VersionRecord deleteSegment(String segment, LoadOptions options) {
+    return queues.runLoad(segment, () -> publisher.deleteSegment(segment, options));
+  }
+
+  /** Returns the number of loads that wait for earlier loads of their segment. */
+  public int getQueuedCount() {
+    return queues.getWaitingCount();
   }
 
   /**
@@ -94,21 +158,52 @@ public final class SegmentLoader {
     }
   }
 
-  private Content readContent(LoadRequest request, Load load, ReadListener reservation)
-      throws IOException {
-    var listener =
-        new ReadListener() {
-          @Override
-          public void addRows(long rowCount) {
-            reservation.addRows(rowCount);
-            progress.accept(rowCount);
-          }
+  private Addition readAddition(LoadRequest request, IdSource source, ReadListener reservation) {
+    Addition addition = publisher.beginAddition(request.segment(), request.options());
+    InputIds input = source.readIds(observeRead(reservation));
+    checkRowCount(request, input.rowCount());
+    addition.setIds(input.ids());
+    return addition;
+  }
 
-          @Override
-          public void addBuffers(long byteCount) {
-            reservation.addBuffers(byteCount);
-          }
+  private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {
+    var rowCount = new AtomicLong();
+    Function<IdSource, IdSet> reader =
+        source -> {
+          InputIds input = source.readIds(listener);
+          rowCount.addAndGet(input.rowCount());
+          return IdUpdate.encodeIds(input.ids()); // Frees one builder before the next is filled.
         };
+    IdUpdate update =
+        IdUpdate.of(
+            change.added() == null ? null : reader.apply(change.added()),
+            change.removed() == null ? null : reader.apply(change.removed()));
+    return new UpdateInput(update, rowCount.get());
+  }
+
+  private static VersionRecord publishUpdate(
+      Load load, UpdateInput input, MemoryBudget.Reservation reservation) {
+    reservation.reserveRewrite(load.getBaseData());
+    return load.publishUpdate(input.update());
+  }
+
+  private ReadListener observeRead(ReadListener reservation) {
+    return new ReadListener() {
+      @Override
+      public void addRows(long rowCount) {
+        reservation.addRows(rowCount);
+        progress.accept(rowCount);
+      }
+
+      @Override
+      public void addBuffers(long byteCount) {
+        reservation.addBuffers(byteCount);
+      }
+    };
+  }
+
+  private Content readContent(LoadRequest request, Load load, ReadListener reservation) {
+    ReadListener listener = observeRead(reservation);
     return switch (request.change()) {
       case SegmentChange.Replace(IdSource source) -> new Content(source.readIds(listener));
       case SegmentChange.Repeat repeat -> new Content(repeat.source().readIds(listener));
@@ -117,61 +212,12 @@ public final class SegmentLoader {
         yield new Content(result.ids(), result.rowCount(), Map.of(QUERY_NOTE, expression));
       }
       case SegmentChange.Update update -> {
-        SegmentVersion base = load.getBaseData();
-        if (base == null && request.options().baseVersion() == null) {
-          throw new RoostException(
-              ErrorCode.SEGMENT_NOT_FOUND,
-              "segment "
-                  + request.segment()
-                  + " has no version to add to or remove from; pass --base 0 to start from an empty set");
-        }
+        load.checkUpdateBase();
+        UpdateInput input = readUpdate(update, listener);
         reserveBase(load, reservation);
-        reservation.addRows(base == null ? 0 : base.object().cardinality());
-        yield applyUpdate(update, load, listener);
+        yield new Content(load.applyUpdate(input.update()), input.rowCount(), Map.of());
       }
     };
-  }
-
-  private static Content applyUpdate(SegmentChange.Update update, Load load, ReadListener listener)
-      throws IOException {
-    var builder = new IdSetBuilder();
-    long rowCount = 0;
-    var summary = new StringJoiner(" ");
-    if (update.added() != null) {
-      InputIds added = update.added().readIds(listener);
-      builder.addAll(added.ids());
-      rowCount += added.rowCount();
-      summary.add("+" + summarizeIds(added.ids()));
-    }
-    if (!hasExpiredBase(load)) {
-      builder.addAll(load.readBase());
-    }
-    if (update.removed() != null) {
-      InputIds removed = update.removed().readIds(listener);
-      builder.removeAll(removed.ids());
-      rowCount += removed.rowCount();
-      summary.add("-" + summarizeIds(removed.ids()));
-    }
-    return new Content(builder.build(), rowCount, Map.of(UPDATE_NOTE, summary.toString()));
-  }
-
-  /** Returns the cardinality and the root checksum of {@code ids}. */
-  private static String summarizeIds(IdSet ids) throws IOException {
-    ObjectDescriptor object = ObjectEncoder.encode(ids, OutputStream.nullOutputStream());
-    return object.cardinality() + ":" + HexFormat.of().toHexDigits(object.directoryChecksum());
-  }
-
-  /** Returns whether the load id has already won on a base that has since been collected. */
-  private static boolean hasExpiredBase(Load load) {
-    try {
-      var _ = load.readBase();
-      return false;
-    } catch (RoostException failure) {
-      if (failure.getCode() != ErrorCode.VERSION_EXPIRED || !load.isRepeated()) {
-        throw failure;
-      }
-      return true;
-    }
   }
 
   private static void reserveBase(Load load, ReadListener reservation) {

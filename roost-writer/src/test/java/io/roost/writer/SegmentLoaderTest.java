@@ -20,6 +20,7 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.TestInputs;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,16 +133,42 @@ class SegmentLoaderTest {
   }
 
   @Test
-  void aPublishDuringTheReadCausesAConflict() {
+  void aPublishDuringTheReadConflictsWithARemovalButNotWithAnAddition() {
     IdSource source =
         listener -> {
           publisher.publishSegment("a", IdSet.of(5));
           return createSource("6").readIds(listener);
         };
     assertFails(
-        () -> loader.publishSegment(createRequest(new SegmentChange.Update(source, null))),
+        () -> loader.publishSegment(createRequest(new SegmentChange.Update(null, source))),
         ErrorCode.CONFLICT,
         "base version 1");
+    assertThat(loader.publishSegment(createRequest(new SegmentChange.Update(source, null))))
+        .extracting(VersionRecord::version, VersionRecord::getCardinality)
+        .containsExactly(4L, 2L);
+  }
+
+  @Test
+  void aWaitForMemoryTimesOutAndAnUpdateDoesNotWaitForALargeLoad() {
+    var budget = new MemoryBudget(3L << 30, Duration.ZERO);
+    try (var large = budget.createReservation();
+        var second = budget.createReservation()) {
+      large.addRows(1L << 30);
+      second.reserveRewrite(publisher.beginLoad("a", LoadOptions.DEFAULT).getBaseData());
+      assertFails(() -> second.addRows(1L << 30), ErrorCode.OVERLOADED, "bytes of memory");
+    }
+  }
+
+  @Test
+  void aWaitInTheQueueTimesOut() {
+    var queues = new SegmentQueues(publisher, Duration.ZERO);
+    Supplier<VersionRecord> load = () -> publisher.publishSegment("a", IdSet.of(5));
+
+    assertFails(
+        () -> queues.runLoad("a", () -> queues.runLoad("a", load)),
+        ErrorCode.OVERLOADED,
+        "earlier loads of a");
+    assertThat(queues.runLoad("a", load).version()).isEqualTo(2);
   }
 
   @Test
@@ -157,7 +184,7 @@ class SegmentLoaderTest {
 
   @Test
   void aLargeLoadWaitsForMemoryButASmallOneDoesNot() throws InterruptedException {
-    var budget = new MemoryBudget(3L << 30);
+    var budget = new MemoryBudget(3L << 30, Duration.ofHours(1));
     Thread waiting;
     try (var large = budget.createReservation();
         var small = budget.createReservation()) {

@@ -2,10 +2,9 @@ package io.roost.cli.admin;
 
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
-import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,16 +24,8 @@ final class HistoryCommand extends AdminCommand {
   protected int executeCommand(ObjectStore store) {
     for (StoreInspector.HistoryEntry entry :
         new StoreInspector(store, StorageEnvironment.SYSTEM).readHistory(segment, limit)) {
-      VersionRecord record = entry.record();
-      printRow(
-          List.of("version", "state", "cardinality", "published_at", "load_id", "source", "notes"),
-          record.version(),
-          entry.state().name().toLowerCase(Locale.ROOT),
-          record.getCardinality(),
-          record.publishedAt().toString(),
-          record.loadId(),
-          record.source(),
-          record.notes());
+      Map<String, Object> fields = entry.getFields();
+      printRow(List.copyOf(fields.keySet()), fields.values().toArray());
     }
     return 0;
   }

@@ -1,12 +1,11 @@
 package io.roost.cli.admin;
 
 import io.roost.cli.options.DurationConverter;
-import io.roost.protocol.Arguments;
-import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,23 +34,12 @@ final class PolicyCommand extends AdminCommand {
   @Override
   protected int executeCommand(ObjectStore store) {
     try (Publisher publisher = new Publisher(store)) {
-      SegmentPolicy policy = publisher.updatePolicy(segment, this::applyFlags);
-      printRow(
-          List.of("segment", "max_removed_share", "retention_seconds"),
-          segment,
-          policy.maxRemovedShare(),
-          policy.retention().toSeconds());
+      Map<String, Object> fields =
+          publisher
+              .updatePolicy(segment, policy -> policy.withChanges(maxRemovedShare, retention))
+              .getFields(segment);
+      printRow(List.copyOf(fields.keySet()), fields.values().toArray());
     }
     return 0;
-  }
-
-  private SegmentPolicy applyFlags(SegmentPolicy current) {
-    try {
-      return new SegmentPolicy(
-          maxRemovedShare == null ? current.maxRemovedShare() : maxRemovedShare,
-          retention == null ? current.retention() : retention);
-    } catch (IllegalArgumentException invalid) {
-      throw Arguments.createError(String.valueOf(invalid.getMessage()));
-    }
   }
 }

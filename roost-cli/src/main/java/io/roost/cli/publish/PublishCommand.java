@@ -39,7 +39,7 @@ final class PublishCommand extends LoadCommand {
   @Option(
       names = "--add",
       paramLabel = "INPUT",
-      description = "Publish the base version plus these ids.")
+      description = "Add these ids. Without --base and --remove, the load never conflicts.")
   List<String> addedInputs = new ArrayList<>();
 
   @Option(

@@ -69,7 +69,8 @@ final class WriterCommand implements Callable<Integer> {
       names = "--read-timeout",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "The longest pause in an upload. Default: 60s.")
+      description =
+          "The longest pause in an upload, and the longest wait for memory or for earlier loads. Default: 60s.")
   private Duration readTimeout = Duration.ofMinutes(1);
 
   @Option(

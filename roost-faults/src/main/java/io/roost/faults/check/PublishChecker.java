@@ -113,13 +113,18 @@ final class PublishChecker {
         load.baseVersion() == Event.Load.UNNAMED_BASE
             ? new VersionKey(load.segmentIndex(), version - 1)
             : getBase(load);
-    if (!winnerByBase.computeIfAbsent(base, _ -> load.loadId()).equals(load.loadId())) {
+    // Additions may share a version with each other, and the history has confirmed this one.
+    String winner = load.canRebase() ? "additions" : load.loadId();
+    if (!winnerByBase.computeIfAbsent(base, _ -> winner).equals(winner)) {
       report.addViolation(Promise.P3, "two loads won on one base", attempt);
     }
   }
 
   private boolean canConflict(Event.Attempt attempt) {
     Event.Load load = attempt.load();
+    if (load.canRebase()) {
+      return false;
+    }
     SegmentHistory history = histories.get(load.segmentIndex());
     Long storedVersion = stored.findVersion(load);
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {

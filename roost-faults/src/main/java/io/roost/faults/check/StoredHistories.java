@@ -75,18 +75,33 @@ final class StoredHistories {
 
   private void appendVersion(Event.StoredVersion stored) {
     SegmentHistory history = histories.get(stored.segmentIndex());
-    List<Event.Attempt> loadAttempts = attemptsByLoadId.getOrDefault(stored.loadId(), List.of());
+    List<List<Event.Attempt>> loads =
+        stored.loadIds().stream()
+            .map(loadId -> attemptsByLoadId.getOrDefault(loadId, List.of()))
+            .toList();
     boolean isSuccessor = stored.version() == history.getLatestVersion() + 1L;
     if (isSuccessor && appendRepairVersion(stored)) {
       return;
     }
-    if (loadAttempts.isEmpty() || !isSuccessor) {
+    if (loads.stream().anyMatch(List::isEmpty) || !isSuccessor) {
       report.addViolation(Promise.P2, "history has a gap or an unknown load", stored);
       return;
     }
-    Event.Attempt firstAttempt = loadAttempts.getFirst();
-    Event.Load load = firstAttempt.load();
-    history.appendVersion(deriveContent(stored, firstAttempt), firstAttempt.startMicros());
+    Content content = history.getContent(stored.version() - 1);
+    long startMicros = 0;
+    for (List<Event.Attempt> loadAttempts : loads) {
+      content = deriveContent(stored, loadAttempts.getFirst(), content);
+      startMicros = Math.max(startMicros, loadAttempts.getFirst().startMicros());
+      checkWinner(stored, loadAttempts);
+    }
+    history.appendVersion(content, startMicros);
+  }
+
+  private void checkWinner(Event.StoredVersion stored, List<Event.Attempt> loadAttempts) {
+    Event.Load load = loadAttempts.getFirst().load();
+    if (stored.loadIds().size() > 1 && !load.canRebase()) {
+      report.addViolation(Promise.P3, "a combined load has a base or does not only add", stored);
+    }
     if (versionByLoadId.putIfAbsent(load.loadId(), stored.version()) != null) {
       report.addViolation(Promise.P3, "one load id won two versions", stored);
     }
@@ -115,9 +130,9 @@ final class StoredHistories {
     if (startMicros == SegmentHistory.NEVER) {
       return false;
     }
-    if (stored.loadId().isEmpty()) {
+    if (stored.loadIds().getFirst().isEmpty()) {
       history.skipVersion(startMicros);
-    } else if (stored.loadId().startsWith(REPAIR_LOAD_ID_PREFIX)) {
+    } else if (stored.loadIds().getFirst().startsWith(REPAIR_LOAD_ID_PREFIX)) {
       while (history.isSkipped(previousVersion)) {
         previousVersion--;
       }
@@ -126,11 +141,11 @@ final class StoredHistories {
     return history.getLatestVersion() == stored.version();
   }
 
-  private @Nullable Content deriveContent(Event.StoredVersion stored, Event.Attempt firstAttempt) {
+  private @Nullable Content deriveContent(
+      Event.StoredVersion stored, Event.Attempt firstAttempt, @Nullable Content base) {
     Event.Load load = firstAttempt.load();
     SegmentHistory history = histories.get(stored.segmentIndex());
     Content input = new SeededContent(load.findSegment(), load.argument());
-    Content base = history.getContent(stored.version() - 1);
     // Without a base, the union is the input and the difference is empty.
     List<Content> operands = List.of(base == null ? input : base, input);
     return switch (load.kind()) {

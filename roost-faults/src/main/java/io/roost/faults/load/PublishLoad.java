@@ -99,10 +99,20 @@ public final class PublishLoad {
         ROUND_INTERVAL,
         () -> {
           Segment segment = Segment.ALL.get(addRandom.nextInt(Segment.HOT_COUNT));
-          overlapRepeats(
-              createLoad(segment, Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, addRandom),
-              segment,
-              addRandom);
+          try (var additions = new TaskGroup()) {
+            // Concurrent additions on one writer are combined into one version.
+            for (int remaining = addRandom.nextInt(4); remaining > 0; remaining--) {
+              SplittableRandom random = addRandom.split();
+              Event.Load load =
+                  createLoad(segment, Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, random);
+              additions.startTask(
+                  load.loadId(), () -> runShared(segment, () -> completeLoad(load, random)));
+            }
+            overlapRepeats(
+                createLoad(segment, Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, addRandom),
+                segment,
+                addRandom);
+          }
         });
     SplittableRandom queryRandom = rootRandom.split();
     tasks.startLoop(

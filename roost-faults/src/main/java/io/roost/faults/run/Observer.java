@@ -8,6 +8,7 @@ import io.roost.faults.trace.Event;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectSummary;
@@ -158,6 +159,7 @@ final class Observer {
     try {
       for (var entry : inspector.readHistory(segment.name(), Integer.MAX_VALUE)) {
         VersionRecord record = entry.record();
+        List<String> combinedIds = CombinedLoads.listLoadIds(record);
         Map<String, Long> sourceVersions =
             SOURCE_VERSION
                 .matcher(record.notes().getOrDefault("source_versions", ""))
@@ -167,7 +169,10 @@ final class Observer {
                         match -> match.group(1), match -> Long.parseLong(match.group(2))));
         testbed.trace.writeEvent(
             new Event.StoredVersion(
-                segment.index(), record.version(), record.loadId(), sourceVersions));
+                segment.index(),
+                record.version(),
+                combinedIds.isEmpty() ? List.of(record.loadId()) : combinedIds,
+                sourceVersions));
       }
     } catch (RoostException failure) {
       testbed.trace.writeEvent(

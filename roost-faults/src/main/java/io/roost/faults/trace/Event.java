@@ -2,6 +2,7 @@ package io.roost.faults.trace;
 
 import io.roost.faults.model.Query;
 import io.roost.faults.model.Segment;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public sealed interface Event {
       @Nullable Query query) {
     public static final long UNNAMED_BASE = -1;
 
+    /** Returns whether the load only adds and names no base, so that it may not conflict. */
+    public boolean canRebase() {
+      return kind == LoadKind.ADD && baseVersion == UNNAMED_BASE;
+    }
+
     public Segment findSegment() {
       return Segment.ALL.get(segmentIndex);
     }
@@ -47,10 +53,11 @@ public sealed interface Event {
   /**
    * A version in a segment's stored history at the end of the run.
    *
+   * @param loadIds the additions that the version combines, or else its own load id
    * @param sourceVersions the versions that a query load read, by segment name
    */
   record StoredVersion(
-      int segmentIndex, long version, String loadId, Map<String, Long> sourceVersions)
+      int segmentIndex, long version, List<String> loadIds, Map<String, Long> sourceVersions)
       implements Event {}
 
   /** A direct read of a pointer. The reads of one segment do not overlap. */

@@ -42,8 +42,8 @@ class TraceCheckerTest {
     writer = new TraceWriter(new Trace(directory));
     writeAttempt("first", 1, 0, Outcome.SUCCESS);
     writeAttempt("second", 2, 9000, Outcome.SUCCESS);
-    writer.writeEvent(new Event.StoredVersion(0, 1, "first", Map.of()));
-    writer.writeEvent(new Event.StoredVersion(0, 2, "second", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 1, List.of("first"), Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 2, List.of("second"), Map.of()));
     writeAnswer(2000, createQuery(Operand.Constraint.NONE, 0), 1, 1);
   }
 
@@ -141,7 +141,7 @@ class TraceCheckerTest {
       throws IOException {
     writeAttempt("third", 3, 20_000, outcome);
     if (isStored) {
-      writer.writeEvent(new Event.StoredVersion(0, 3, "third", Map.of()));
+      writer.writeEvent(new Event.StoredVersion(0, 3, List.of("third"), Map.of()));
     }
     assertViolation(expected);
   }
@@ -269,8 +269,8 @@ class TraceCheckerTest {
       int damagedIndex, long reportedVersion, long readVersion, Promise expected)
       throws IOException {
     writePointerDamage(damagedIndex);
-    writer.writeEvent(new Event.StoredVersion(0, 3, "", Map.of()));
-    writer.writeEvent(new Event.StoredVersion(0, 4, "repair-1", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of(""), Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 4, List.of("repair-1"), Map.of()));
     writeAnswer(31_000, createQuery(Operand.Constraint.NONE, 0), reportedVersion, readVersion);
     assertViolation(expected);
   }
@@ -299,7 +299,7 @@ class TraceCheckerTest {
             0, "query", 2, Event.LoadKind.QUERY, 0, createQuery(constraint, namedVersion));
     writeAttempt(load, 3, startMillis, Outcome.SUCCESS);
     writer.writeEvent(
-        new Event.StoredVersion(0, 3, "query", Map.of(SEGMENT.name(), sourceVersion)));
+        new Event.StoredVersion(0, 3, List.of("query"), Map.of(SEGMENT.name(), sourceVersion)));
     writeAnswer(30_000, createQuery(Operand.Constraint.NONE, 0), 3, readVersion);
     assertViolation(expected);
   }
@@ -315,10 +315,26 @@ class TraceCheckerTest {
   })
   void checksARepeatOfALoadThatNamesNoBase(long startMillis, Outcome outcome, Promise expected)
       throws IOException {
-    var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
+    var load = new Event.Load(0, "remove", Event.Load.UNNAMED_BASE, Event.LoadKind.REMOVE, 3, null);
     writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
     writeAttempt(load, 3, startMillis, outcome);
-    writer.writeEvent(new Event.StoredVersion(0, 3, "add", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of("remove"), Map.of()));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ADD, SUCCESS,", "ADD, CONFLICT, P3", "REMOVE, SUCCESS, P3"})
+  void onlyAdditionsShareAVersionAndTheyNeverConflict(
+      Event.LoadKind kind, Outcome outcome, Promise expected) throws IOException {
+    var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
+    writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
+    writeAttempt(load, 3, outcome == Outcome.CONFLICT ? 10_000 : 20_000, outcome);
+    writeAttempt(
+        new Event.Load(0, "other", Event.Load.UNNAMED_BASE, kind, 4, null),
+        3,
+        20_000,
+        Outcome.SUCCESS);
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of("add", "other"), Map.of()));
     assertViolation(expected);
   }
 
@@ -326,8 +342,8 @@ class TraceCheckerTest {
   void rejectsALoadIdThatWonTwoVersions() throws IOException {
     var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
     writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
-    writer.writeEvent(new Event.StoredVersion(0, 3, "add", Map.of()));
-    writer.writeEvent(new Event.StoredVersion(0, 4, "add", Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of("add"), Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 4, List.of("add"), Map.of()));
     assertViolation(Promise.P3);
   }
 

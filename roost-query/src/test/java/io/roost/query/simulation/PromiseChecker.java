@@ -9,6 +9,7 @@ import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -56,11 +57,16 @@ final class PromiseChecker extends InterceptingObjectStore {
     boolean wasDamaged;
   }
 
+  /** An addition of {@code id}, last started when its segment had {@code commitCount} commits. */
+  private record AddedId(int id, int commitCount) {}
+
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final MetadataReader metadata;
   private final Map<String, Timeline> timelines = new TreeMap<>();
   private final Map<String, int[]> idsByLoad = new HashMap<>();
+  private final Map<String, AddedId> additionsByLoad = new HashMap<>();
+  private final Map<SegmentVersion, int[]> idsAfterAdditions = new HashMap<>();
   private final Set<String> failedLoads = new HashSet<>();
   private final Set<String> committedLoads = new HashSet<>();
   private final Map<String, Long> lastResolvedAt = new HashMap<>();
@@ -94,6 +100,10 @@ final class PromiseChecker extends InterceptingObjectStore {
   /** Declares a load's content. No ids stands for a tombstone. */
   void registerLoad(String loadId, int[] ids) {
     idsByLoad.put(loadId, ids);
+  }
+
+  void registerAddition(String segment, String loadId, int id) {
+    additionsByLoad.put(loadId, new AddedId(id, getCommits(segment).size()));
   }
 
   void recordUnreadableKey(String key) {
@@ -192,12 +202,12 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   int[] getIds(VersionRecord record) {
-    return idsByLoad.get(record.loadId());
+    return idsAfterAdditions.getOrDefault(record.data(), idsByLoad.get(record.loadId()));
   }
 
   void checkAcknowledgement(String loadId, VersionRecord record) {
     check(
-        record.loadId().equals(loadId) && getCommits(record.segment()).contains(record),
+        record.containsLoad(loadId) && getCommits(record.segment()).contains(record),
         "P1",
         loadId + " was acknowledged but not committed");
     Timeline timeline = getTimeline(record.segment());
@@ -244,6 +254,10 @@ final class PromiseChecker extends InterceptingObjectStore {
     Timeline timeline = getTimeline(pointer.segment());
     List<VersionRecord> commits = timeline.commits;
     timeline.pointerCopies.add(pointer.encode());
+    pointer
+        .findRecord(pointer.getVersion())
+        .filter(record -> !commits.contains(record))
+        .ifPresent(record -> deriveAdditions(pointer, record));
     if (timeline.wasDamaged) {
       pointer
           .findRecord(pointer.getVersion())
@@ -279,6 +293,39 @@ final class PromiseChecker extends InterceptingObjectStore {
     }
   }
 
+  /** If additions made {@code record}, expects their ids and those of the version before it. */
+  private void deriveAdditions(Pointer pointer, VersionRecord record) {
+    List<AddedId> additions =
+        listLoadIds(record).stream().map(additionsByLoad::get).filter(Objects::nonNull).toList();
+    if (additions.isEmpty()) {
+      return;
+    }
+    List<VersionRecord> commits = getCommits(record.segment());
+    SegmentVersion baseData = pointer.findRecord(record.version() - 1).orElseThrow().data();
+    int startCount = additions.stream().mapToInt(AddedId::commitCount).min().orElseThrow();
+    check(
+        baseData != null
+            && (wasDamaged(record.segment())
+                || commits.stream().skip(startCount).noneMatch(VersionRecord::isDeleted)),
+        "P3",
+        record + " moved an addition across a deletion");
+    VersionRecord base =
+        commits.stream()
+            .filter(commit -> Objects.equals(commit.data(), baseData))
+            .findAny()
+            .orElseThrow();
+    idsAfterAdditions.put(
+        record.data(),
+        IntStream.concat(IntStream.of(getIds(base)), additions.stream().mapToInt(AddedId::id))
+            .distinct()
+            .toArray());
+  }
+
+  private static List<String> listLoadIds(VersionRecord record) {
+    return Stream.concat(Stream.of(record.loadId()), CombinedLoads.listLoadIds(record).stream())
+        .toList();
+  }
+
   private void addCommitAfterDamage(Timeline timeline, VersionRecord record) {
     if (record.source().equals("repair")) {
       Map.Entry<Long, VersionRecord> replaced = timeline.acknowledged.lowerEntry(record.version());
@@ -298,8 +345,10 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   private void checkCommit(VersionRecord record) {
-    check(committedLoads.add(record.loadId()), "P3", record.loadId() + " won twice");
-    check(!failedLoads.contains(record.loadId()), "P3", record.loadId() + " won after it failed");
+    for (String loadId : listLoadIds(record)) {
+      check(committedLoads.add(loadId), "P3", loadId + " won twice");
+      check(!failedLoads.contains(loadId), "P3", loadId + " won after it failed");
+    }
     check(hasContent(record), "P2", record.loadId() + " was committed without its content");
   }
 

@@ -60,6 +60,7 @@ final class Simulation {
   private final PromiseChecker checker;
   private final Map<String, Long> eventCounts = new TreeMap<>();
   private final RandomGenerator random;
+  private final AdditionWorkload additions;
   private final List<String> segments;
   private final double faultProbability;
   private final long endMillis;
@@ -73,6 +74,7 @@ final class Simulation {
     store = seed % 3 == 2 ? new KeyCreatingObjectStore(strictStore) : strictStore;
     checker = new PromiseChecker(store, scheduler);
     random = new SplittableRandom(seed);
+    additions = new AdditionWorkload(checker, random, this::countEvent);
     hasPointerDamage = seed % 2 == 1;
     hasStoreClockJumps = random.nextInt(3) == 0;
     // A wide run announces enough changes for the head to be trimmed and compacted.
@@ -88,6 +90,7 @@ final class Simulation {
   /** Runs to the end and returns how often each kind of event occurred. */
   Map<String, Long> runToCompletion() {
     startProcesses(random.nextInt(1, 5), () -> () -> repeatAction(2, this::runLoad));
+    startProcesses(random.nextInt(3), this::createAdditionProcess);
     startProcesses(random.nextInt(1, 4), this::createCollectorProcess);
     startProcesses(2, this::createReaderProcess);
     startProcesses(2, () -> this::runOperatorAction);
@@ -181,6 +184,13 @@ final class Simulation {
         }
       }
     }
+  }
+
+  private Runnable createAdditionProcess() {
+    Publisher publisher = new Publisher(connectStore(true), createEnvironment());
+    return () ->
+        repeatAction(
+            2, () -> runFallibleStep(() -> additions.publishBatch(publisher, drawSegment())));
   }
 
   private Runnable createCollectorProcess() {

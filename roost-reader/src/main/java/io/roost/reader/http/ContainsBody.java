@@ -10,7 +10,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** The body of {@code POST /v1/contains}. */
+/** The body of {@code POST /v1/contains} or {@code POST /v1/explain}. */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 record ContainsBody(String expression, int[] ids) {
   private static final JsonFactory JSON =
@@ -18,9 +18,19 @@ record ContainsBody(String expression, int[] ids) {
 
   /** Parses {@code {"q": EXPR, "ids": [...]}}, or throws {@code invalid_argument}. */
   static ContainsBody parse(byte[] body) {
+    return parseObject(body, "ids");
+  }
+
+  /** Parses {@code {"q": EXPR, "id": N}}, or throws {@code invalid_argument}. */
+  static ContainsBody parseSingleId(byte[] body) {
+    return parseObject(body, "id");
+  }
+
+  private static ContainsBody parseObject(byte[] body, String idProperty) {
+    boolean isBatch = idProperty.equals("ids");
     try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), body)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
-        throw createError("it is not a JSON object");
+        throw createError(isBatch, "it is not a JSON object");
       }
       String expression = null;
       int[] ids = null;
@@ -28,22 +38,25 @@ record ContainsBody(String expression, int[] ids) {
         JsonToken value = json.nextToken();
         if (name.equals("q") && expression == null && value == JsonToken.VALUE_STRING) {
           expression = json.getString();
-        } else if (name.equals("ids") && ids == null && value == JsonToken.START_ARRAY) {
-          ids = parseIds(json);
+        } else if (name.equals(idProperty)
+            && ids == null
+            && isBatch == (value == JsonToken.START_ARRAY)) {
+          ids = isBatch ? parseIds(json) : new int[] {Ids.parseId("id", json.getString())};
         } else {
           throw createError(
-              Arguments.quoteValue(name) + " is unknown, repeated or of the wrong type");
+              isBatch, Arguments.quoteValue(name) + " is unknown, repeated or of the wrong type");
         }
       }
       if (expression == null || ids == null) {
-        throw createError(expression == null ? "'q' is missing" : "'ids' is missing");
+        throw createError(
+            isBatch, expression == null ? "'q' is missing" : "'" + idProperty + "' is missing");
       }
       if (json.nextToken() != null) {
-        throw createError("more JSON follows the object");
+        throw createError(isBatch, "more JSON follows the object");
       }
       return new ContainsBody(expression, ids);
     } catch (JacksonException failure) {
-      throw createError("it is malformed: " + failure.getOriginalMessage());
+      throw createError(isBatch, "it is malformed: " + failure.getOriginalMessage());
     }
   }
 
@@ -60,8 +73,9 @@ record ContainsBody(String expression, int[] ids) {
     return ids.build().toArray();
   }
 
-  private static RoostException createError(String reason) {
+  private static RoostException createError(boolean isBatch, String reason) {
     return Arguments.createError(
-        "The body must be {\"q\": EXPRESSION, \"ids\": [ID, ...]}, but " + reason);
+        "The body must be {\"q\": EXPRESSION, %s}, but %s"
+            .formatted(isBatch ? "\"ids\": [ID, ...]" : "\"id\": ID", reason));
   }
 }

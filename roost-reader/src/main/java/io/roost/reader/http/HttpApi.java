@@ -55,7 +55,18 @@ public final class HttpApi {
         new Route((_, body, exchange) -> checkIds(ContainsBody.parse(body), exchange)));
     routes.put(
         "GET /v1/explain",
-        new Route((query, _, exchange) -> explainId(query, exchange), "q", "id"));
+        new Route(
+            (query, _, exchange) ->
+                explainId(
+                    query.getRequired("q"), Ids.parseId("id", query.getRequired("id")), exchange),
+            "q",
+            "id"));
+    routes.put(
+        "POST /v1/explain",
+        new Route((_, body, exchange) -> {
+          ContainsBody request = ContainsBody.parseSingleId(body);
+          explainId(request.expression(), request.ids()[0], exchange);
+        }));
     routes.put(
         "GET /v1/count",
         new Route((query, _, exchange) -> scans.countMembers(query, exchange), "q", "from", "to"));
@@ -152,9 +163,8 @@ public final class HttpApi {
         });
   }
 
-  private void explainId(QueryParameters parameters, Exchange exchange) {
-    PreparedExpression prepared = services.checks().prepare(parameters.getRequired("q"));
-    int id = Ids.parseId("id", parameters.getRequired("id"));
+  private void explainId(String expression, int id, Exchange exchange) {
+    PreparedExpression prepared = services.checks().prepare(expression);
     exchange.sendJson(
         Operation.OTHER,
         services.checks().explain(prepared, RequestedVersions.NONE, id),

@@ -11,6 +11,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
@@ -18,10 +19,14 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -63,7 +68,23 @@ public final class StoreInspector {
   }
 
   /** One row of a segment's history. */
-  public record HistoryEntry(VersionRecord record, VersionState state) {}
+  public record HistoryEntry(VersionRecord record, VersionState state) {
+    /** Returns the fields that the command line and the HTTP API report, in order. */
+    public Map<String, Object> getFields() {
+      Map<String, String> notes = new TreeMap<>(record.notes());
+      notes.remove(CombinedLoads.NOTE);
+      Map<String, Object> fields = new LinkedHashMap<>();
+      fields.put("version", record.version());
+      fields.put("state", state.name().toLowerCase(Locale.ROOT));
+      fields.put("cardinality", record.getCardinality());
+      fields.put("published_at", record.publishedAt().toString());
+      fields.put("load_id", record.loadId());
+      fields.put("source", record.source());
+      fields.put("notes", notes);
+      fields.put("combined_load_ids", CombinedLoads.listLoadIds(record));
+      return fields;
+    }
+  }
 
   public StoreInspector(ObjectStore store, StorageEnvironment environment) {
     this.store = store;
@@ -88,6 +109,11 @@ public final class StoreInspector {
 
   /** Returns a segment's latest {@code limit} versions, newest first. */
   public List<HistoryEntry> readHistory(String segment, int limit) {
+    return readHistory(segment, limit, Long.MAX_VALUE);
+  }
+
+  /** As above, for the versions up to {@code maxVersion}. */
+  public List<HistoryEntry> readHistory(String segment, int limit, long maxVersion) {
     Arguments.checkRange("limit", limit, 1, Integer.MAX_VALUE);
     Pointer pointer =
         verifier.readServablePointer(SegmentNames.checkName(segment)).getPublishedPointer();
@@ -96,12 +122,13 @@ public final class StoreInspector {
         ObjectKey.getSegmentPrefix(segment),
         environment.createRetrier(),
         object -> storedKeys.add(object.key()));
-    HistoryEntry[] entries = new HistoryEntry[(int) Math.min(limit, pointer.getVersion())];
+    long lastVersion = Math.min(maxVersion, pointer.getVersion());
+    HistoryEntry[] entries = new HistoryEntry[(int) Math.min(limit, lastVersion)];
     environment.forEachInParallel(
         IntStream.range(0, entries.length).boxed().toList(),
         PARALLELISM,
         index -> {
-          VersionRecord record = metadata.readRecordOrLost(pointer, pointer.getVersion() - index);
+          VersionRecord record = metadata.readRecordOrLost(pointer, lastVersion - index);
           entries[index] = new HistoryEntry(record, getState(record, pointer, storedKeys));
         });
     return List.of(entries);

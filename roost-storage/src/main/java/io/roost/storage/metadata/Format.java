@@ -14,6 +14,9 @@ enum Format {
   HEAD("RHED"),
   GUARD("RGRD"),
   HINT("RHNT"),
+  TICKET("RTKT"),
+  LOAD_INDEX_MARKER("RLIM"),
+  LOAD_INDEX_BLOCK("RLIB"),
   SNAPSHOT_BLOCK("RSNP");
 
   static final int VERSION = 1;

@@ -1,7 +1,11 @@
 package io.roost.storage.metadata;
 
+import io.roost.protocol.Arguments;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The safeguards stored with a segment.
@@ -25,6 +29,26 @@ public record SegmentPolicy(double maxRemovedShare, Duration retention) {
           "retention must be from 0 to " + MAX_RETENTION.toDays() + " days: " + retention);
     }
     retention = Duration.ofMillis(retention.toMillis());
+  }
+
+  /** Replaces the values that are not null. An invalid one fails with {@code invalid_argument}. */
+  public SegmentPolicy withChanges(@Nullable Double newShare, @Nullable Duration newRetention) {
+    try {
+      return new SegmentPolicy(
+          newShare == null ? maxRemovedShare : newShare,
+          newRetention == null ? retention : newRetention);
+    } catch (IllegalArgumentException invalid) {
+      throw Arguments.createError(String.valueOf(invalid.getMessage()));
+    }
+  }
+
+  /** Returns the fields that the command line and the HTTP API report, in order. */
+  public Map<String, Object> getFields(String segment) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("segment", segment);
+    fields.put("max_removed_share", maxRemovedShare);
+    fields.put("retention_seconds", retention.toSeconds());
+    return fields;
   }
 
   /** Returns how many of a version's {@code cardinality} ids its successor may remove. */

@@ -82,6 +82,11 @@ public record VersionRecord(
         && (loadId.equals(other.loadId) || isReconstructed() || other.isReconstructed());
   }
 
+  /** Returns whether {@code id} is this version's load id or one of its {@link CombinedLoads}. */
+  public boolean containsLoad(String id) {
+    return loadId.equals(id) || CombinedLoads.findSummary(this, id).isPresent();
+  }
+
   public boolean isDeleted() {
     return data == null;
   }
@@ -105,9 +110,16 @@ public record VersionRecord(
 
   /** Returns the key of the record's second copy, which makes a load id look-up one request. */
   public static String getLoadKey(String segment, String loadId) {
+    return PREFIX + segment + "/loads/" + HexFormat.of().formatHex(hashLoadId(loadId));
+  }
+
+  static String getLoadIndexPrefix(String segment) {
+    return PREFIX + segment + "/combined/";
+  }
+
+  static byte[] hashLoadId(String loadId) {
     try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(loadId.getBytes(UTF_8));
-      return PREFIX + segment + "/loads/" + HexFormat.of().formatHex(hash);
+      return MessageDigest.getInstance("SHA-256").digest(loadId.getBytes(UTF_8));
     } catch (NoSuchAlgorithmException missing) {
       throw new IllegalStateException("the Java runtime lacks SHA-256", missing);
     }

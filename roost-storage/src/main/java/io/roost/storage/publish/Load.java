@@ -6,6 +6,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
@@ -67,7 +68,50 @@ public final class Load {
 
   /** Compares {@code ids} with the base version. */
   public SetDiff computeDiff(IdSet ids) {
-    return SetDiff.compute(readBase(), ids);
+    return ids instanceof UpdatedSet updated && updated.getBase().equals(base)
+        ? updated.getDiff()
+        : SetDiff.compute(readBase(), ids);
+  }
+
+  /** Returns the base version's ids with {@code update} applied. */
+  public IdSet applyUpdate(IdUpdate update) {
+    return new UpdatedSet(readBase(), update);
+  }
+
+  /** Fails if an update would start from an empty set that the caller did not name as its base. */
+  public void checkUpdateBase() {
+    if (getBaseData() == null && options.baseVersion() == null && !isRepeated()) {
+      throw createMissingBaseError(getSegment());
+    }
+  }
+
+  static RoostException createMissingBaseError(String segment) {
+    return new RoostException(
+        ErrorCode.SEGMENT_NOT_FOUND,
+        "segment "
+            + segment
+            + " has no version to add to or remove from; pass --base 0 to start from an empty set");
+  }
+
+  /** Publishes the base version with {@code update} applied. A repeat needs no base object. */
+  public VersionRecord publishUpdate(IdUpdate update) {
+    return publishUpdate(update, Map.of(), record -> update.matchesLoad(record, getLoadId()));
+  }
+
+  VersionRecord publishUpdate(
+      IdUpdate update, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
+    checkUpdateBase();
+    IdSet ids = null;
+    try {
+      ids = isRepeated() ? null : applyUpdate(update);
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.VERSION_EXPIRED || !isRepeated()) {
+        throw failure;
+      }
+    }
+    Map<String, String> notes = new HashMap<>(extraNotes);
+    notes.put(IdUpdate.NOTE, update.summary());
+    return ids == null ? repeatVersion(hasSameContent) : publishVersion(ids, notes, hasSameContent);
   }
 
   /** Fails with {@code guard_refused} if {@link #publishIds} would. It writes nothing. */
@@ -94,9 +138,20 @@ public final class Load {
    *     of the load id, whose ids differ if it reads newer versions.
    */
   public VersionRecord publishIds(IdSet ids, Map<String, String> derivation) {
+    return publishVersion(
+        ids,
+        derivation,
+        record ->
+            derivation.isEmpty()
+                ? transaction.hasContent(record.data(), ids)
+                : record.notes().entrySet().containsAll(derivation.entrySet()));
+  }
+
+  private VersionRecord publishVersion(
+      IdSet ids, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
-    notes.putAll(derivation);
-    return transaction.publishVersion(ids, notes, () -> checkGuards(ids), derivation);
+    notes.putAll(extraNotes);
+    return transaction.publishVersion(ids, notes, () -> checkGuards(ids), hasSameContent);
   }
 
   /** Returns whether this load id has already won a version. */
@@ -128,7 +183,11 @@ public final class Load {
           }
           checkRemovedCount(IdSet.of());
         },
-        Map.of());
+        VersionRecord::isDeleted);
+  }
+
+  Pointer getPointer() {
+    return transaction.getPointer();
   }
 
   private Map<String, String> collectNotes(boolean isEmpty) {

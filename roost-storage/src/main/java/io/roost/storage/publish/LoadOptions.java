@@ -1,6 +1,7 @@
 package io.roost.storage.publish;
 
 import io.roost.protocol.Arguments;
+import io.roost.storage.metadata.CombinedLoads;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public record LoadOptions(
     if (loadId != null && !loadId.matches("[^\\p{Cc}\\p{Cs}]*")) {
       throw Arguments.createError(
           "load_id must not contain control characters or unpaired surrogates");
+    }
+    if (notes.containsKey(CombinedLoads.NOTE)) {
+      throw Arguments.createError("the note name " + CombinedLoads.NOTE + " is reserved");
     }
     long annotationLength = source.length();
     for (Map.Entry<String, String> note : notes.entrySet()) {

@@ -15,6 +15,7 @@ import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
@@ -27,7 +28,7 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class PointerTransaction {
   private final Announcer announcer;
   private final EvidenceWriter evidence;
   private final CatalogView catalog;
+  private final LoadIndex loadIndex;
   private final Supplier<VerifiedPointer> pointerReader;
   private final String segment;
   private final String loadId;
@@ -69,37 +71,32 @@ final class PointerTransaction {
   private @Nullable SegmentVersion upload;
   private int uploadCount;
   private boolean hasUnresolvedWrite;
+  private boolean isHistoryArchived;
   private boolean isUsed;
 
   /** The version that this load id has won, in this call or in another. */
   private @Nullable VersionRecord committed;
 
-  /** Reads the pointer and fixes the base version. */
+  /** Fixes the base version. {@code committed} is what the load id has won in {@code observed}. */
   PointerTransaction(
-      ConditionCheckingStore store,
-      StorageEnvironment environment,
-      Announcer announcer,
-      CatalogView catalog,
-      Supplier<VerifiedPointer> pointerReader,
-      LoadOptions options) {
-    this.store = store;
-    this.environment = environment;
+      SegmentPublisher publisher,
+      VerifiedPointer observed,
+      LoadOptions options,
+      @Nullable VersionRecord committed) {
+    this.store = publisher.store;
+    this.environment = publisher.environment;
     this.retrier = environment.createRetrier();
-    this.metadata = new MetadataReader(store, retrier);
-    this.announcer = announcer;
-    this.catalog = catalog;
+    this.metadata = publisher.metadata;
+    this.announcer = publisher.announcer;
+    this.catalog = publisher.catalog;
+    this.loadIndex = publisher.loadIndex;
     this.evidence = new EvidenceWriter(store, environment);
-    this.pointerReader = pointerReader;
+    this.pointerReader = publisher::readPointer;
     this.source = options.source();
-    this.observed = pointerReader.get();
-    this.segment = getPointer().segment();
-    if (options.loadId() == null) {
-      loadId =
-          new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
-    } else {
-      loadId = options.loadId();
-      committed = metadata.findLoad(getPointer(), loadId).orElse(null);
-    }
+    this.observed = observed;
+    this.segment = publisher.segment;
+    this.loadId = publisher.resolveLoadId(options);
+    this.committed = committed;
     baseVersion = committed == null ? resolveBase(options.baseVersion()) : committed.version() - 1;
     baseData =
         baseVersion == 0 ? null : metadata.readRecordOrLost(getPointer(), baseVersion).data();
@@ -126,19 +123,21 @@ final class PointerTransaction {
    * Commits and announces {@code ids}, or a tombstone if they are null.
    *
    * @param guard throws to refuse the load; it runs again whenever the policy changes
-   * @param derivation the notes that identify a repeat, or none to identify it by {@code ids}
+   * @param hasSameContent tests the version that this load id has won
    */
   VersionRecord publishVersion(
       @Nullable IdSet ids,
       Map<String, String> notes,
       Runnable guard,
-      Map<String, String> derivation) {
-    return finishLoad(
-        () -> commitVersion(ids, notes, guard),
-        record ->
-            derivation.isEmpty()
-                ? hasContent(record.data(), ids)
-                : record.notes().entrySet().containsAll(derivation.entrySet()));
+      Predicate<VersionRecord> hasSameContent) {
+    return finishLoad(() -> commitVersion(ids, notes, guard), hasSameContent);
+  }
+
+  static RoostException createReuseError(String loadId, VersionRecord record) {
+    return new RoostException(
+        ErrorCode.INVALID_ARGUMENT,
+        "load id %s already published %s@%d with other content"
+            .formatted(loadId, record.segment(), record.version()));
   }
 
   /** Returns the version that this load id is known to have won. */
@@ -168,10 +167,7 @@ final class PointerTransaction {
           : failure;
     }
     if (!hasSameContent.test(record)) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
-          "load id %s already published %s@%d with other content"
-              .formatted(loadId, segment, record.version()));
+      throw createReuseError(loadId, record);
     }
     return record;
   }
@@ -185,9 +181,9 @@ final class PointerTransaction {
       VersionRecord successor = metadata.readRecordOrLost(getPointer(), baseVersion + 1);
       // Another run of this load id may have started later and won on a newer base.
       committed =
-          successor.loadId().equals(loadId)
+          successor.containsLoad(loadId)
               ? successor
-              : metadata.findLoad(getPointer(), loadId).orElse(null);
+              : loadIndex.findLoad(getPointer(), loadId).orElse(null);
       if (committed == null) {
         throw reportConflict(baseVersion, successor);
       }
@@ -225,7 +221,7 @@ final class PointerTransaction {
       if (!getPointer().policy().equals(checkedPolicy)) {
         checkedPolicy = getPointer().policy();
         guard.run();
-        environment.runInParallel(store::checkConditions, this::archiveHistory);
+        store.checkConditions();
       }
       if (observed.stored().isMissing()) {
         createPointer();
@@ -233,10 +229,16 @@ final class PointerTransaction {
       }
       observed = evidence.recordPointer(observed);
       if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
+        CompletableFuture<Void> archive =
+            CompletableFuture.runAsync(
+                () -> environment.runInParallel(this::archiveHistory, loadIndex::saveBlocks),
+                environment.executor());
         uploadObject(ids);
+        StorageEnvironment.joinFuture(archive);
         backoff = null;
         continue;
       }
+      archiveHistory();
       try {
         swapPointer(notes);
       } catch (StoreException failure) {
@@ -311,6 +313,9 @@ final class PointerTransaction {
 
   /** Concurrent loads write identical bytes to these keys, so the writes need no condition. */
   private void archiveHistory() {
+    if (isHistoryArchived) {
+      return;
+    }
     for (VersionRecord record : getPointer().getRecordsToArchive()) {
       List<String> keys =
           List.of(record.getKey(), VersionRecord.getLoadKey(segment, record.loadId()));
@@ -319,6 +324,7 @@ final class PointerTransaction {
           keys.size(),
           key -> retrier.run(() -> store.put(key, record.encode(), WriteCondition.NONE)));
     }
+    isHistoryArchived = true;
   }
 
   /** Sets {@code upload}, or refreshes the pointer if a collector aborted the multipart upload. */
@@ -349,7 +355,7 @@ final class PointerTransaction {
     committed = record;
   }
 
-  private boolean hasContent(@Nullable SegmentVersion data, @Nullable IdSet ids) {
+  boolean hasContent(@Nullable SegmentVersion data, @Nullable IdSet ids) {
     if (data == null || ids == null) {
       return data == null && ids == null;
     }

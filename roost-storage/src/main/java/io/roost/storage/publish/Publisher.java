@@ -1,6 +1,7 @@
 package io.roost.storage.publish;
 
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
@@ -11,15 +12,16 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
-import io.roost.storage.evidence.PointerVerifier;
-import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -32,13 +34,17 @@ import java.util.function.UnaryOperator;
  * {@code store_unavailable}, this call has published nothing and never will.
  */
 public final class Publisher implements AutoCloseable {
+  private static final int MAX_CACHED_SEGMENT_COUNT = 256;
+
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final ObjectLoader loader;
   private final Announcer announcer;
-  private final PointerVerifier verifier;
   private final CatalogView catalog;
+
+  /** In order of last use. Guarded by {@code this}. */
+  private final LinkedHashMap<String, SegmentPublisher> segments = new LinkedHashMap<>();
 
   public Publisher(ObjectStore store) {
     this(store, StorageEnvironment.SYSTEM);
@@ -50,7 +56,6 @@ public final class Publisher implements AutoCloseable {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.loader = new ObjectLoader(store, environment);
     this.announcer = new Announcer(this.store, environment);
-    this.verifier = new PointerVerifier(metadata, environment.executor());
     this.catalog = new CatalogView(metadata);
   }
 
@@ -59,12 +64,46 @@ public final class Publisher implements AutoCloseable {
    * published meanwhile causes a conflict and is not overwritten.
    */
   public Load beginLoad(String segment, LoadOptions options) {
-    SegmentNames.checkName(segment);
-    return new Load(
-        new PointerTransaction(
-            store, environment, announcer, catalog, () -> readPointer(segment), options),
-        loader,
-        options);
+    return getSegment(segment).beginLoad(options);
+  }
+
+  /**
+   * Starts a load that only adds ids and names no base. Call this before reading the input, so that
+   * a deletion meanwhile fails the load with {@code segment_not_found}.
+   */
+  public Addition beginAddition(String segment, LoadOptions options) {
+    if (options.baseVersion() != null) {
+      throw Arguments.createError(
+          "baseVersion is "
+              + options.baseVersion()
+              + ", but an addition has no base; use beginLoad");
+    }
+    return getSegment(segment).beginAddition(options);
+  }
+
+  /** Returns a batch that holds {@code first}, whose ids must be set. */
+  public AdditionBatch createBatch(Addition first) {
+    return new AdditionBatch(getSegment(first.getSegment()), first);
+  }
+
+  /** Adds {@code ids} to whichever version is current at the commit. It never conflicts. */
+  public VersionRecord addIds(String segment, IdSet ids, LoadOptions options) {
+    Addition addition = beginAddition(segment, options);
+    addition.setIds(ids);
+    createBatch(addition).publishAdditions(() -> {});
+    return addition.awaitResult();
+  }
+
+  /**
+   * Runs {@code load}, which begins and publishes one load of {@code segment}, under the advisory
+   * lock that additions take. Other processes' additions then wait for it, up to a timeout.
+   */
+  public VersionRecord runWithLock(String segment, Supplier<VersionRecord> load) {
+    try (TicketLock.Lease lease = getSegment(segment).lock.acquireLease()) {
+      VersionRecord record = load.get();
+      lease.recordResult(record);
+      return record;
+    }
   }
 
   /** Replaces the current version of {@code segment}, if any, with {@code ids}. */
@@ -83,11 +122,19 @@ public final class Publisher implements AutoCloseable {
 
   /** Publishes a copy of the retained {@code version} as a new version. */
   public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
+    return rollBackSegment(segment, version, options, _ -> {});
+  }
+
+  /** As above, and passes the object to {@code beforeDownload}, which may reserve memory for it. */
+  public VersionRecord rollBackSegment(
+      String segment, long version, LoadOptions options, Consumer<SegmentVersion> beforeDownload) {
     Load load =
         beginLoad(
             segment, options.withAllowEmpty(true).withNote("rollback_of", Long.toString(version)));
-    SegmentVersion data =
-        metadata.readRecord(metadata.readPointer(segment).getPublishedPointer(), version).data();
+    if (load.getPointer().getVersion() == 0) {
+      throw MetadataReader.createNotFoundError(segment);
+    }
+    SegmentVersion data = metadata.readRecord(load.getPointer(), version).data();
     if (data == null) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -97,6 +144,7 @@ public final class Publisher implements AutoCloseable {
       return load.repeatVersion(
           record -> record.data() != null && record.data().object().equals(data.object()));
     }
+    beforeDownload.accept(data);
     return load.publishIds(loader.loadObject(data));
   }
 
@@ -112,7 +160,7 @@ public final class Publisher implements AutoCloseable {
         Backoff.retryConditionalWrite(
             environment,
             () -> {
-              StoredPointer stored = readPointer(segment).stored();
+              StoredPointer stored = getSegment(segment).readPointer().stored();
               Pointer current = stored.getPublishedPointer();
               Pointer next = current.withPolicy(change.apply(current.policy()));
               if (next.policy().equals(current.policy())) {
@@ -128,9 +176,16 @@ public final class Publisher implements AutoCloseable {
     return updated.policy();
   }
 
-  private VerifiedPointer readPointer(String segment) {
-    return verifier.readPointer(
-        segment, () -> catalog.readEntry(segment), PointerVerifier.Scope.SETTINGS);
+  private synchronized SegmentPublisher getSegment(String name) {
+    SegmentPublisher segment = segments.get(SegmentNames.checkName(name));
+    if (segment == null) {
+      segment = new SegmentPublisher(name, store, environment, announcer, catalog);
+    }
+    segments.putLast(name, segment);
+    if (segments.size() > MAX_CACHED_SEGMENT_COUNT) {
+      segments.pollFirstEntry();
+    }
+    return segment;
   }
 
   /** Waits for background catalog maintenance. The store stays open. */

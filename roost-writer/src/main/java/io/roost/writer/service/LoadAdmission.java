@@ -8,10 +8,14 @@ import java.util.concurrent.TimeUnit;
 
 /** Limits concurrent loads, and refuses new ones during a drain. Thread-safe. */
 final class LoadAdmission {
+  /** They have their own limit, because hundreds wait for each version of a busy segment. */
+  static final int MAX_SMALL_ADDITION_COUNT = 4096;
+
   private static final int RETRY_AFTER_MILLIS = 1000;
 
   private final int maxLoadCount;
   private int activeCount;
+  private int smallAdditionCount;
   private boolean isDraining;
 
   LoadAdmission(int maxLoadCount) {
@@ -24,15 +28,22 @@ final class LoadAdmission {
     }
   }
 
-  synchronized void admitLoad() {
+  synchronized void admitLoad(boolean isSmallAddition) {
     checkNotDraining();
-    if (activeCount == maxLoadCount) {
+    if (isSmallAddition) {
+      if (smallAdditionCount == MAX_SMALL_ADDITION_COUNT) {
+        throw createRefusal(
+            "The writer is at its limit of " + smallAdditionCount + " waiting additions");
+      }
+      smallAdditionCount++;
+    } else if (activeCount - smallAdditionCount == maxLoadCount) {
       throw createRefusal("The writer is at its limit of " + maxLoadCount + " concurrent loads");
     }
     activeCount++;
   }
 
-  synchronized void finishLoad() {
+  synchronized void finishLoad(boolean isSmallAddition) {
+    smallAdditionCount -= isSmallAddition ? 1 : 0;
     activeCount--;
     notifyAll();
   }

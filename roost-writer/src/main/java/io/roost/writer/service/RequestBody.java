@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody extends InputStream {
   private static final int READ_AHEAD_BYTES = 256 << 10;
 
+  /**
+   * A whole upload may take this many timeouts, so a client that sends a byte per timeout ends too.
+   */
+  private static final int MAX_TIMEOUT_COUNT = 120;
+
+  private final long startNanos = System.nanoTime();
   private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
   private final Runnable demand;
   private final Duration timeout;
@@ -91,6 +97,9 @@ final class RequestBody extends InputStream {
       long remainingNanos = deadline - System.nanoTime();
       if (remainingNanos <= 0) {
         abortUpload("no bytes arrived for " + timeout.toMillis() + " ms");
+      } else if (System.nanoTime() - startNanos > MAX_TIMEOUT_COUNT * timeout.toNanos()) {
+        abortUpload("the upload took over " + MAX_TIMEOUT_COUNT * timeout.toMillis() + " ms");
+        continue;
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);

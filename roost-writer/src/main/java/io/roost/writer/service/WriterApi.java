@@ -1,63 +1,35 @@
 package io.roost.writer.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
-import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.OutcomeUnknownException;
-import io.roost.writer.IdSource;
-import io.roost.writer.LoadPreview;
-import io.roost.writer.LoadRequest;
-import io.roost.writer.SegmentChange;
-import io.roost.writer.SegmentLoader;
-import io.roost.writer.input.Input;
-import io.roost.writer.input.InputOptions;
-import io.roost.writer.input.TextOptions;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The writer's HTTP endpoints. Blocking and thread-safe. */
+/**
+ * Authenticates and admits the writer's requests, and reports their errors. Blocking and
+ * thread-safe.
+ */
 final class WriterApi {
-  static final List<String> PUBLISH_PARAMETERS =
-      List.of(
-          "format",
-          "column",
-          "header",
-          "delimiter",
-          "quoting",
-          "skip_lines",
-          "base",
-          "load_id",
-          "mode",
-          "expect_rows",
-          "allow_empty",
-          "override_policy",
-          "dry_run",
-          "source");
-
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
-  private static final String SEGMENT_PATH_PREFIX = "/v1/segments/";
   private static final Map<String, String> PARAMETERS_BY_OPTION =
       Map.ofEntries(
           Map.entry("--allow-empty", "allow_empty=true"),
@@ -75,19 +47,19 @@ final class WriterApi {
       Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
   private final AccessToken token;
-  private final SegmentLoader loader;
+  private final SegmentEndpoints endpoints;
   private final LoadAdmission admission;
   private final Maintenance maintenance;
   private final WriterMetrics metrics;
 
   WriterApi(
       AccessToken token,
-      SegmentLoader loader,
+      SegmentEndpoints endpoints,
       LoadAdmission admission,
       Maintenance maintenance,
       WriterMetrics metrics) {
     this.token = token;
-    this.loader = loader;
+    this.endpoints = endpoints;
     this.admission = admission;
     this.maintenance = maintenance;
     this.metrics = metrics;
@@ -96,6 +68,7 @@ final class WriterApi {
   /** Passes one response to {@code responder}. A load counts as active until then. */
   void serveRequest(HttpRequest request, InputStream body, Consumer<FullHttpResponse> responder) {
     boolean isAdmitted = false;
+    boolean isSmallAddition = false;
     try {
       if (request.decoderResult().isFailure()) {
         throw Arguments.createError("The HTTP request line or headers are malformed or too long");
@@ -104,14 +77,15 @@ final class WriterApi {
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
         token.authenticate(request);
       }
-      if (request.method().equals(HttpMethod.PUT)
-          && parameters.getPath().startsWith(SEGMENT_PATH_PREFIX)) {
-        checkFraming(request);
-        LoadRequest load = parseLoad(parameters, createInput(request, body));
-        boolean isDryRun = parseFlag(parameters, "dry_run");
-        admission.admitLoad();
+      SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body);
+      if (call != null) {
+        isSmallAddition = call.isSmallAddition();
+        admission.admitLoad(isSmallAddition);
         isAdmitted = true;
-        responder.accept(isDryRun ? previewSegment(load) : publishSegment(load));
+        String json = JsonMapper.shared().writeValueAsString(call.invokeHandler()) + "\n";
+        responder.accept(
+            HttpResponses.create(
+                HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8)));
       } else {
         responder.accept(serveMonitoring(request.method(), parameters.getPath()));
       }
@@ -119,7 +93,7 @@ final class WriterApi {
       responder.accept(reportFailure(RoostException.from(failure)));
     } finally {
       if (isAdmitted) {
-        admission.finishLoad();
+        admission.finishLoad(isSmallAddition);
       }
     }
   }
@@ -142,40 +116,6 @@ final class WriterApi {
                   + Arguments.quoteValue(method + " " + path)
                   + "; publish with PUT /v1/segments/NAME");
     };
-  }
-
-  private FullHttpResponse publishSegment(LoadRequest load) {
-    long startNanos = System.nanoTime();
-    VersionRecord record = loader.publishSegment(load);
-    metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
-    LOGGER.info(
-        "Published {}@{} with {} ids", record.segment(), record.version(), record.getCardinality());
-    return HttpResponses.createJson(json -> {
-      json.writeStringProperty("segment", record.segment());
-      json.writeNumberProperty("version", record.version());
-      json.writeNumberProperty("cardinality", record.getCardinality());
-    });
-  }
-
-  private FullHttpResponse previewSegment(LoadRequest load) {
-    LoadPreview preview = loader.previewSegment(load);
-    if (preview.refusal() != null) {
-      throw preview.refusal();
-    }
-    return HttpResponses.createJson(
-        json -> preview.getFields().forEach((name, value) -> writeField(json, name, value)));
-  }
-
-  private static void writeField(JsonGenerator json, String name, Object value) {
-    switch (value) {
-      case Long number -> json.writeNumberProperty(name, number);
-      case List<?> ids -> {
-        json.writeArrayPropertyStart(name);
-        ids.forEach(id -> json.writeNumber((long) (Long) id));
-        json.writeEndArray();
-      }
-      default -> json.writeStringProperty(name, value.toString());
-    }
   }
 
   private FullHttpResponse reportFailure(RoostException error) {
@@ -201,75 +141,5 @@ final class WriterApi {
             .replaceAll(match -> requireNonNull(PARAMETERS_BY_OPTION.get(match.group())));
     return new RoostException(
         error.getCode(), message, error.getRetryAfterMillis(), error.getVersions(), error);
-  }
-
-  /** Refuses a request whose body would be read as less than the client meant to send. */
-  private static void checkFraming(HttpRequest request) {
-    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
-      throw Arguments.createError("The request needs Content-Length or Transfer-Encoding: chunked");
-    }
-    if (request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
-      throw Arguments.createError("Content-Range is not supported; send the whole input");
-    }
-  }
-
-  private static Input createInput(HttpRequest request, InputStream body) {
-    String name = "request body";
-    return HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
-            HttpUtil.getMimeType(request))
-        ? Input.ofFormData(name, body)
-        : Input.ofStream(name, body);
-  }
-
-  private static InputOptions parseInputOptions(QueryParameters parameters) {
-    return InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
-        .withText(
-            TextOptions.parse(
-                parameters.getOptional("header") == null ? null : parseFlag(parameters, "header"),
-                parameters.getOptional("delimiter"),
-                parameters.getOptional("quoting"),
-                Objects.requireNonNullElse(parseCount(parameters, "skip_lines"), 0L)));
-  }
-
-  private static LoadRequest parseLoad(QueryParameters parameters, Input input) {
-    parameters.allowOnly(PUBLISH_PARAMETERS);
-    IdSource source = IdSource.of(List.of(input), parseInputOptions(parameters));
-    String mode = Objects.requireNonNullElse(parameters.getOptional("mode"), "replace");
-    SegmentChange change =
-        switch (mode) {
-          case "replace" -> new SegmentChange.Replace(source);
-          case "add" -> new SegmentChange.Update(source, null);
-          case "remove" -> new SegmentChange.Update(null, source);
-          default ->
-              throw Arguments.createError(
-                  "mode must be replace, add or remove, got " + Arguments.quoteValue(mode));
-        };
-    var options =
-        new LoadOptions(
-            parseCount(parameters, "base"),
-            parameters.getOptional("load_id"),
-            Objects.requireNonNullElse(parameters.getOptional("source"), "http"),
-            mode.equals("replace") ? Map.of() : Map.of("mode", mode),
-            parseFlag(parameters, "allow_empty"),
-            parseFlag(parameters, "override_policy"));
-    return new LoadRequest(
-        parameters.getPath().substring(SEGMENT_PATH_PREFIX.length()),
-        change,
-        options,
-        parseCount(parameters, "expect_rows"));
-  }
-
-  private static @Nullable Long parseCount(QueryParameters parameters, String name) {
-    String text = parameters.getOptional(name);
-    return text == null ? null : Arguments.parseDecimal(name, text, 0, Long.MAX_VALUE);
-  }
-
-  private static boolean parseFlag(QueryParameters parameters, String name) {
-    String text = parameters.getOptional(name);
-    if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-      throw Arguments.createError(
-          name + " must be true or false, got " + Arguments.quoteValue(text));
-    }
-    return Boolean.parseBoolean(text);
   }
 }

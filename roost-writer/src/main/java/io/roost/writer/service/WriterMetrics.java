@@ -77,7 +77,7 @@ final class WriterMetrics {
         .register(registry);
   }
 
-  private void registerCallback(String name, String help, Supplier<Number> value) {
+  void registerCallback(String name, String help, Supplier<Number> value) {
     GaugeWithCallback.builder()
         .name("roost_writer_" + name)
         .help(help)

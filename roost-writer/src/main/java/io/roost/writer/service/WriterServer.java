@@ -13,7 +13,6 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
-import io.roost.writer.SegmentLoader;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -21,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The writer service: publishes request bodies and collects garbage. The caller owns the store. */
 public final class WriterServer implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final int MAX_CONNECTION_COUNT = 2048 + LoadAdmission.MAX_SMALL_ADDITION_COUNT;
   private static final int EVENT_LOOP_COUNT = 2;
   private static final int MAX_HEADER_LENGTH = 16 << 10;
   private static final int MAX_CHUNK_LENGTH = 64 << 10;
@@ -48,7 +47,7 @@ public final class WriterServer implements AutoCloseable {
     api =
         new WriterApi(
             settings.token(),
-            new SegmentLoader(publisher, metrics.rows::inc),
+            new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
             admission,
             maintenance,
             metrics);

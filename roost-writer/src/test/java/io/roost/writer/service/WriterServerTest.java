@@ -15,6 +15,7 @@ import io.roost.server.ServerTls;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -25,6 +26,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -246,16 +249,41 @@ class WriterServerTest {
   @Test
   void matchesTheOpenApiFile() throws IOException {
     JsonNode specification = readSpecification();
-    JsonNode parameters =
-        specification.path("paths").path("/v1/segments/{name}").at("/put/parameters");
-    assertThat(parameters.findValuesAsString("name"))
-        .containsExactlyInAnyOrderElementsOf(WriterApi.PUBLISH_PARAMETERS);
+    try (var publisher = new Publisher(backend)) {
+      new SegmentEndpoints(
+              backend, publisher, new WriterMetrics(new LoadAdmission(1)), Duration.ZERO)
+          .routes.forEach((endpoint, route) ->
+              assertThat(listParameterNames(specification, endpoint))
+                  .as(endpoint)
+                  .containsExactlyInAnyOrderElementsOf(route.parameterNames()));
+    }
     assertThat(parseBody(putSegment("a", "1")).propertyNames())
         .containsExactlyElementsOf(
             specification.at("/components/schemas/Published/properties").propertyNames());
     assertThat(parseBody(putSegment("a?dry_run=true", "2")).propertyNames())
         .containsExactlyElementsOf(
             specification.at("/components/schemas/Preview/properties").propertyNames());
+    assertThat(parseBody(getPath("/v1/segments/a/history")).at("/history/0").propertyNames())
+        .containsExactlyElementsOf(
+            specification.at("/components/schemas/HistoryEntry/properties").propertyNames());
+    assertThat(parseBody(getPath("/v1/segments/a/policy")).propertyNames())
+        .containsExactlyElementsOf(
+            specification.at("/components/schemas/Policy/properties").propertyNames());
+  }
+
+  private static List<String> listParameterNames(JsonNode specification, String endpoint) {
+    String[] methodAndPath = endpoint.split(" ", 2);
+    return specification
+        .required("paths")
+        .required(methodAndPath[1])
+        .required(methodAndPath[0].toLowerCase(Locale.ROOT))
+        .path("parameters")
+        .valueStream()
+        .map(node ->
+            node.has("$ref") ? specification.at(node.get("$ref").asString().substring(1)) : node)
+        .filter(node -> node.required("in").asString().equals("query"))
+        .map(node -> node.required("name").asString())
+        .toList();
   }
 
   private WriterServer startServer(SslContext tls) {
@@ -274,6 +302,10 @@ class WriterServerTest {
             return request.get();
           }
         };
+    return startServer(store, tls, collectionInterval);
+  }
+
+  static WriterServer startServer(ObjectStore store, SslContext tls, Duration collectionInterval) {
     return new WriterServer(
         new WriterSettings(
             new HostPort("127.0.0.1", 0),

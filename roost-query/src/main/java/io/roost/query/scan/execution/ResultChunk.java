@@ -3,11 +3,10 @@ package io.roost.query.scan.execution;
 import io.roost.bitmap.ChunkEvaluator;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
-import io.roost.bitmap.SetExpression;
-import io.roost.bitmap.SetOperator;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.query.scan.plan.KeyPlan;
+import io.roost.storage.SetExpressions;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -21,7 +20,7 @@ public final class ResultChunk {
 
   ResultChunk(Expression expression) {
     operandCount = expression.getSegmentCount();
-    evaluator = new ChunkEvaluator(convertNode(expression.getRoot()), operandCount);
+    evaluator = new ChunkEvaluator(SetExpressions.convertNode(expression.getRoot()), operandCount);
   }
 
   /** Binds the operands to {@code stream}, which is positioned at {@code newKey}. */
@@ -75,15 +74,5 @@ public final class ResultChunk {
     }
     long bit = Long.expand(1L << remaining, words[wordIndex]);
     return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bit);
-  }
-
-  private static SetExpression convertNode(Expression.Node node) {
-    return switch (node) {
-      case Expression.Operand(int index) -> new SetExpression.Operand(index);
-      case Expression.Operation(var operator, var operands) ->
-          new SetExpression.Operation(
-              SetOperator.valueOf(operator.name()),
-              operands.stream().map(ResultChunk::convertNode).toList());
-    };
   }
 }

@@ -1,0 +1,78 @@
+package io.roost.storage.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load that only adds ids and names no base. It is applied to whichever version is current when
+ * it commits, so it never conflicts. Set its ids, then publish it in an {@link AdditionBatch}.
+ */
+public final class Addition {
+  final String loadId;
+  final LoadOptions options;
+  final CompletableFuture<VersionRecord> result = new CompletableFuture<>();
+
+  /** The version at the start of the load. The load fails if a later one is a tombstone. */
+  final long startVersion;
+
+  /** The version that {@code loadId} had won according to the unverified pointer, or 0. */
+  final long repeatedVersion;
+
+  private final String segment;
+  private final @Nullable SegmentVersion startData;
+  private @Nullable IdUpdate update;
+
+  Addition(Pointer pointer, String loadId, LoadOptions options, long repeatedVersion) {
+    this.segment = pointer.segment();
+    this.startVersion = pointer.getVersion();
+    this.startData = pointer.getData();
+    this.loadId = loadId;
+    this.options = options.withLoadId(loadId);
+    this.repeatedVersion = repeatedVersion;
+  }
+
+  public String getSegment() {
+    return segment;
+  }
+
+  /** Returns the object that was current at the start, or null for a new or deleted segment. */
+  public @Nullable SegmentVersion getStartData() {
+    return startData;
+  }
+
+  /** Copies the ids to add. */
+  public void setIds(IdSet ids) {
+    update = IdUpdate.of(ids, null);
+  }
+
+  /** Waits for the batch that took this addition. See {@link Publisher} for the outcomes. */
+  public VersionRecord awaitResult() {
+    StorageEnvironment.joinFuture(result);
+    return result.join();
+  }
+
+  IdUpdate getUpdate() {
+    return requireNonNull(update, "setIds was not called");
+  }
+
+  String formatEntry() {
+    return CombinedLoads.formatEntry(loadId, getUpdate().summary());
+  }
+
+  /** Completes the load with the announced version that its load id has won. */
+  void acknowledgeVersion(VersionRecord record) {
+    if (getUpdate().matchesLoad(record, loadId)) {
+      result.complete(record);
+    } else {
+      result.completeExceptionally(PointerTransaction.createReuseError(loadId, record));
+    }
+  }
+}

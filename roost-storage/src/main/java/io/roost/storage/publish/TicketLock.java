@@ -1,0 +1,172 @@
+package io.roost.storage.publish;
+
+import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.Ticket;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An advisory ticket lock that orders the processes which update one segment, so that none starves
+ * and no upload is wasted. Blocking and thread-safe.
+ *
+ * <p>A ticket is a version number, and the pointer's version is the lock's "now serving" counter,
+ * so the commit releases the lock. No promise depends on it: after a timeout or a store failure the
+ * caller proceeds, and the pointer's compare-and-swap decides.
+ */
+final class TicketLock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TicketLock.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_ATTEMPT_COUNT = 16;
+  private static final int MIN_TIMEOUT_MILLIS = 500;
+
+  /** The timeout before this process has measured a publish, for a small base version. */
+  private static final int INITIAL_TIMEOUT_MILLIS = 1500;
+
+  private static final int INITIAL_BYTES_PER_MILLI = 50_000;
+
+  /** A waiter's timeout grows with its queue position up to this factor, so one expires first. */
+  private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final MetadataReader metadata;
+  private final String segment;
+  private final String key;
+
+  /** The duration of this process's last publish under the lock, or 0. */
+  private volatile long lastDurationMillis;
+
+  TicketLock(ObjectStore store, StorageEnvironment environment, String segment) {
+    this.store = store;
+    this.environment = environment;
+    this.metadata = new MetadataReader(store);
+    this.segment = segment;
+    this.key = Ticket.getKey(segment);
+  }
+
+  /** Waits for the earlier tickets. The caller then publishes at most one version. */
+  Lease acquireLease() {
+    Lease lease = new Lease();
+    try {
+      lease.awaitPredecessors(lease.takeTicket());
+    } catch (RoostException failure) {
+      LOGGER.debug("Publishing {} without its ticket lock: {}", segment, failure.getMessage());
+    }
+    lease.startNanos = environment.time().nanoTime();
+    return lease;
+  }
+
+  private long getMillisSince(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(environment.time().nanoTime() - startNanos);
+  }
+
+  /** One acquisition. Not thread-safe. */
+  final class Lease implements AutoCloseable {
+    private Pointer pointer = Pointer.createInitial(segment);
+    private Optional<StoredObject> storedTicket = Optional.empty();
+    private Ticket ticket = Ticket.NONE;
+    private long startNanos;
+
+    /** The ETag of {@code ticket}, or null if there is nothing to release. */
+    private @Nullable String etag;
+
+    /** Returns the pointer's version at the end of the wait. */
+    long getObservedVersion() {
+      return pointer.getVersion();
+    }
+
+    /** Reports the load's result, which is an old version if its load id was repeated. */
+    void recordResult(VersionRecord record) {
+      if (record.version() >= ticket.version()) {
+        etag = null;
+        lastDurationMillis = Math.max(1, getMillisSince(startNanos));
+      }
+    }
+
+    /** Returns an unused ticket, unless a later one was taken. */
+    @Override
+    public void close() {
+      if (etag != null) {
+        try {
+          writeTicket(ticket.version() - 1, WriteCondition.ifMatch(etag));
+        } catch (StoreException failure) {
+          LOGGER.debug("Left a ticket of {} to its timeout: {}", segment, failure.getMessage());
+        }
+      }
+    }
+
+    /** Returns the previous ticket. */
+    private Ticket takeTicket() {
+      for (int attemptCount = 1; ; attemptCount++) {
+        environment.runInParallel(
+            () -> storedTicket = store.get(key),
+            () -> pointer = metadata.readPointer(segment).getPublishedPointer());
+        Ticket previous =
+            storedTicket
+                .flatMap(object ->
+                    MetadataReader.ignoreCorruption(() -> Ticket.decode(key, object.content())))
+                .orElse(Ticket.NONE);
+        try {
+          writeTicket(
+              Math.max(previous.version(), pointer.getVersion()) + 1,
+              storedTicket
+                  .map(object -> WriteCondition.ifMatch(object.etag()))
+                  .orElse(WriteCondition.IF_ABSENT));
+          return previous;
+        } catch (StoreException failure) {
+          boolean isLostRace =
+              failure.getKind() == StoreException.Kind.PRECONDITION_FAILED
+                  || failure.getKind() == StoreException.Kind.CONFLICT;
+          if (!isLostRace || attemptCount == MAX_ATTEMPT_COUNT) {
+            throw failure;
+          }
+        }
+      }
+    }
+
+    private void awaitPredecessors(Ticket previous) {
+      long progressNanos = environment.time().nanoTime();
+      while (pointer.getVersion() < ticket.version() - 1) {
+        long version = pointer.getVersion();
+        long factor = Math.min(ticket.version() - 1 - version, MAX_TIMEOUT_FACTOR);
+        if (getMillisSince(progressNanos) > factor * previous.timeoutMillis()) {
+          // Otherwise the counter would stay ahead of the pointer, and every later holder would
+          // wait.
+          writeTicket(version + 1, WriteCondition.NONE);
+          return;
+        }
+        environment.time().sleep(POLL_INTERVAL.multipliedBy(factor));
+        pointer = metadata.readPointer(segment).pointer();
+        if (pointer.getVersion() > version) {
+          progressNanos = environment.time().nanoTime();
+        }
+      }
+    }
+
+    private void writeTicket(long version, WriteCondition condition) {
+      SegmentVersion base = pointer.getData();
+      long timeoutMillis =
+          lastDurationMillis > 0
+              ? lastDurationMillis * 3 / 2
+              : INITIAL_TIMEOUT_MILLIS
+                  + (base == null ? 0L : base.object().length() / INITIAL_BYTES_PER_MILLI);
+      ticket =
+          new Ticket(
+              version, Math.clamp(timeoutMillis, MIN_TIMEOUT_MILLIS, Ticket.MAX_TIMEOUT_MILLIS));
+      etag = store.put(key, ticket.encode(), condition);
+    }
+  }
+}

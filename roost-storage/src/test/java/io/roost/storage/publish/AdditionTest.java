@@ -1,0 +1,207 @@
+package io.roost.storage.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.ObjectUploader;
+import io.roost.storage.StorageFixture;
+import io.roost.storage.metadata.Ticket;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdditionTest extends StorageFixture {
+  @BeforeEach
+  void publishBase() {
+    publisher.publishSegment("a", IdSet.of(0));
+  }
+
+  @Test
+  void combinesAdditionsIntoOneVersion() {
+    assertThat(addAll(publisher, 1, 2, 3, 2)).containsExactly(2L, 2L, 2L, 2L);
+    assertThat(addAll(publisher, 3, 4)).containsExactly(2L, 3L);
+    assertContent("a", 0, 1, 2, 3, 4);
+    assertThat(readCatalog()).containsEntry("a", 3L);
+  }
+
+  @Test
+  void rebasesAfterALostRaceAndOmitsWhatTheWinnerCombined() {
+    var stalled =
+        new Publisher(stallFirstPut("pointers/", () -> addAll(publisher, 2, 3)), environment);
+
+    assertThat(addAll(stalled, 1, 2)).containsExactly(3L, 2L);
+    assertContent("a", 0, 1, 2, 3);
+  }
+
+  @Test
+  void neverRebasesAcrossADeletion() {
+    Runnable recreate =
+        () -> {
+          publisher.deleteSegment("a", LoadOptions.DEFAULT);
+          IntStream.range(0, 10).forEach(_ -> publisher.publishSegment("a", IdSet.of(9)));
+        };
+
+    assertFails(
+        ErrorCode.SEGMENT_NOT_FOUND,
+        () -> addAll(new Publisher(stallFirstPut("pointers/", recreate), environment), 1, 2));
+    assertFails(
+        ErrorCode.SEGMENT_NOT_FOUND, () -> publisher.addIds("b", IdSet.of(1), LoadOptions.DEFAULT));
+    assertContent("a", 9);
+    assertThat(listKeys("")).noneMatch(key -> key.endsWith("/b"));
+  }
+
+  @Test
+  void anUnknownOutcomeNamesEachLoadIdAndALateSwapWinsOnce() {
+    List<Supplier<?>> delayedSwaps = new ArrayList<>();
+    ObjectStore delaying =
+        interceptAll(
+            Operation.PUT,
+            "pointers/",
+            request -> {
+              delayedSwaps.add(request);
+              return throwTimeout();
+            });
+
+    List<Addition> additions = publishBatch(new Publisher(delaying, environment), 1, 2);
+    assertThatThrownBy(additions.getLast()::awaitResult)
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("base 1 and load id add-2");
+
+    var _ = delayedSwaps.getFirst().get();
+    assertThat(addAll(publisher, 2, 1)).containsExactly(2L, 2L);
+    assertThat(readCatalog()).containsEntry("a", 2L);
+  }
+
+  @Test
+  void aCombinedLoadIdWithOtherContentIsRefused() {
+    addAll(publisher, 1, 2);
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("add-1");
+
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> publisher.addIds("a", IdSet.of(5), options));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, () -> publisher.publishSegment("a", IdSet.of(1), options));
+    assertThat(
+            publisher
+                .beginLoad("a", options.withBaseVersion(1L))
+                .publishUpdate(IdUpdate.of(IdSet.of(1), null))
+                .version())
+        .isEqualTo(2);
+    assertContent("a", 0, 1, 2);
+  }
+
+  @Test
+  void aNewProcessFindsCombinedLoadIdsFor24HoursWithFewReads() {
+    for (int index = 1; index <= 4400; index++) {
+      if (index % 50 == 0 || Set.of(1, 4094, 4095).contains(index)) {
+        addAll(publisher, 2 * index, 2 * index + 1);
+      } else {
+        publisher.publishSegment("a", IdSet.of(0));
+      }
+    }
+    assertThat(listKeys("history/")).hasSizeLessThan(4400 * 21 / 10);
+    time.sleep(Duration.ofHours(24));
+    var readCount = new AtomicInteger();
+    ObjectStore counting =
+        interceptAll(
+            Operation.GET,
+            "history/",
+            request -> {
+              readCount.incrementAndGet();
+              return request.get();
+            });
+
+    assertThat(addAll(new Publisher(counting, environment), 2, 8189, 8190, 8700))
+        .containsExactly(2L, 4095L, 4096L, 4351L);
+    assertThat(readCount).hasValueLessThan(40);
+
+    flipByte("history/a/combined/0-4096", 100);
+    store.delete("history/a/combined/0-256");
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
+
+    time.sleep(Duration.ofHours(2));
+    storeClockOffset = Duration.ofHours(-2);
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
+    storeClockOffset = Duration.ZERO;
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(4402L);
+  }
+
+  @Test
+  void anAbandonedTicketDelaysOnlyTheNextAddition() {
+    store.put(Ticket.getKey("a"), new Ticket(2, 1000).encode(), WriteCondition.NONE);
+    long startMillis = time.currentTimeMillis();
+    addAll(publisher, 1);
+    assertThat(time.currentTimeMillis() - startMillis).isBetween(1000L, 1100L);
+
+    startMillis = time.currentTimeMillis();
+    addAll(publisher, 1); // A repeat publishes nothing, so it returns its ticket.
+    addAll(publisher, 2);
+    flipByte(Ticket.getKey("a"), 5);
+    assertThat(addAll(publisher, 3)).containsExactly(4L);
+    assertThat(time.currentTimeMillis()).isEqualTo(startMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 50, 14_000})
+  void anUpdateEncodesLikeTheResultingSet(int stride) {
+    var random = new Random(stride);
+    Supplier<int[]> drawIds =
+        () ->
+            random
+                .ints(random.nextInt(100_000), 0, 300_000)
+                .map(index -> ~(index * stride))
+                .toArray();
+    int[] base = drawIds.get();
+    int[] added = drawIds.get();
+    int[] removed = drawIds.get();
+    Set<Integer> removedIds = IntStream.of(removed).boxed().collect(Collectors.toSet());
+    IdSet expected =
+        IdSet.of(
+            IntStream.concat(IntStream.of(base), IntStream.of(added))
+                .filter(id -> !removedIds.contains(id))
+                .toArray());
+
+    var updated =
+        new UpdatedSet(
+            SegmentObject.encode(IdSet.of(base)), IdUpdate.of(IdSet.of(added), IdSet.of(removed)));
+
+    assertThat(ObjectUploader.computeDescriptor(updated))
+        .isEqualTo(ObjectUploader.computeDescriptor(expected));
+    assertThat(updated.getCardinality()).isEqualTo(expected.getCardinality());
+    assertThat(updated.getDiff()).isEqualTo(SetDiff.compute(updated.getBase(), expected));
+  }
+
+  /** Returns the version of each id's addition. */
+  private static List<Long> addAll(Publisher target, int... ids) {
+    return publishBatch(target, ids).stream()
+        .map(addition -> addition.awaitResult().version())
+        .toList();
+  }
+
+  private static List<Addition> publishBatch(Publisher target, int... ids) {
+    List<Addition> additions = new ArrayList<>();
+    for (int id : ids) {
+      additions.add(target.beginAddition("a", LoadOptions.DEFAULT.withLoadId("add-" + id)));
+      additions.getLast().setIds(IdSet.of(id));
+    }
+    AdditionBatch batch = target.createBatch(additions.getFirst());
+    batch.publishAdditions(
+        () -> assertThat(additions.subList(1, ids.length)).allMatch(batch::tryAdd));
+    return additions;
+  }
+}

@@ -1,0 +1,352 @@
+package io.roost.writer.service;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.SegmentNames;
+import io.roost.server.QueryParameters;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.writer.IdSource;
+import io.roost.writer.LoadPreview;
+import io.roost.writer.LoadRequest;
+import io.roost.writer.Permits;
+import io.roost.writer.QueryLoad;
+import io.roost.writer.SegmentChange;
+import io.roost.writer.SegmentLoader;
+import io.roost.writer.input.Input;
+import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.InputReader;
+import io.roost.writer.input.TextOptions;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The writer's endpoints under {@code /v1/segments}. Blocking and thread-safe. */
+final class SegmentEndpoints {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentEndpoints.class);
+  private static final Pattern PATH = Pattern.compile("/v1/segments/([^/]*)(/[^/]+)?");
+  private static final int MAX_SMALL_ADDITION_LENGTH = 16 << 10;
+  private static final int MAX_JSON_LENGTH = 384 << 10;
+  private static final int MAX_HISTORY_LIMIT = 1000;
+
+  /** A request whose segment name and parameter names are valid. */
+  record Call(
+      Route route,
+      String segment,
+      HttpRequest request,
+      QueryParameters parameters,
+      InputStream body) {
+    /** Returns whether the request needs little memory while it waits to be combined. */
+    boolean isSmallAddition() {
+      return "add".equals(parameters.getOptional("mode"))
+          && parameters.getOptional("base") == null
+          && !getFlag("dry_run")
+          && HttpUtil.getContentLength(request, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+    }
+
+    /** Returns the fields of the response. */
+    Map<String, ?> invokeHandler() {
+      return route.handler().apply(this);
+    }
+
+    private @Nullable Long getCount(String name) {
+      String text = parameters.getOptional(name);
+      return text == null ? null : Arguments.parseDecimal(name, text, 0, Long.MAX_VALUE);
+    }
+
+    private boolean getFlag(String name) {
+      String text = parameters.getOptional(name);
+      if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+        throw Arguments.createError(
+            name + " must be true or false, got " + Arguments.quoteValue(text));
+      }
+      return Boolean.parseBoolean(text);
+    }
+
+    private LoadOptions getLoadOptions() {
+      return new LoadOptions(
+          getCount("base"),
+          parameters.getOptional("load_id"),
+          Objects.requireNonNullElse(parameters.getOptional("source"), "http"),
+          Map.of(),
+          getFlag("allow_empty"),
+          getFlag("override_policy"));
+    }
+  }
+
+  /** An endpoint and the query parameters that it accepts. */
+  record Route(Function<Call, Map<String, ?>> handler, List<String> parameterNames) {
+    static Route ofLoad(Function<Call, Map<String, ?>> handler, String... parameterNames) {
+      return new Route(
+          handler,
+          Stream.concat(
+                  Stream.of(parameterNames),
+                  Stream.of("base", "load_id", "override_policy", "source"))
+              .toList());
+    }
+  }
+
+  /** By method and OpenAPI path. */
+  final Map<String, Route> routes =
+      Map.of(
+          "PUT /v1/segments/{name}",
+          Route.ofLoad(
+              this::publishBody,
+              "format",
+              "column",
+              "header",
+              "delimiter",
+              "quoting",
+              "skip_lines",
+              "mode",
+              "expect_rows",
+              "allow_empty",
+              "dry_run"),
+          "DELETE /v1/segments/{name}",
+          Route.ofLoad(this::deleteSegment),
+          "POST /v1/segments/{name}/freeze",
+          Route.ofLoad(this::freezeQuery, "expect_rows", "allow_empty", "dry_run"),
+          "POST /v1/segments/{name}/rollback",
+          Route.ofLoad(this::rollBackSegment, "version"),
+          "GET /v1/segments/{name}/history",
+          new Route(this::readHistory, List.of("limit", "cursor")),
+          "GET /v1/segments/{name}/policy",
+          new Route(this::updatePolicy, List.of()),
+          "PATCH /v1/segments/{name}/policy",
+          new Route(this::updatePolicy, List.of("max_removed_share", "retention_seconds")));
+
+  private final ObjectStore store;
+  private final Publisher publisher;
+  private final SegmentLoader loader;
+  private final WriterMetrics metrics;
+  private final Duration waitTimeout;
+
+  /** Small additions do not count toward {@code --max-loads}, but each parser has its buffers. */
+  private final Semaphore smallParserPermits = new Semaphore(32, true);
+
+  /** The additions of one batch share a record, which is logged once. */
+  private final AtomicReference<@Nullable VersionRecord> lastLoggedRecord = new AtomicReference<>();
+
+  SegmentEndpoints(
+      ObjectStore store, Publisher publisher, WriterMetrics metrics, Duration waitTimeout) {
+    this.store = store;
+    this.publisher = publisher;
+    this.loader = new SegmentLoader(publisher, metrics.rows::inc, waitTimeout);
+    this.metrics = metrics;
+    this.waitTimeout = waitTimeout;
+    metrics.registerCallback(
+        "queued_loads",
+        "Loads that wait for earlier loads of their segment",
+        loader::getQueuedCount);
+  }
+
+  /** Returns null if no route matches. */
+  @Nullable Call matchRequest(HttpRequest request, QueryParameters parameters, InputStream body) {
+    Matcher path = PATH.matcher(parameters.getPath());
+    Route route =
+        path.matches()
+            ? routes.get(
+                request.method()
+                    + " /v1/segments/{name}"
+                    + Objects.requireNonNullElse(path.group(2), ""))
+            : null;
+    if (route == null) {
+      return null;
+    }
+    parameters.allowOnly(route.parameterNames());
+    return new Call(route, SegmentNames.checkName(path.group(1)), request, parameters, body);
+  }
+
+  private Map<String, ?> publishBody(Call call) {
+    checkFraming(call.request());
+    IdSource source = createSource(call);
+    String mode = Objects.requireNonNullElse(call.parameters().getOptional("mode"), "replace");
+    SegmentChange change =
+        switch (mode) {
+          case "replace" -> new SegmentChange.Replace(source);
+          case "add" -> new SegmentChange.Update(source, null);
+          case "remove" -> new SegmentChange.Update(null, source);
+          default ->
+              throw Arguments.createError(
+                  "mode must be replace, add or remove, got " + Arguments.quoteValue(mode));
+        };
+    LoadOptions options =
+        mode.equals("replace")
+            ? call.getLoadOptions()
+            : call.getLoadOptions().withNote("mode", mode);
+    return executeLoad(
+        call, new LoadRequest(call.segment(), change, options, call.getCount("expect_rows")));
+  }
+
+  private Map<String, ?> freezeQuery(Call call) {
+    return executeLoad(
+        call,
+        QueryLoad.createRequest(
+            store,
+            call.segment(),
+            parseQuery(call.body()),
+            call.getLoadOptions(),
+            call.getCount("expect_rows")));
+  }
+
+  private Map<String, ?> deleteSegment(Call call) {
+    return reportPublish(() -> loader.deleteSegment(call.segment(), call.getLoadOptions()));
+  }
+
+  private Map<String, ?> rollBackSegment(Call call) {
+    long version =
+        Arguments.parseDecimal(
+            "version", call.parameters().getRequired("version"), 1, Long.MAX_VALUE);
+    return reportPublish(
+        () -> loader.rollBackSegment(call.segment(), version, call.getLoadOptions()));
+  }
+
+  private Map<String, ?> readHistory(Call call) {
+    List<StoreInspector.HistoryEntry> entries =
+        new StoreInspector(store, StorageEnvironment.SYSTEM)
+            .readHistory(
+                call.segment(),
+                (int) call.parameters().getLong("limit", 1, MAX_HISTORY_LIMIT, 100),
+                call.parameters().getLong("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE));
+    long nextVersion = entries.getLast().record().version() - 1;
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("history", entries.stream().map(StoreInspector.HistoryEntry::getFields).toList());
+    fields.put("next_cursor", nextVersion == 0 ? null : Long.toString(nextVersion));
+    return fields;
+  }
+
+  private Map<String, ?> updatePolicy(Call call) {
+    Double share = parseShare(call.parameters().getOptional("max_removed_share"));
+    Long seconds = call.getCount("retention_seconds");
+    Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
+    return publisher
+        .updatePolicy(call.segment(), policy -> policy.withChanges(share, retention))
+        .getFields(call.segment());
+  }
+
+  private Map<String, ?> executeLoad(Call call, LoadRequest load) {
+    if (!call.getFlag("dry_run")) {
+      return reportPublish(() -> loader.publishInOrder(load));
+    }
+    LoadPreview preview = loader.previewSegment(load);
+    if (preview.refusal() != null) {
+      throw preview.refusal();
+    }
+    return preview.getFields();
+  }
+
+  private Map<String, ?> reportPublish(Supplier<VersionRecord> load) {
+    long startNanos = System.nanoTime();
+    VersionRecord record = load.get();
+    metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
+    if (!record.equals(lastLoggedRecord.getAndSet(record))) {
+      LOGGER.info(
+          "Published {}@{} with {} ids",
+          record.segment(),
+          record.version(),
+          record.getCardinality());
+    }
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("segment", record.segment());
+    fields.put("version", record.version());
+    fields.put("cardinality", record.getCardinality());
+    return fields;
+  }
+
+  /** Refuses a request whose body would be read as less than the client meant to send. */
+  private static void checkFraming(HttpRequest request) {
+    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
+      throw Arguments.createError("The request needs Content-Length or Transfer-Encoding: chunked");
+    }
+    if (request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
+      throw Arguments.createError("Content-Range is not supported; send the whole input");
+    }
+    Arguments.checkRange(
+        "Content-Length", HttpUtil.getContentLength(request, 0L), 0, SpooledBody.MAX_LENGTH);
+  }
+
+  private IdSource createSource(Call call) {
+    QueryParameters parameters = call.parameters();
+    InputOptions options =
+        InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
+            .withText(
+                TextOptions.parse(
+                    parameters.getOptional("header") == null ? null : call.getFlag("header"),
+                    parameters.getOptional("delimiter"),
+                    parameters.getOptional("quoting"),
+                    Objects.requireNonNullElse(call.getCount("skip_lines"), 0L)));
+    boolean isFormData =
+        HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
+            HttpUtil.getMimeType(call.request()));
+    boolean needsPermit = call.isSmallAddition();
+    return listener ->
+        SpooledBody.parseBody(
+            call.body(),
+            content -> {
+              String name = "request body";
+              Input input =
+                  isFormData ? Input.ofFormData(name, content) : Input.ofStream(name, content);
+              if (needsPermit) {
+                Permits.acquirePermits(smallParserPermits, 1, waitTimeout, "a parser");
+              }
+              try {
+                return InputReader.readInputs(List.of(input), options, listener);
+              } finally {
+                smallParserPermits.release(needsPermit ? 1 : 0);
+              }
+            });
+  }
+
+  private static String parseQuery(InputStream body) {
+    byte[] content = SpooledBody.readBytes(body, MAX_JSON_LENGTH + 1);
+    if (content.length > MAX_JSON_LENGTH) {
+      throw Arguments.createError("The body has more than " + MAX_JSON_LENGTH + " bytes");
+    }
+    try {
+      JsonNode json =
+          JsonMapper.shared()
+              .reader()
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .readTree(content);
+      if (json.size() != 1 || !json.path("q").isString()) {
+        throw Arguments.createError("The body must be {\"q\": EXPRESSION}");
+      }
+      return json.path("q").asString();
+    } catch (JacksonException failure) {
+      throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
+    }
+  }
+
+  private static @Nullable Double parseShare(@Nullable String text) {
+    try {
+      return text == null ? null : new BigDecimal(text).doubleValue();
+    } catch (NumberFormatException _) {
+      throw Arguments.createError("max_removed_share must be a number from 0 to 1");
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.roost.writer.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectUploader;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(120)
+class SegmentEndpointsTest {
+  private final ObjectStore backend = new InMemoryObjectStore();
+  private final Semaphore blockedUploads = new Semaphore(0);
+  private volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
+  @AutoClose private final Publisher publisher = new Publisher(backend);
+
+  @AutoClose
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @AutoClose
+  private final WriterServer server =
+      WriterServerTest.startServer(
+          new InterceptingObjectStore(backend) {
+            @Override
+            protected <T> T intercept(
+                InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
+              if (operation == InterceptingObjectStore.Operation.PUT
+                  && key.startsWith(ObjectKey.PREFIX)
+                  && !uploadGate.isDone()) {
+                blockedUploads.release();
+                uploadGate.join();
+              }
+              return request.get();
+            }
+          },
+          null,
+          Duration.ofHours(1));
+
+  @BeforeEach
+  void publishBase() {
+    publisher.publishSegment("a", IdSet.of(1, 2, 3));
+  }
+
+  @AfterEach
+  void releaseUploads() {
+    uploadGate.complete(true);
+  }
+
+  @Test
+  void combinesAdditionsAndKeepsRemovalsAndRollbacksInOrder() throws InterruptedException {
+    uploadGate = new CompletableFuture<>();
+    List<CompletableFuture<JsonNode>> results = new ArrayList<>();
+    results.add(sendAsync("PUT a?mode=add", "10"));
+    blockedUploads.acquire();
+    // More additions than --max-loads, which is 2.
+    for (String request :
+        List.of(
+            "PUT a?mode=add&load_id=x",
+            "PUT a?mode=add&load_id=y",
+            "POST a/rollback?version=2",
+            "PUT a?mode=add",
+            "PUT a?mode=remove",
+            "PUT a?mode=add")) {
+      results.add(sendAsync(request, "20"));
+      while (!sendText("GET", "/metrics", "")
+          .join()
+          .contains("roost_writer_queued_loads " + (results.size() - 1))) {
+        Thread.sleep(5);
+      }
+    }
+    uploadGate.complete(true);
+
+    assertThat(results)
+        .map(result -> result.join().path("version") + ":" + result.join().path("cardinality"))
+        .containsExactly("2:4", "3:5", "3:5", "4:4", "5:5", "6:4", "7:5");
+    assertThat(sendRequest("PUT a?mode=add&load_id=y", "20").path("version").asInt()).isEqualTo(3);
+    JsonNode page = sendRequest("GET a/history?limit=1&cursor=3", "");
+    assertThat(page.at("/history/0/combined_load_ids")).hasToString("[\"x\",\"y\"]");
+    assertThat(page.path("next_cursor").asString()).isEqualTo("2");
+  }
+
+  @Test
+  void aBodyIsParsedOnlyAfterItsLastByte() {
+    byte[] content = "1\n".repeat(1_500_000).getBytes(UTF_8);
+    var body = new ByteArrayInputStream(content);
+
+    var _ =
+        SpooledBody.parseBody(
+            body,
+            copy -> {
+              assertThat(body.available()).isZero();
+              return assertThat(new BufferedInputStream(copy)).hasBinaryContent(content);
+            });
+  }
+
+  @Test
+  void thePolicyGuardsADeletion() {
+    assertThat(
+            sendRequest("PATCH a/policy?max_removed_share=0", "")
+                .path("max_removed_share")
+                .asDouble())
+        .isZero();
+    assertThat(sendRequest("PATCH a/policy?retention_seconds=60", ""))
+        .hasToString("{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60}")
+        .isEqualTo(sendRequest("GET a/policy", ""));
+
+    assertThat(sendRequest("DELETE a", "").path("code").asString()).isEqualTo("guard_refused");
+    assertThat(sendRequest("DELETE a?override_policy=true", "").path("version").asInt())
+        .isEqualTo(2);
+    assertThat(sendRequest("GET a/history", "").findValuesAsString("state"))
+        .containsExactly("deleted", "retained");
+    assertThat(sendRequest("PUT a?mode=add", "1").path("code").asString())
+        .isEqualTo("segment_not_found");
+    assertThat(sendRequest("POST b/freeze", "{\"q\":\"a\"}").path("code").asString())
+        .isEqualTo("segment_not_found");
+  }
+
+  @Test
+  void freezesAQueryExactlyAndOnlyOnce() {
+    var random = new Random(1);
+    int[] sparse = random.ints(1_500_000).toArray();
+    int[] dense = random.ints(500_000, 0, 1 << 21).toArray();
+    int[] all = IntStream.concat(IntStream.of(sparse), IntStream.of(dense)).toArray();
+    publisher.publishSegment("sparse", IdSet.of(sparse));
+    publisher.publishSegment("dense", IdSet.of(dense));
+    publisher.publishSegment("a", IdSet.of(IntStream.of(all).filter(id -> id % 5 == 0).toArray()));
+    String body = "{\"q\": \"(sparse OR dense@1) EXCLUDING a@>=2\"}";
+
+    JsonNode frozen = sendRequest("POST frozen/freeze?load_id=x", body);
+    VersionRecord record =
+        new MetadataReader(backend).readPointer("frozen").pointer().history().getLast();
+    assertThat(record.data().object())
+        .isEqualTo(
+            ObjectUploader.computeDescriptor(
+                IdSet.of(IntStream.of(all).filter(id -> id % 5 != 0).toArray())));
+    assertThat(record.notes()).containsEntry("source_versions", "sparse@1 dense@1 a@2");
+
+    String key = publisher.publishSegment("a", IdSet.of(1)).data().getObjectKey();
+    byte[] damaged = backend.get(key).orElseThrow().content();
+    damaged[22] ^= 2;
+    backend.put(key, damaged, WriteCondition.NONE);
+    assertThat(sendRequest("POST frozen/freeze?load_id=x", body)).isEqualTo(frozen);
+    assertThat(sendRequest("POST frozen/freeze", body).path("code").asString())
+        .isEqualTo("corrupt_data");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "POST b/freeze|{\"q\":\"a EXCLUDING typo\"}|segment_not_found",
+        "POST b/freeze|{\"q\":\"a@>=2\"}|version_not_found",
+        "POST b/freeze|{\"q\":\"a XOR a\"}|guard_refused",
+        "POST b/freeze|{\"q\":\"a\",\"base\":1}|invalid_argument",
+        "POST b/freeze|{\"q\":\"a\",\"q\":\"a\"}|invalid_argument",
+        "POST b/freeze|''|invalid_argument",
+        "POST a/rollback|''|invalid_argument",
+        "POST a/rollback?version=2|''|version_not_found",
+        "POST a/rollback?version=1&base=0|''|conflict",
+        "POST b/rollback?version=1|''|segment_not_found",
+        "DELETE b|''|segment_not_found",
+        "GET b/history|''|segment_not_found",
+        "GET a/policy?max_removed_share=0|''|invalid_argument",
+        "PATCH a/policy?max_removed_share=NaN|''|invalid_argument",
+        "PATCH a/policy?max_removed_share=2|''|invalid_argument"
+      })
+  void refusesAnInvalidRequest(String request, String body, String code) {
+    assertThat(sendRequest(request, body).path("code").asString()).isEqualTo(code);
+    assertThat(backend.list(ObjectKey.PREFIX)).hasSize(1);
+  }
+
+  private JsonNode sendRequest(String request, String body) {
+    return sendAsync(request, body).join();
+  }
+
+  private CompletableFuture<JsonNode> sendAsync(String request, String body) {
+    String[] methodAndTarget = request.split(" ", 2);
+    return sendText(methodAndTarget[0], "/v1/segments/" + methodAndTarget[1], body)
+        .thenApply(JsonMapper.shared()::readTree);
+  }
+
+  private CompletableFuture<String> sendText(String method, String path, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + server.getAddress() + path))
+            .header("Authorization", "Bearer secret")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(HttpResponse::body);
+  }
+}
