@@ -31,7 +31,7 @@ update_build() {
   [[ ! -d $directory ]] || return 0
   rm -rf "$directory.partial"
   cp -R "$ROOST_HOME/roost-tools/target/lib" "$directory.partial"
-  cp "$tools_jar" "$directory.partial"
+  cp -R "$tools_jar" "$ROOST_HOME/roost-cli/target/native" "$directory.partial"
   old_builds=("$builds_directory"/*)
   if ((${#old_builds[@]} > 8)); then rm -rf "${old_builds[0]%.partial}"; fi
   mv "$directory.partial" "$directory"

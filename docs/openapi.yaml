@@ -462,6 +462,7 @@ paths:
                 required: [status]
                 properties:
                   status: {const: ready}
+                  warning: {type: string, description: Present while the store holds no segments.}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

@@ -46,6 +46,28 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <plugin>
+        <!-- bin/native-libraries.sh loads these. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>snappy-java,zstd-jni,netty-transport-native-epoll</includeArtifactIds>
+              <includes>**/Linux/x86_64/*.so,**/Linux/aarch64/*.so,linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+              <outputDirectory>${project.build.directory}/native</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <id>distribution</id>

@@ -21,7 +21,12 @@
       <includes>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>deploy/helm/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../roost-cli/target/native</directory>
+      <outputDirectory>lib/native</outputDirectory>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -6,6 +6,7 @@ import io.roost.devstore.cluster.LocalCluster;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ProxyHttpService;
 import io.roost.storage.store.StoreLocation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +34,7 @@ public final class StoreOptions {
 
   public StoreLocation getLocation() {
     if (storeUrl != null) {
+      ProxyHttpService.installAsDefault();
       return StoreLocation.parse(storeUrl, endpointList);
     }
     return DevCluster.findDefault(requireNonNull(command), "--store")

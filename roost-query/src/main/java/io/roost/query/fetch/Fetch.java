@@ -4,6 +4,7 @@ import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.store.StoreException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -117,6 +118,13 @@ final class Fetch {
   }
 
   RoostException createError(ErrorCode code, String outcome) {
+    ObjectKey key = ObjectKey.parse(objectKey).orElse(null);
+    if (code == ErrorCode.VERSION_EXPIRED && key != null) {
+      String message =
+          "%s@%d has expired: the store no longer has its object %s"
+              .formatted(key.segment(), key.version(), objectKey);
+      return new RoostException(code, message, lastFailure);
+    }
     String cause = lastFailure == null ? "" : ": " + lastFailure.getMessage();
     String range = length + " bytes at offset " + offset + " of " + objectKey;
     return new RoostException(code, "the read of " + range + " " + outcome + cause, lastFailure);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class CatalogPoller {
   private final CatalogFollower follower;
   private final RateLimitedLogger warningLogger =
       new RateLimitedLogger(CatalogPoller.class, Level.WARN);
+  private final AtomicBoolean wasEmpty = new AtomicBoolean();
   private volatile @Nullable AppliedHead appliedHead;
   private volatile boolean hasSeenSegment;
 
@@ -95,6 +97,7 @@ final class CatalogPoller {
             case StoredObject object -> applyHead(object, response.guard, sentAt);
           };
       if (isApplied) {
+        warnIfEmpty();
         state.confirmCatalog(sentAt);
       }
     } catch (RuntimeException failure) {
@@ -111,6 +114,13 @@ final class CatalogPoller {
                       + " ms",
                   failure)
               : RoostException.from(failure));
+    }
+  }
+
+  private void warnIfEmpty() {
+    boolean isEmpty = state.getSegmentCount() == 0;
+    if (!wasEmpty.getAndSet(isEmpty) && isEmpty) {
+      LOGGER.warn(VersionStatistics.EMPTY_STORE_WARNING);
     }
   }
 

@@ -15,4 +15,8 @@ public record VersionStatistics(
     long freshnessMillis,
     long pollFailureCount,
     long pointerReadCount,
-    long regressionCount) {}
+    long regressionCount) {
+  /** Describes a {@code segmentCount} of 0, which is also what a mistyped prefix looks like. */
+  public static final String EMPTY_STORE_WARNING =
+      "The store holds no segments. Unless it is new, check the bucket and prefix of --store.";
+}

@@ -11,6 +11,7 @@ import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.VersionStatistics;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
@@ -228,7 +229,13 @@ public final class HttpApi {
 
   private void getReadiness(Exchange exchange) {
     services.monitor().checkReady();
-    sendStatus(exchange, "ready");
+    exchange.sendResponse(
+        HttpResponses.createJson(json -> {
+          json.writeStringProperty("status", "ready");
+          if (services.monitor().isStoreEmpty()) {
+            json.writeStringProperty("warning", VersionStatistics.EMPTY_STORE_WARNING);
+          }
+        }));
   }
 
   private static void sendStatus(Exchange exchange, String status) {

@@ -50,6 +50,10 @@ public final class ReaderMonitor {
     return getState().equals(SERVING);
   }
 
+  public boolean isStoreEmpty() {
+    return resolver.getStatistics().segmentCount() == 0;
+  }
+
   /** Throws {@code store_unavailable} with the state unless the reader should receive traffic. */
   public void checkReady() {
     String state = getState();
@@ -68,7 +72,7 @@ public final class ReaderMonitor {
     ReaderStatistics statistics = statisticsSource.get();
     CacheStatistics cache = statistics.cache();
     return new ReaderStatus(
-        getState(),
+        isReady() && isStoreEmpty() ? "empty" : getState(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         statistics.versions().freshnessMillis(),
         statistics.versions().segmentCount(),

@@ -16,7 +16,6 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.spi.scheme.AuthSchemeOption;
 import software.amazon.awssdk.regions.Region;
@@ -34,14 +33,12 @@ import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
  * phase.
  */
 final class S3Clients {
-  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|\\[::1]|127(\\.\\d+){3}");
-
   /** Enforces the timeouts of all clients. By default each client starts five threads. */
   static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
   static final long TIMEOUT_NANOS_PER_BYTE = 1000;
 
-  /** Directory buckets and Outposts aliases, which have their own authentication schemes. */
+  /** Aliases such as those of Outposts, which have their own authentication schemes. */
   private static final Pattern SPECIAL_BUCKET = Pattern.compile(".*--[a-z]+-s3");
 
   private S3Clients() {}
@@ -59,13 +56,9 @@ final class S3Clients {
 
   private static ObjectStore openEndpoint(
       StoreLocation location, @Nullable URI endpoint, int maxConnections, Duration timeout) {
-    boolean isLoopback = endpoint != null && LOOPBACK_HOST.matcher(endpoint.getHost()).matches();
+    boolean isLoopback = endpoint != null && ProxyRoutePlanner.isLoopback(endpoint.getHost());
     Region region = resolveRegion(endpoint != null);
-    ProxyConfiguration proxy =
-        ProxyConfiguration.builder()
-            .useEnvironmentVariableValues(!isLoopback)
-            .useSystemPropertyValues(!isLoopback)
-            .build();
+    var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
     var addresses = new AddressRotation(InetAddress::getAllByName, System::nanoTime);
     var credentials =
@@ -73,15 +66,15 @@ final class S3Clients {
             CredentialSources.selectSource(location, isLoopback),
             StoreCredentials.REFRESH_INTERVAL);
     Apache5HttpClient.Builder http =
-        Apache5HttpClient.builder()
+        proxies
+            .createClientBuilder()
             .maxConnections(maxConnections)
             .connectionTimeout(getConnectTimeout(timeout))
             .connectionAcquisitionTimeout(timeout)
             .socketTimeout(Duration.ZERO)
             .expectContinueEnabled(false)
             .dnsResolver(addresses)
-            .tlsTrustManagersProvider(tls::getTrustManagers)
-            .proxyConfiguration(proxy);
+            .tlsTrustManagersProvider(tls::getTrustManagers);
     S3Client client =
         S3Client.builder()
             .httpClientBuilder(new IdleTimeoutHttpClient.Factory(http, timeout))
@@ -102,7 +95,7 @@ final class S3Clients {
     RangeClient rangeClient = null;
     if (!SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
-      if (proxy.host() == null || proxy.nonProxyHosts().contains(bucketUrl.getHost())) {
+      if (proxies.selectProxy(bucketUrl) == null) {
         var signer = new GetSigner(bucketUrl, region, credentials);
         rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }

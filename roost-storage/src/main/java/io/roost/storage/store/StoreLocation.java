@@ -42,6 +42,12 @@ public record StoreLocation(
   }
 
   public StoreLocation {
+    if (bucket.matches(".*--xa?-s3")) {
+      throw createInvalidArgument(
+          "bucket '"
+              + bucket
+              + "' is an S3 directory bucket, which does not list keys in order; use a general purpose bucket");
+    }
     endpoints = List.copyOf(endpoints);
   }
 

@@ -39,6 +39,14 @@ class StoreLocationTest {
         .hasMessageContaining(endpoint);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://ids--use1-az4--x-s3/roost", "s3://ids--use1-az4--xa-s3"})
+  void refusesADirectoryBucket(String storeUrl) {
+    assertThatThrownBy(() -> StoreLocation.parse(storeUrl, null))
+        .isInstanceOf(RoostException.class)
+        .hasMessageContaining("directory bucket");
+  }
+
   @Test
   void keepsSecretsOutOfMessages() {
     assertThatThrownBy(() -> StoreLocation.parse("s3://b", "http://user:hunter2@localhost"))
