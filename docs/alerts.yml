@@ -2,6 +2,36 @@
 groups:
   - name: roost
     rules:
+      - alert: RoostReaderDown
+        expr: up == 0 and on (job, instance) last_over_time(roost_ready[1d])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A reader does not answer scrapes.
+      - alert: RoostFleetShrank
+        expr: count(roost_ready) < max_over_time(count(roost_ready)[1h:1m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet has fewer readers than within the last hour.
+      - alert: RoostNoReadyReaders
+        expr: absent(roost_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No reader is ready.
+      - alert: RoostStoreEmpty
+        expr: roost_segments == 0 and roost_ready == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The reader's store holds no segments, so its bucket or prefix may be mistyped.
+      - alert: RoostTokensRejected
+        expr: increase(roost_request_errors_total{code="unauthenticated"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A client or peer keeps sending a token that the reader does not accept.
       - alert: RoostReaderStale
         expr: roost_freshness_age_seconds > 2
         for: 30s
@@ -39,11 +69,11 @@ groups:
         annotations:
           summary: More than 0.1% of requests are refused.
       - alert: RoostMissRatioHigh
-        expr: sum(rate(roost_cache_misses_total[5m])) > 0.01 * sum(rate(roost_request_duration_seconds_count{operation="check"}[5m]))
+        expr: sum(rate(roost_cache_misses_total[5m])) / sum(rate(roost_cache_hits_total[5m]) + rate(roost_cache_misses_total[5m])) > 0.01
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: More than 1% of checks wait for the store, so p99 is store latency.
+          summary: More than 1% of cache probes wait for the store, so p99 is store latency.
       - alert: RoostStoreThrottled
         expr: sum(rate(roost_store_throttled_requests_total[5m])) > 1
         for: 5m

@@ -1,0 +1,38 @@
+# Credentials, read-only containers and proxies
+
+## Rotation
+
+**Problem.** A process had one token, read at start-up. A rolling restart onto a new token gave 33% 401s in a trial, and
+readers on the two tokens formed separate fleets without a log line.
+
+| Question | Chosen | Rejected, by reasoning |
+| --- | --- | --- |
+| Detecting a change | Compare the files' bytes every second on one thread | `WatchService` and modification times depend on how a file is replaced, and Kubernetes swaps a directory link. Reading on use puts file I/O on event loops. |
+| The token that a peer sends | The first line, so rotation has three steps | Trying each token saves a step, but each rejection fails the calls queued behind HELLO. |
+| Connections opened with a removed token | They lose access. A connection keeps the list that it was checked against, so the check path compares two references. | Leaving them open, as Redis does, would let a leaked token work until the next restart. |
+| Ending a native connection | Close it without a reply, which clients retry | `unauthenticated` is final after a few attempts, and all of a client's connections lose access together. |
+| The writer's `/metrics` | Accept the read token | Without a token, it would be the only data served unauthenticated. |
+
+## Read-only root file system
+
+snappy-java, zstd-jni and Netty extract a shared library into the temporary directory. The first two fail if they cannot, and
+without the third Roost silently uses NIO instead of epoll. An `emptyDir` at `/tmp` would hide this only under the chart, and not with
+`noexec`. The build now unpacks the libraries, and the launcher names them.
+
+## Proxies
+
+The SDK's proxy configuration was on, but it picks the variable by the scheme of the proxy, which defaults to `http`, so
+`HTTPS_PROXY` was ignored. A route planner now decides for each target. The STS and SSO clients inside the credential
+providers take no HTTP client as a parameter; commands reach them through the SDK's default-implementation property. The
+library does not set it, because it would change every SDK client in the caller's JVM.
+
+## Two distributions
+
+The tool commands moved to a module of their own, and `Main` registers the commands whose classes exist. The split showed that
+`roost demo` got HdrHistogram only through the benchmark module.
+
+## Parallel CI
+
+The checks took about 11 minutes in sequence on 32 cores, mostly waiting. Lanes take checks from one queue, on disjoint
+cores. A copy of the tree for each lane would repeat the compilation, so they share one build, and a Maven profile turns off
+the steps that write to it. Package managers run under a lock.
