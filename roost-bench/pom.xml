@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.roost</groupId>
-      <artifactId>roost-query</artifactId>
+      <artifactId>roost-reader</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -186,11 +186,11 @@ public final class PageDirectory {
     MemorySegment.copy(entries, 0, bytes, U32, HEADER_LENGTH, entries.length);
   }
 
-  static byte[] encodeHeader() {
+  public static byte[] encodeHeader() {
     return LittleEndian.encodeInts(MAGIC, ObjectFormat.VERSION);
   }
 
-  static byte[] encodeEntry(
+  public static byte[] encodeEntry(
       int firstKey, int lastKey, int endOffset, int checksum, int cardinality) {
     return LittleEndian.encodeInts(firstKey | (lastKey << 16), endOffset, checksum, cardinality);
   }

@@ -1,7 +1,11 @@
 package io.roost.cache;
 
 import io.roost.bitmap.Page;
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.memory.PageStore;
 import io.roost.storage.SegmentVersion;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * Answers many ids of one version. The ids of a page wait as one group, and nearby pages share a
  * read, so the cost depends on the pages and not on the ids. Confined to the cache thread.
  *
- * <p>Invariant: every id before {@code nextIndex} is answered or belongs to a pending request. A
- * request's weight is its length in {@link #WEIGHT_UNIT_BYTES}, and no request starts while the
- * pending ones weigh {@code maxWeight}. See journal/cold-batches.md.
+ * <p>Invariant: every id before {@code nextIndex} is answered or belongs to a pending read. A
+ * read's weight is its length in {@link #WEIGHT_UNIT_BYTES}, and no read starts while the pending
+ * ones weigh {@code maxWeight}. See journal/cold-batches.md.
  */
 final class BatchLoad {
   private static final int WEIGHT_UNIT_BYTES = 64 << 10;
@@ -22,14 +26,23 @@ final class BatchLoad {
   /** A read may span this many consecutive pages that no id needs. */
   private static final int MAX_GAP_PAGE_COUNT = 2;
 
+  private static final class PendingRead {
+    int weight;
+    int pageCount;
+  }
+
   private final CacheController controller;
-  private final PageStore store;
   private final SegmentVersion version;
   private final int[] ids;
   private final int maxWeight;
+  private final Priority priority;
   private final boolean[] members;
-  private final CompletableFuture<boolean[]> result = new CompletableFuture<>();
+  private final CompletableFuture<boolean[]> result;
   private int nextIndex;
+
+  /** The ids before this index have been counted as probes. */
+  private int nextCountedIndex;
+
   private int pendingWeight;
   private boolean isAdvancing;
   private boolean isOpening;
@@ -38,20 +51,25 @@ final class BatchLoad {
   /** {@code ids} must be in unsigned order. */
   BatchLoad(
       CacheController controller,
-      PageStore store,
       SegmentVersion version,
       int[] ids,
-      int maxWeight) {
+      int maxWeight,
+      Priority priority,
+      CompletableFuture<boolean[]> result) {
     this.controller = controller;
-    this.store = store;
     this.version = version;
     this.ids = ids;
     this.maxWeight = maxWeight;
+    this.priority = priority;
+    this.result = result;
     this.members = new boolean[ids.length];
   }
 
-  /** Starts requests up to the weight limit, and returns the answers in the order of the ids. */
-  CompletableFuture<boolean[]> startRequests() {
+  /** Starts reads up to the weight limit, and completes the result once every id is answered. */
+  void startRequests() {
+    if (isAdvancing) {
+      return;
+    }
     isAdvancing = true;
     try {
       while (!result.isDone()
@@ -61,6 +79,7 @@ final class BatchLoad {
         int key = ids[nextIndex] >>> 16;
         CachedVersion cached = controller.index.findCovering(version, key, key);
         if (cached != null) {
+          countProbes(cached);
           answerNextPages(cached);
         } else {
           openVersion(key);
@@ -73,25 +92,53 @@ final class BatchLoad {
     if (nextIndex == ids.length && pendingWeight == 0) {
       result.complete(members);
     }
-    return result;
   }
 
-  /** The first table covers the owned partitions. A second one covers all the remaining ids. */
+  /** The first table covers this reader's partitions. A second one covers all the remaining ids. */
   private void openVersion(int key) {
     int lastKey = hasOpened ? ids[ids.length - 1] >>> 16 : key;
     isOpening = true;
     hasOpened = true;
-    awaitRequest(
-        1,
-        controller.openVersion(
-            version,
-            key,
-            lastKey,
-            cached -> {
-              answerNextPages(cached);
-              isOpening = false;
-              return CompletableFuture.completedFuture(true);
-            }));
+    controller.openVersion(
+        version,
+        key,
+        lastKey,
+        priority,
+        result,
+        this::countProbes,
+        _ -> {
+          isOpening = false;
+          startRequests();
+        });
+  }
+
+  /**
+   * Counts all the ids that the table covers at once, so that a slow batch is still one burst. The
+   * next batch of an ordered campaign starts in the first or the last page, so these are pinned.
+   */
+  private void countProbes(CachedVersion cached) {
+    PageTable table = cached.table;
+    boolean isFirstCall = nextCountedIndex == 0;
+    while (nextCountedIndex < ids.length) {
+      int key = ids[nextCountedIndex] >>> 16;
+      int entry = table.findEntry(key);
+      int startIndex = nextCountedIndex;
+      if (key < table.getFirstKey(entry)) {
+        nextCountedIndex = skipKeysBelow(startIndex, table.getFirstKey(entry));
+      } else if (table.isPage(entry)) {
+        nextCountedIndex = skipKeysBelow(startIndex, table.getLastKey(entry) + 1);
+        int idCount = nextCountedIndex - startIndex;
+        controller.counter.countProbes(cached, key, idCount, idCount);
+        if (startIndex == 0 || nextCountedIndex == ids.length) {
+          controller.missWindow.pinPage(table.getOrCreatePage(entry));
+        }
+      } else {
+        break;
+      }
+    }
+    if (isFirstCall) {
+      controller.observeMiss(cached);
+    }
   }
 
   /** Handles the page of the next id and the pages that share its read. */
@@ -104,11 +151,18 @@ final class BatchLoad {
     }
     int lastEntry = findReadEnd(table, firstEntry);
     if (lastEntry > firstEntry) {
-      controller.pageLoader.fetchPages(cached, firstEntry, lastEntry, Priority.CHECK);
+      var _ = controller.pageLoader.fetchPages(cached, firstEntry, lastEntry, priority);
     }
-    awaitRequest(
-        Math.ceilDiv(table.getRangeLength(firstEntry, lastEntry), WEIGHT_UNIT_BYTES),
-        answerPages(cached, firstEntry, lastEntry));
+    var read = new PendingRead();
+    read.weight = Math.ceilDiv(table.getRangeLength(firstEntry, lastEntry), WEIGHT_UNIT_BYTES);
+    for (int entry = firstEntry; entry <= lastEntry; entry++) {
+      int startIndex = skipKeysBelow(nextIndex, table.getFirstKey(entry));
+      nextIndex = skipKeysBelow(startIndex, table.getLastKey(entry) + 1);
+      if (startIndex < nextIndex) {
+        answerPage(cached, entry, startIndex, nextIndex, read);
+      }
+    }
+    pendingWeight += read.pageCount > 0 ? read.weight : 0;
   }
 
   /** Returns the last page that is worth reading together with {@code firstEntry}. */
@@ -117,7 +171,7 @@ final class BatchLoad {
     int index = nextIndex;
     for (int entry = firstEntry;
         entry - lastEntry <= MAX_GAP_PAGE_COUNT + 1
-            && needsRead(table, entry)
+            && table.needsRead(entry)
             && table.getRangeLength(firstEntry, entry) <= MAX_READ_BYTES;
         entry++) {
       index = skipKeysBelow(index, table.getFirstKey(entry));
@@ -128,49 +182,30 @@ final class BatchLoad {
     return lastEntry;
   }
 
-  private static boolean needsRead(PageTable table, int entry) {
-    CachedPage page = table.getPage(entry);
-    return table.isPage(entry) && (page == null || (!page.isCached && page.fetch == null));
-  }
-
-  private CompletableFuture<?> answerPages(CachedVersion cached, int firstEntry, int lastEntry) {
-    PageTable table = cached.table;
-    var pages = new CompletableFuture<?>[lastEntry - firstEntry + 1];
-    for (int entry = firstEntry; entry <= lastEntry; entry++) {
-      int startIndex = skipKeysBelow(nextIndex, table.getFirstKey(entry));
-      nextIndex = skipKeysBelow(startIndex, table.getLastKey(entry) + 1);
-      pages[entry - firstEntry] =
-          startIndex == nextIndex
-              ? CompletableFuture.allOf()
-              : answerPage(cached, startIndex, nextIndex);
-    }
-    return CompletableFuture.allOf(pages);
-  }
-
-  /** The first id is an ordinary miss. The others count as probes and share its read, if any. */
-  private CompletableFuture<?> answerPage(CachedVersion cached, int startIndex, int endIndex) {
-    CompletableFuture<?> answered =
-        controller.answerMiss(
-            cached,
-            ids[startIndex],
-            (bytes, offset) -> {
-              for (int i = startIndex; i < endIndex; i++) {
-                members[i] = Page.contains(bytes, offset, ids[i]);
-              }
-            });
-    CachedPage page = cached.table.getOrCreatePage(cached.table.findEntry(ids[startIndex] >>> 16));
-    for (int i = startIndex; answered.isDone() && i < endIndex; i++) {
-      byte answer = store.probe(page, ids[i]);
-      if (answer == SegmentCache.NOT_CACHED) {
-        throw new IllegalStateException(
-            "page " + (int) page.firstKey + " was evicted during a task");
+  private void answerPage(
+      CachedVersion cached, int entry, int startIndex, int endIndex, PendingRead read) {
+    CachedPage page = cached.table.getPage(entry);
+    if (page != null && page.isCached()) {
+      for (int i = startIndex; i < endIndex; i++) {
+        members[i] = controller.store.probe(page, ids[i]) == PageStore.PRESENT;
       }
-      members[i] = answer == SegmentCache.PRESENT;
+      return;
     }
-    for (int i = startIndex + 1; i < endIndex; i++) {
-      controller.recordHit(cached, page);
-    }
-    return answered;
+    read.pageCount++;
+    controller.pageLoader.readPage(
+        cached,
+        entry,
+        priority,
+        result,
+        (bytes, offset) -> {
+          for (int i = startIndex; i < endIndex; i++) {
+            members[i] = Page.contains(bytes, offset, ids[i]);
+          }
+          if (--read.pageCount == 0) {
+            pendingWeight -= read.weight;
+            startRequests();
+          }
+        });
   }
 
   /** Returns the first index from {@code startIndex} whose id has at least {@code key}. */
@@ -180,18 +215,5 @@ final class BatchLoad {
       index++;
     }
     return index;
-  }
-
-  private void awaitRequest(int weight, CompletableFuture<?> request) {
-    pendingWeight += weight;
-    var _ =
-        request.whenComplete((_, failure) -> {
-          pendingWeight -= weight;
-          if (failure != null) {
-            result.completeExceptionally(failure);
-          } else if (!isAdvancing) {
-            var _ = startRequests();
-          }
-        });
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.cache;
 
+import io.roost.cache.memory.EliasFano;
 import java.util.Set;
 
 /**
@@ -16,7 +17,10 @@ public record CacheSettings(long dataBytes, long metadataBytes, Set<Feature> dis
     PREFETCH,
     READ_AHEAD,
     VERSION_WARMING,
-    CHANGE_DETECTION
+    CHANGE_DETECTION,
+    FLEET_RATES,
+    KEY_WEIGHTS,
+    RECENCY_WINDOWS
   }
 
   public static CacheSettings of(long dataBytes, long metadataBytes) {
@@ -30,7 +34,7 @@ public record CacheSettings(long dataBytes, long metadataBytes, Set<Feature> dis
         : storedLength;
   }
 
-  boolean isEnabled(Feature feature) {
+  public boolean isEnabled(Feature feature) {
     return !disabledFeatures.contains(feature);
   }
 }

@@ -1,8 +1,18 @@
 package io.roost.cache;
 
-import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.ProbeBuffer;
+import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.memory.PageArena;
+import io.roost.cache.memory.PageStore;
+import io.roost.cache.policy.EvictionQueue;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -12,7 +22,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +31,14 @@ import org.jspecify.annotations.Nullable;
  * A reader's cache of verified pages, which keeps those with the most hits per byte. Thread-safe;
  * no method blocks on I/O.
  *
- * <p>A probe takes no lock, allocates nothing and writes only unsynchronized counters. Every change
- * of the content runs on one cache thread, so an event loop never waits for eviction or encoding.
- * {@link #offerPage} and {@link #exportHints} borrow that thread's role by taking its lock, and
- * must not be called from an event loop.
+ * <p>A probe takes no lock and allocates nothing. Every change of the content runs on one cache
+ * thread, so an event loop never waits for eviction or encoding. The methods that take a page's
+ * bytes borrow that thread's role by taking its lock, and must not be called from an event loop.
  */
 public final class SegmentCache {
-  public static final byte ABSENT = 0;
-  public static final byte PRESENT = 1;
-  public static final byte NOT_CACHED = 2;
+  public static final byte ABSENT = PageStore.ABSENT;
+  public static final byte PRESENT = PageStore.PRESENT;
+  public static final byte NOT_CACHED = PageStore.NOT_CACHED;
 
   private final Object controllerLock = new Object();
   private final LongAdder hitCount = new LongAdder();
@@ -37,18 +47,19 @@ public final class SegmentCache {
   private final PageStore store;
   private final Executor cacheThread;
   private final CacheController controller;
+  private final FleetUpdates fleetUpdates;
   private final VersionIndex index;
+  private final ProbeBuffer probes;
   private long lastProbeCount;
 
   private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
       ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
 
-  public SegmentCache(CacheSettings settings, PageSource pageSource, CacheEnvironment environment) {
+  public SegmentCache(CacheSettings settings, PageSource pageSource) {
     this(
         settings,
         new PageArena(settings.dataBytes()),
         pageSource,
-        environment,
         new ThreadPoolExecutor(
             0,
             1,
@@ -62,11 +73,7 @@ public final class SegmentCache {
    * Creates a cache whose {@code executor} runs tasks in order and never inside {@code execute}.
    */
   public SegmentCache(
-      CacheSettings settings,
-      PageStore store,
-      PageSource pageSource,
-      CacheEnvironment environment,
-      Executor executor) {
+      CacheSettings settings, PageStore store, PageSource pageSource, Executor executor) {
     this.store = store;
     cacheThread =
         task ->
@@ -75,8 +82,10 @@ public final class SegmentCache {
                 task.run();
               }
             });
-    controller = new CacheController(settings, store, pageSource, environment, cacheThread);
+    controller = new CacheController(settings, store, pageSource, cacheThread);
+    fleetUpdates = new FleetUpdates(settings, controller, cacheThread);
     index = controller.index;
+    probes = controller.probes;
   }
 
   /**
@@ -85,13 +94,17 @@ public final class SegmentCache {
   public byte probe(SegmentVersion version, int id) {
     CachedVersion cached = index.findVersion(version);
     CachedPage page = cached == null ? null : cached.table.findPage(id >>> 16);
-    if (cached == null || page == null) {
-      return NOT_CACHED;
+    if (page == null) {
+      if (cached == null || !isOutsideObject(version, id)) {
+        return NOT_CACHED;
+      }
+      hitCount.increment();
+      return ABSENT;
     }
     byte result = page.cardinality == 0 ? ABSENT : store.probe(page, id);
     if (result != NOT_CACHED) {
       hitCount.increment();
-      controller.recordHit(cached, page);
+      probes.recordProbe(page, id);
     }
     return result;
   }
@@ -115,10 +128,16 @@ public final class SegmentCache {
       }
       for (int i = start; i < end; i++) {
         CachedPage page = pages[i];
-        results[i] = page != null && page.cardinality == 0 ? ABSENT : NOT_CACHED;
-        if (cached != null && page != null && page.isCached) {
-          controller.recordHit(cached, page);
-        } else {
+        boolean isEmptyKey =
+            page == null
+                ? cached != null && isOutsideObject(versions[i], ids[i])
+                : page.cardinality == 0;
+        results[i] = isEmptyKey ? ABSENT : NOT_CACHED;
+        boolean isCached = page != null && page.isCached();
+        if (page != null && (isEmptyKey || isCached)) {
+          probes.recordProbe(page, ids[i]);
+        }
+        if (!isCached) {
           pages[i] = null;
         }
       }
@@ -131,16 +150,19 @@ public final class SegmentCache {
     hitCount.add(answeredCount);
   }
 
-  /** Answers a probe that missed. The store read is shared, and no waiter can cancel it. */
+  /**
+   * Answers a probe that missed. The store read is shared. It is dropped if it is slow to finish
+   * and the futures of all its waiters are cancelled.
+   */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
-    return submit(() -> controller.answerMiss(version, id));
+    return submit(result -> controller.answerMiss(version, id, result));
   }
 
   /** As {@link #load}, for a page that no check waits for, so it counts no miss. */
   public CompletableFuture<Boolean> loadInBackground(SegmentVersion version, int id) {
     backgroundLoadCount.increment();
-    return submit(() -> controller.answerMiss(version, id));
+    return submit(result -> controller.answerMiss(version, id, result));
   }
 
   /**
@@ -152,14 +174,15 @@ public final class SegmentCache {
   public CompletableFuture<boolean[]> loadAll(
       SegmentVersion version, int[] sortedIds, int maxReadCount) {
     missCount.add(sortedIds.length);
-    return submit(
-        () -> new BatchLoad(controller, store, version, sortedIds, maxReadCount).startRequests());
+    return submit(result ->
+        new BatchLoad(controller, version, sortedIds, maxReadCount, Priority.CHECK, result)
+            .startRequests());
   }
 
   /** Loads the pages of a newly published version whose predecessors were worth caching. */
   public void onNewVersion(SegmentVersion version) {
     if (index.findNewest(version.segment()) != null) {
-      cacheThread.execute(() -> controller.warmNewVersion(version));
+      cacheThread.execute(() -> controller.loadNewVersion(version));
     }
   }
 
@@ -170,23 +193,37 @@ public final class SegmentCache {
     }
   }
 
-  /** Returns the directory if it is cached. */
-  public @Nullable PageDirectory findDirectory(SegmentVersion version) {
-    return controller.directoryLoader.findDirectory(version);
-  }
-
   /** Returns the verified directory, shared and cached. */
   public CompletableFuture<PageDirectory> getDirectory(SegmentVersion version) {
-    PageDirectory directory = controller.directoryLoader.findDirectory(version);
+    PageDirectory directory = findDirectory(version);
     return directory != null
         ? CompletableFuture.completedFuture(directory)
-        : submit(() -> controller.getDirectory(version));
+        : submitComposed(() -> controller.importer.loadScanDirectory(version));
+  }
+
+  /** Returns the verified directory if this reader has all of it. */
+  public @Nullable PageDirectory findDirectory(SegmentVersion version) {
+    PageDirectory directory = controller.directoryLoader.findDirectory(version);
+    CachedVersion cached = index.findVersion(version);
+    if (directory == null && cached != null) {
+      directory = cached.table.toDirectory();
+      if (directory != null && !CachedVersion.isReadWhole(version)) {
+        controller.directoryLoader.retainDirectory(version, directory);
+      }
+    }
+    return directory;
+  }
+
+  /** Returns whether a {@link #load} of {@code id} would read the directory and then the page. */
+  public boolean needsTwoReads(SegmentVersion version, int id) {
+    return !CachedVersion.isReadWhole(version)
+        && index.findCovering(version, id >>> 16, id >>> 16) == null;
   }
 
   /** Returns whether the page whose first chunk key is {@code firstKey} is cached. */
   public boolean hasPage(SegmentVersion version, int firstKey) {
     CachedPage page = index.findPage(version, firstKey);
-    return page != null && page.isCached;
+    return page != null && page.isCached();
   }
 
   /** Writes a cached page in its stored form, without counting a hit. False if not cached. */
@@ -195,31 +232,77 @@ public final class SegmentCache {
     return page != null && store.copyPage(page, destination);
   }
 
-  /** Offers a page that a scan has verified. It is kept only if it displaces nothing. */
+  /** Offers a page that a scan has verified. Scans together displace at most 1% of the cache. */
   public void offerPage(
       SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment page) {
-    if (controller.queue.getFreeBytes() >= Page.MAX_LENGTH) {
+    if (controller.importer.acceptsScannedPages()) {
       synchronized (controllerLock) {
-        controller.keepScannedPage(version, directory, pageIndex, page);
+        controller.importer.offerPage(version, directory, pageIndex, page, /* isScanned= */ true);
       }
     }
   }
 
-  /** Describes what is cached in the matching slots, most valuable first, for a handover. */
-  public List<WarmHint> exportHints(IntPredicate slots) {
+  /** Offers a verified page that was read for a peer. It is kept if it outranks its victims. */
+  public void offerPeerPage(
+      SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment page) {
     synchronized (controllerLock) {
-      return controller.exportHints(slots);
+      controller.importer.offerPage(version, directory, pageIndex, page, /* isScanned= */ false);
     }
   }
 
-  /** Loads the hinted range from the store, as far as it is worth more than what is cached. */
-  public CompletableFuture<Void> warm(SegmentVersion version, WarmHint hint) {
-    return submit(() -> controller.applyHint(version, hint));
+  /**
+   * Caches a page of {@code next} in the memory of the pages of {@code base} that end in its key
+   * range. It starts no prefetch, and {@code base} is never prefetched again.
+   *
+   * @param page the verified bytes, or null if the page is the same in both versions
+   */
+  public void replacePage(
+      SegmentVersion base,
+      SegmentVersion next,
+      PageDirectory nextDirectory,
+      int pageIndex,
+      @Nullable MemorySegment page) {
+    synchronized (controllerLock) {
+      controller.importer.replacePage(base, next, nextDirectory, pageIndex, page);
+    }
   }
 
-  /** Reports that {@link CacheEnvironment#ownsSlot} has changed. */
-  public void onPlacementChange() {
-    cacheThread.execute(controller::updateOwnedSlots);
+  /** Sets this reader's roles. Until the first call, it is a replica of everything. */
+  public void setAssignment(LocalAssignment assignment) {
+    cacheThread.execute(() -> fleetUpdates.setAssignment(assignment));
+  }
+
+  /** Returns the assignment in effect, or null before the first. */
+  public @Nullable LocalAssignment getAssignment() {
+    return index.getAssignment();
+  }
+
+  /** Returns a recent estimate of the segment's probes per second, or 0 if it is not indexed. */
+  public double getProbeRate(String segment) {
+    CachedVersion newest = index.findNewest(segment);
+    return newest == null ? 0 : Math.max(newest.history.fleetRate, newest.history.hitRate);
+  }
+
+  /** Returns the probes that were answered or loaded since the last call. */
+  public CompletableFuture<List<SegmentLoad>> drainLoad() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          probes.drainPages(controller.counter::countNewProbes);
+          return controller.counter.drainLoad();
+        },
+        cacheThread);
+  }
+
+  /** Takes in fleet-wide rates, and starts to prefetch this reader's share of their segments. */
+  public CompletableFuture<Void> applyRates(
+      List<SegmentRate> rates, Function<String, @Nullable SegmentVersion> findLatestVersion) {
+    return CompletableFuture.runAsync(
+        () -> fleetUpdates.applyRates(rates, findLatestVersion), cacheThread);
+  }
+
+  /** Completes when nothing worth loading in the replica role is queued or in flight. */
+  public CompletableFuture<Void> awaitPrefetch() {
+    return submitComposed(fleetUpdates::awaitPrefetch);
   }
 
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */
@@ -239,13 +322,30 @@ public final class SegmentCache {
         backgroundLoadCount.sum(),
         queue.getCachedBytes(),
         store.getCapacityBytes(),
-        index.getHeapBytes(),
+        index.getHeapBytes() + controller.directoryLoader.getHeapBytes(),
         queue.getPageCount(),
         queue.getEvictionCount(),
-        controller.pageLoader.getPrefetchedBytes());
+        controller.versions.prefetcher.getPrefetchedBytes());
   }
 
-  private <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
+  private static boolean isOutsideObject(SegmentVersion version, int id) {
+    return id >>> 16 < version.object().firstKey() || id >>> 16 > version.object().lastKey();
+  }
+
+  /** Runs {@code task} on the cache thread, with the returned future for it to complete. */
+  private <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> task) {
+    var result = new CompletableFuture<T>();
+    cacheThread.execute(() -> {
+      try {
+        task.accept(result);
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(failure);
+      }
+    });
+    return result;
+  }
+
+  private <T> CompletableFuture<T> submitComposed(Supplier<CompletableFuture<T>> task) {
     return CompletableFuture.completedFuture(task).thenComposeAsync(Supplier::get, cacheThread);
   }
 }

@@ -22,7 +22,7 @@ class BatchLoadTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void agreesWithRoaringBitmapOnOwnedAndForeignPartitions(long seed) {
     var random = new SplittableRandom(seed);
-    fixture.ownedSlots = slot -> slot % seed == 0;
+    fixture.assignFleet((int) seed);
     fixture.refusesPrefetch = seed == 3;
     for (int round = 0; round < 25; round++) {
       RoaringBitmap members = CacheFixture.createMixedSet(random);

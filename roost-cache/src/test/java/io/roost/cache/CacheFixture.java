@@ -4,16 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.IdSet;
+import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
 import io.roost.cache.load.RangeFetcher;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.StorePageSource;
+import io.roost.cache.memory.PageArena;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.SegmentRule;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +32,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A cache over in-memory objects whose tasks and reads run only inside {@link #runTasks}. */
-final class CacheFixture implements RangeFetcher, CacheEnvironment {
+final class CacheFixture implements RangeFetcher {
   final Map<String, byte[]> objects = new HashMap<>();
-  final List<WarmHint> sentHints = new ArrayList<>();
   final SegmentCache cache;
-  IntPredicate ownedSlots = _ -> true;
   boolean refusesPrefetch;
   int readCount;
   long readBytes;
@@ -49,7 +57,6 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
             CacheSettings.of(dataBytes, metadataBytes),
             new PageArena(dataBytes),
             new StorePageSource(this),
-            this,
             tasks::add);
   }
 
@@ -88,6 +95,55 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
     runTasks();
     assertThat(result.isDone()).isTrue();
     return result.join();
+  }
+
+  /** Makes the cache that of the first of {@code readerCount} readers, with partitions of 1 MiB. */
+  LocalAssignment assignFleet(int readerCount, Map<String, SegmentRule> rules, float standbyShare) {
+    List<Member> members =
+        IntStream.range(0, readerCount)
+            .mapToObj(i -> new Member("reader-" + i, new HostPort("localhost", i + 1), i + 1, ""))
+            .toList();
+    var placement = new Placement(Assignment.createDefault(members, 0).target().topology(), rules);
+    var assignment =
+        new LocalAssignment(
+            new Assignment(0, placement, placement, standbyShare), members.getFirst());
+    cache.setAssignment(assignment);
+    return assignment;
+  }
+
+  void assignFleet(int readerCount) {
+    var _ = assignFleet(readerCount, Map.of(), 0);
+  }
+
+  CompletableFuture<Void> applyRate(SegmentVersion version, float rate) {
+    return cache.applyRates(
+        List.of(new SegmentRate(version.segment(), rate, rate, 100)), _ -> version);
+  }
+
+  /** Adds a segment with the content of {@code template}. */
+  SegmentVersion copyObject(String segment, long number, SegmentVersion template) {
+    var version = new SegmentVersion(segment, number, 0, 0, template.object());
+    objects.put(version.getObjectKey(), objects.get(template.getObjectKey()));
+    return version;
+  }
+
+  PageDirectory parseDirectory(SegmentVersion version) {
+    return PageDirectory.parse(
+        version.object(), getBytes(version).asSlice(version.object().directoryOffset()));
+  }
+
+  MemorySegment getBytes(SegmentVersion version) {
+    return MemorySegment.ofArray(objects.get(version.getObjectKey()));
+  }
+
+  /** Returns the first keys of the version's pages. */
+  IntStream streamPageKeys(SegmentVersion version) {
+    PageDirectory directory = parseDirectory(version);
+    return IntStream.range(0, directory.getPageCount()).map(directory::getFirstKey);
+  }
+
+  int[] listCachedKeys(SegmentVersion version) {
+    return streamPageKeys(version).filter(key -> cache.hasPage(version, key)).toArray();
   }
 
   long getMissCount() {
@@ -144,20 +200,5 @@ final class CacheFixture implements RangeFetcher, CacheEnvironment {
           };
         },
         readExecutor);
-  }
-
-  @Override
-  public int getReaderCount() {
-    return 1;
-  }
-
-  @Override
-  public boolean ownsSlot(int slot) {
-    return ownedSlots.test(slot);
-  }
-
-  @Override
-  public void sendHint(WarmHint hint) {
-    sentHints.add(hint);
   }
 }

@@ -3,10 +3,11 @@ package io.roost.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.ErrorCode;
-import io.roost.protocol.Partitioning;
+import io.roost.protocol.placement.SegmentRule;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -45,9 +46,9 @@ class CacheInterleavingTest {
       applyOperation(versions.get(index), SETS.get(index));
     }
     fixture.runTasks();
-    while (!pendingReads.isEmpty()) {
+    for (int step = 0; step < 1000 || !pendingReads.isEmpty(); step++) {
       completeRead();
-      fixture.runTasks();
+      fixture.runMaintenance();
     }
 
     for (CompletableFuture<?> request : requests) {
@@ -74,7 +75,7 @@ class CacheInterleavingTest {
       case 0, 1, 2 -> fixture.runTasks();
       case 3, 4, 5, 6, 7 -> completeRead();
       case 8 -> cache.runMaintenance();
-      case 9 -> applyRareOperation(version, id >>> 16);
+      case 9 -> applyRareOperation(version, expected);
       default -> {
         byte value = cache.probe(version, id);
         CompletableFuture<Boolean> answer =
@@ -90,30 +91,34 @@ class CacheInterleavingTest {
     }
   }
 
-  private void applyRareOperation(SegmentVersion version, int key) {
+  private void applyRareOperation(SegmentVersion version, RoaringBitmap expected) {
     SegmentCache cache = fixture.cache;
     switch (random.nextInt(12)) {
       case 0 -> cache.onDelete(version.segment());
       case 1, 2 -> cache.onNewVersion(version);
       case 3, 4 -> requests.add(cache.getDirectory(version));
-      case 5 -> {
-        int divisor = random.nextInt(1, 9);
-        fixture.ownedSlots = slot -> slot % divisor == 0;
-        cache.onPlacementChange();
+      case 5, 6 -> {
+        var rule = new SegmentRule(random.nextBoolean(), random.nextInt(1, 3));
+        var _ =
+            fixture.assignFleet(
+                random.nextInt(1, 9), Map.of(version.segment(), rule), random.nextInt(3) / 10f);
       }
-      default -> {
-        int lastKey = Math.min(key + random.nextInt(1 << random.nextInt(14)), 0xFFFF);
-        float hitRate = random.nextBoolean() ? Hints.READ_AHEAD_RATE : random.nextFloat(100);
+      case 7 -> requests.add(cache.drainLoad().thenCompose(_ -> cache.awaitPrefetch()));
+      case 8 -> {
+        int[] ids = random.longs(20, 0, 1L << 32).sorted().mapToInt(id -> (int) id).toArray();
         requests.add(
-            cache.warm(
-                version,
-                new WarmHint(
-                    version.segment(),
-                    key,
-                    lastKey,
-                    random.nextInt(Partitioning.SLOT_COUNT),
-                    hitRate)));
+            cache
+                .loadAll(version, ids, 4)
+                .thenAccept(members ->
+                    assertThat(IntStream.range(0, ids.length))
+                        .allMatch(i -> members[i] == expected.contains(ids[i]))));
       }
+      case 9 -> {
+        CompletableFuture<Boolean> answer = cache.load(version, expected.first());
+        fixture.runTasks();
+        answer.cancel(false);
+      }
+      default -> requests.add(fixture.applyRate(version, random.nextFloat(100)));
     }
   }
 

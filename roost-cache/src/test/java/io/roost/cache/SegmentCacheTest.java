@@ -92,14 +92,14 @@ class SegmentCacheTest {
   }
 
   @Test
-  void answersForSlotsThatItDoesNotOwn() {
+  void answersForPartitionsOfOtherReaders() {
     // Clusters with empty partitions between them, so that omitted table entries cover empty keys.
     int[] members =
         IntStream.range(0, 8_000_000)
             .map(i -> (i / 400_000) * 200_000_000 + (i % 400_000) * 20)
             .toArray();
     var fixture = new CacheFixture(1 << 20, 1 << 20);
-    fixture.ownedSlots = slot -> slot % 5 == 0;
+    fixture.assignFleet(5);
     SegmentVersion version = fixture.addObject("clustered", 1, members);
     RoaringBitmap expected = RoaringBitmap.bitmapOf(members);
     var random = new SplittableRandom(1);

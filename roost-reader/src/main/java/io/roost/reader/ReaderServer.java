@@ -113,8 +113,7 @@ public final class ReaderServer implements AutoCloseable {
     var cache =
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
-            fills.getPageSource(),
-            cluster);
+            fills.getPageSource());
     scheduleMaintenance(cache, fills);
     var resolver =
         new VersionResolver(

@@ -10,6 +10,7 @@ import io.roost.cache.CacheSettings;
 import io.roost.cli.options.Sizes;
 import io.roost.protocol.Arguments;
 import io.roost.query.memory.MemoryPlan;
+import io.roost.reader.fleet.planner.AssignmentPlanner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,8 +41,19 @@ final class BenchCacheCommand implements Runnable {
   @Option(
       names = "--sampled-readers",
       paramLabel = "N",
-      description = "Readers whose Zipf checks stand for the fleet. Default: ${DEFAULT-VALUE}.")
-  private int sampledReaderCount = 16;
+      description = "Readers whose caches stand for the fleet. Default: ${DEFAULT-VALUE}.")
+  private int sampledReaderCount = 24;
+
+  @Option(
+      names = "--restart",
+      description = "Empty all caches after the warm-up, and keep the assignment.")
+  private boolean restartsFleet;
+
+  @Option(
+      names = "--copy-share",
+      paramLabel = "PERCENT",
+      description = "Share of the cache that copies may take. Default: ${DEFAULT-VALUE}.")
+  private int copyPercent = (int) Math.round(100 * AssignmentPlanner.DEFAULT_COPY_SHARE);
 
   @Option(names = "--baselines", description = "Also simulate LRU and W-TinyLFU caches.")
   private boolean includesBaselines;
@@ -64,16 +76,20 @@ final class BenchCacheCommand implements Runnable {
     Arguments.checkRange("--readers", readers, 1, 10_000);
     Arguments.checkRange("--kill", killedReaderCount, 0, readers - 1L);
     Arguments.checkRange("--sampled-readers", sampledReaderCount, 1, 10_000);
+    Arguments.checkRange("--copy-share", copyPercent, 0, 90);
     long cacheBytes = Sizes.parseSize("--cache", cacheSize);
     var settings =
         new SimulationSettings(
             readers,
+            scale.getZoneCount(),
             sampledReaderCount,
             CacheSettings.of(cacheBytes, MemoryPlan.getCacheMetadataBytes(cacheBytes)),
+            copyPercent / 100.0,
             scale == Scale.FULL ? 20_000 : 5_500,
             workload.warmUpSeconds(),
             workload.measuredSeconds(),
-            killedReaderCount);
+            killedReaderCount,
+            restartsFleet);
     System.out.print(
         new CacheSimulator(workload.createTraffic(), settings)
             .createReport(includesBaselines, includesAblations));

@@ -27,8 +27,16 @@ public final class CacheSimulator {
   }
 
   public double computeBound() {
+    return computeBound(1);
+  }
+
+  private double computeBound(double cacheShare) {
     return MissRatioBound.computeBound(
-        traffic, objects, getFleetBytes(), settings.getWarmUpNanos(), settings.getEndNanos());
+        traffic,
+        objects,
+        (long) (cacheShare * getFleetBytes()),
+        settings.getWarmUpNanos(),
+        settings.getEndNanos());
   }
 
   public ReplayStatistics simulateFleet(Set<Feature> disabledFeatures) {
@@ -91,22 +99,38 @@ public final class CacheSimulator {
                   1000 * statistics.getReadsPerCheck(),
                   statistics.getReadBytesPerCheck() / 1000));
     }
-    ReplayStatistics roost = results.getFirst();
-    return report
-        .append(
-            "%nRoost's misses by kind of check, %%: %s%nRoost's misses by 10 s, %%: %s%n"
-                .formatted(
-                    Arrays.stream(CheckKind.values())
-                        .map(kind ->
-                            "%s %.3f"
-                                .formatted(
-                                    kind.name().toLowerCase(Locale.ROOT),
-                                    100 * roost.getMissRatio(kind)))
-                        .collect(Collectors.joining(", ")),
-                    Arrays.stream(roost.getWindowMissRatios())
-                        .mapToObj(ratio -> "%.2f".formatted(100 * ratio))
-                        .collect(Collectors.joining(" "))))
-        .toString();
+    return report.append(formatDetails(results.getFirst())).toString();
+  }
+
+  private String formatDetails(ReplayStatistics roost) {
+    return """
+
+    Lowest possible miss ratio in the cache that copies leave: %.3f%%
+    Misses that need two serial reads %.1f%%, fill traffic %.1f MB/s a reader, index at most %.1f MiB
+    %sMisses by kind of check, %%: %s
+    Misses by 10 s, %%: %s
+    Cache in use by 10 s, %%: %s
+    """
+        .formatted(
+            100 * computeBound(1 - settings.copyShare()),
+            100 * roost.getTwoReadShare(),
+            roost.getFillBytesPerSecond() / 1e6,
+            roost.getMaxMetadataBytes() / 0x1p20,
+            roost.routing.formatReport(),
+            Arrays.stream(CheckKind.values())
+                .map(kind ->
+                    "%s %.3f"
+                        .formatted(
+                            kind.name().toLowerCase(Locale.ROOT), 100 * roost.getMissRatio(kind)))
+                .collect(Collectors.joining(", ")),
+            formatPercentages("%.2f", roost.getWindowMissRatios()),
+            formatPercentages("%.0f", roost.getWindowFillRatios()));
+  }
+
+  private static String formatPercentages(String format, double[] ratios) {
+    return Arrays.stream(ratios)
+        .mapToObj(ratio -> format.formatted(100 * ratio))
+        .collect(Collectors.joining(" "));
   }
 
   private long getFleetBytes() {

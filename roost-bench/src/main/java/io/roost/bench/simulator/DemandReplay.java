@@ -71,7 +71,7 @@ final class DemandReplay extends Replay {
         usesEliasFano
             ? object.getCachedLength(settings.cache(), page)
             : object.directory.getLength(page);
-    statistics.recordRead(nowNanos, object.directory.getLength(page), 1);
+    statistics.recordRead(nowNanos, object.directory.getLength(page), /* isFromPeer= */ false, 1);
     lengthsByPage.put(getPageKey(segment, page), length);
     recentBytes += length;
     while (recentBytes > capacityBytes && !recentPages.isEmpty()) {

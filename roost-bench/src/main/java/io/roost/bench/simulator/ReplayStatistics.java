@@ -1,7 +1,9 @@
 package io.roost.bench.simulator;
 
 import io.roost.bench.workload.CheckKind;
+import io.roost.cache.CacheStatistics;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -9,12 +11,18 @@ import java.util.stream.IntStream;
 public final class ReplayStatistics {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  public final RoutingStatistics routing;
   private final SimulationSettings settings;
+  private final DoubleSummaryStatistics[] fillByWindow;
   private final long[] checksByWindow;
   private final double[] missesByWindow;
   private final double[] missesByKind = new double[CheckKind.values().length];
   private double readCount;
   private double readBytes;
+  private double peerBytes;
+  private long loadCount;
+  private long twoReadLoadCount;
+  private long maxMetadataBytes;
 
   ReplayStatistics(SimulationSettings settings) {
     this.settings = settings;
@@ -22,23 +30,65 @@ public final class ReplayStatistics {
         new long
             [(int) Math.ceilDiv(settings.getEndNanos() - settings.getWarmUpNanos(), WINDOW_NANOS)];
     missesByWindow = new double[checksByWindow.length];
+    fillByWindow = new DoubleSummaryStatistics[checksByWindow.length];
+    Arrays.setAll(fillByWindow, _ -> new DoubleSummaryStatistics());
+    routing = new RoutingStatistics(settings.readerCount());
   }
 
   @SuppressWarnings("EnumOrdinal")
   void recordCheck(long timeNanos, CheckKind kind, double missCount) {
     if (timeNanos >= settings.getWarmUpNanos()) {
-      int window = (int) ((timeNanos - settings.getWarmUpNanos()) / WINDOW_NANOS);
+      int window = getWindow(timeNanos);
       checksByWindow[window]++;
       missesByWindow[window] += missCount;
       missesByKind[kind.ordinal()] += missCount;
     }
   }
 
-  void recordRead(long timeNanos, int byteCount, double weight) {
-    if (timeNanos >= settings.getWarmUpNanos()) {
+  void recordRead(long timeNanos, int byteCount, boolean isFromPeer, double weight) {
+    if (timeNanos < settings.getWarmUpNanos()) {
+      return;
+    }
+    if (isFromPeer) {
+      peerBytes += weight * byteCount;
+    } else {
       readCount += weight;
       readBytes += weight * byteCount;
     }
+  }
+
+  void recordLoad(long timeNanos, boolean needsTwoReads) {
+    if (timeNanos >= settings.getWarmUpNanos()) {
+      loadCount++;
+      twoReadLoadCount += needsTwoReads ? 1 : 0;
+    }
+  }
+
+  void recordCache(long timeNanos, CacheStatistics cache) {
+    maxMetadataBytes = Math.max(maxMetadataBytes, cache.metadataBytes());
+    if (timeNanos >= settings.getWarmUpNanos()) {
+      fillByWindow[getWindow(timeNanos)].accept(
+          (double) cache.cachedBytes() / cache.capacityBytes());
+    }
+  }
+
+  /** Returns the share of the probes that missed which read the directory and then the page. */
+  public double getTwoReadShare() {
+    return (double) twoReadLoadCount / loadCount;
+  }
+
+  /** Returns the mean share of a cache that is in use, for every 10 s. */
+  public double[] getWindowFillRatios() {
+    return Arrays.stream(fillByWindow).mapToDouble(DoubleSummaryStatistics::getAverage).toArray();
+  }
+
+  public long getMaxMetadataBytes() {
+    return maxMetadataBytes;
+  }
+
+  /** Returns the bytes that the mean reader loads from the store and from peers. */
+  public double getFillBytesPerSecond() {
+    return (readBytes + peerBytes) / settings.readerCount() / settings.measuredSeconds();
   }
 
   /** Returns the share of checks that waited for the store. */
@@ -65,6 +115,10 @@ public final class ReplayStatistics {
 
   public double getReadBytesPerCheck() {
     return dividePerCheck(readBytes);
+  }
+
+  private int getWindow(long timeNanos) {
+    return (int) ((timeNanos - settings.getWarmUpNanos()) / WINDOW_NANOS);
   }
 
   private double dividePerCheck(double count) {

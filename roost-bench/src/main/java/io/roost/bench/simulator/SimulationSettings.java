@@ -6,20 +6,24 @@ import java.util.concurrent.TimeUnit;
 /**
  * The fleet and the period of a simulation.
  *
- * @param sampledReaderCount the readers whose Zipf checks are simulated and whose store reads are
- *     counted. They stand for the whole fleet. Campaigns run on all readers, which exchange hints.
+ * @param sampledReaderCount the readers that have a cache. They stand for the whole fleet.
  * @param cache the settings of each reader's cache
+ * @param copyShare the share of the fleet's cache that copies may take
  * @param storeReadsPerSecond the rate above which prefetch reads wait
  * @param killedReaderCount the readers that die when the warm-up ends
+ * @param restartsFleet whether all caches are emptied when the warm-up ends
  */
 public record SimulationSettings(
     int readerCount,
+    int zoneCount,
     int sampledReaderCount,
     CacheSettings cache,
+    double copyShare,
     int storeReadsPerSecond,
     int warmUpSeconds,
     int measuredSeconds,
-    int killedReaderCount) {
+    int killedReaderCount,
+    boolean restartsFleet) {
   long getWarmUpNanos() {
     return TimeUnit.SECONDS.toNanos(warmUpSeconds);
   }

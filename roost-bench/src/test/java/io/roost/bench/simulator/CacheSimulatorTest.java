@@ -44,7 +44,8 @@ class CacheSimulatorTest {
     var simulator =
         new CacheSimulator(
             traffic,
-            new SimulationSettings(1, 1, CacheSettings.of(512 << 10, 8 << 20), 5500, 120, 120, 0));
+            new SimulationSettings(
+                1, 1, 1, CacheSettings.of(512 << 10, 8 << 20), 0, 5500, 120, 120, 0, false));
     double bound = simulator.computeBound();
     assertThat(bound).isGreaterThan(0.005);
     assertThat(simulator.simulateFleet(Set.of()).getMissRatio())

@@ -5,10 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.roost.cache.CacheEnvironment;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
-import io.roost.cache.WarmHint;
 import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
@@ -44,24 +42,11 @@ import org.roaringbitmap.RoaringBitmap;
 class CheckEngineTest {
   private record GeneratedExpression(String text, RoaringBitmap members) {}
 
-  private final class TestFleet implements PeerRouter, CacheEnvironment {
+  private final class TestFleet implements PeerRouter {
     @Override
     public Peer findPeer(SegmentVersion version, int id) {
       return peerBySegment.get(version.segment());
     }
-
-    @Override
-    public int getReaderCount() {
-      return 1;
-    }
-
-    @Override
-    public boolean ownsSlot(int slot) {
-      return true;
-    }
-
-    @Override
-    public void sendHint(WarmHint hint) {}
   }
 
   private final ResolverFixture fixture = new ResolverFixture();
@@ -80,7 +65,7 @@ class CheckEngineTest {
           32 << 20);
   private final TestFleet fleet = new TestFleet();
   private final SegmentCache cache =
-      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), new StorePageSource(fetcher), fleet);
+      new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), new StorePageSource(fetcher));
   private final CheckEngine engine = new CheckEngine(fixture.resolver, cache, fleet, 8 << 20);
   private final Checker checker = engine.createChecker();
 

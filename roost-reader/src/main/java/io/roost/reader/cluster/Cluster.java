@@ -1,8 +1,6 @@
 package io.roost.reader.cluster;
 
-import io.roost.cache.CacheEnvironment;
 import io.roost.cache.SegmentCache;
-import io.roost.cache.WarmHint;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -15,7 +13,6 @@ import io.roost.storage.store.ObjectStore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -30,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>A reader answers any request in any state. While it is joining, and after it has left, it owns
  * no slots and forwards to the owners.
  */
-public final class Cluster implements CacheEnvironment, AutoCloseable {
+public final class Cluster implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -57,7 +54,7 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   /** Null until {@link #start}, because the cache is created with this cluster. */
-  private volatile @Nullable Handover handover;
+  private volatile @Nullable SegmentCache cache;
 
   /**
    * Creates a cluster of one. The caller closes {@code store} and {@code pool}.
@@ -75,12 +72,10 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
 
   /** Starts to join in the background. Call it once, when the reader accepts connections. */
   public void start(SegmentCache cache, VersionResolver resolver) {
-    Handover created = new Handover(membership, cache, resolver);
-    handover = created;
+    this.cache = cache;
     startThread("roost-member-listing", discovery::runListings);
     startThread("roost-member-probe", discovery::runProbes);
-    startThread("roost-standby-hints", created::runStandbyUpdates);
-    startThread("roost-join", () -> joinFleet(created, resolver));
+    startThread("roost-join", () -> joinFleet(resolver));
   }
 
   public Member getSelf() {
@@ -109,29 +104,6 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
         && getPlacement().getMembers().contains(self);
   }
 
-  @Override
-  public int getReaderCount() {
-    return membership.getView().getReaderCount();
-  }
-
-  @Override
-  public boolean ownsSlot(int slot) {
-    FleetView view = membership.getView();
-    return view.ownsSlotNow(slot) || view.ownsSlotNext(slot);
-  }
-
-  @Override
-  public void sendHint(WarmHint hint) {
-    var owner = membership.getView().findPeer(hint.slot());
-    if (owner == null) {
-      applyReadAhead(hint);
-    } else {
-      var _ =
-          membership.sendMessage(
-              owner, PeerMessage.Type.READ_AHEAD, List.of(hint), Discovery.STATUS_TIMEOUT);
-    }
-  }
-
   /** Handles the payload of a peer message frame, and returns the payload of its reply. */
   public CompletableFuture<byte[]> handlePeerMessage(byte[] payload) {
     int reservedBytes = payload.length + MESSAGE_OVERHEAD_BYTES;
@@ -144,25 +116,17 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
     return CompletableFuture.completedFuture(payload)
         .thenApply(PeerMessage::decode)
         .thenCompose(this::verifySender)
-        .thenCompose(message -> {
-          membership.recordSender(message);
-          return Objects.requireNonNull(handover).handleMessage(message, payload);
-        })
+        .thenAccept(membership::recordSender)
         .whenComplete((_, _) -> messageBytes.release(reservedBytes))
-        .thenApply(hints -> membership.createMessage(PeerMessage.Type.STATUS, hints).encode());
+        .thenApply(_ -> membership.createMessage(PeerMessage.Type.STATUS).encode());
   }
 
   /**
-   * Warms the next owners of this reader's slots, leaves the fleet and waits for clients to move.
-   * The reader must keep serving until this returns, usually within seconds.
+   * Leaves the fleet and waits for clients to move. The reader must keep serving until this
+   * returns, usually within seconds.
    */
   public void drain() {
-    Handover started = handover;
     try {
-      if (isJoined() && started != null) {
-        announceState(MemberState.DRAINING);
-        awaitAll(started.pushHints());
-      }
       announceState(MemberState.LEFT);
       if (!getPlacement().getMembers().contains(self)) {
         Thread.sleep(DEPARTURE_DELAY);
@@ -180,19 +144,13 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
     threads.forEach(Thread::interrupt);
   }
 
-  /** Sends standby hints ahead of schedule, and waits for their receivers. */
-  void sendStandbyHints() throws InterruptedException {
-    awaitAll(Objects.requireNonNull(handover).sendStandbyHints());
-  }
-
-  private void joinFleet(Handover started, VersionResolver resolver) throws InterruptedException {
+  private void joinFleet(VersionResolver resolver) throws InterruptedException {
     // A reader that cannot register still serves, and meets its peers after a later listing.
     awaitAll(List.of(discovery.getFirstListing()));
     while (!resolver.isReady()) {
       Thread.sleep(READINESS_POLL_INTERVAL);
     }
     announceState(MemberState.JOINING);
-    awaitAll(started.pullHints());
     announceState(MemberState.ACTIVE);
   }
 
@@ -210,7 +168,7 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
     if (membership.isRegistered(message.sender())) {
       return CompletableFuture.completedFuture(message);
     }
-    if (handover == null) {
+    if (cache == null) {
       throw new RoostException(ErrorCode.OVERLOADED, "reader " + self.address() + " is starting");
     }
     return discovery
@@ -224,17 +182,10 @@ public final class Cluster implements CacheEnvironment, AutoCloseable {
         });
   }
 
-  private void applyReadAhead(WarmHint hint) {
-    Handover started = handover;
-    if (started != null) {
-      started.applyReadAhead(hint);
-    }
-  }
-
   private void onViewChange() {
-    Handover started = handover;
+    SegmentCache started = cache;
     if (started != null) {
-      started.onPlacementChange();
+      started.setAssignment(getAssignment());
     }
   }
 

@@ -2,7 +2,6 @@ package io.roost.reader.cluster;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.roost.cache.WarmHint;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.ReaderEndpoint;
 import io.roost.protocol.HostPort;
@@ -164,14 +163,14 @@ final class Membership {
     return view;
   }
 
-  PeerMessage createMessage(PeerMessage.Type type, List<WarmHint> hints) {
-    return new PeerMessage(type, registration, self.id(), state, hints);
+  PeerMessage createMessage(PeerMessage.Type type) {
+    return new PeerMessage(type, registration, self.id(), state);
   }
 
   /** Sends a message, and records the state that the reply carries. */
   CompletableFuture<PeerMessage> sendMessage(
-      ReaderEndpoint peer, PeerMessage.Type type, List<WarmHint> hints, Duration timeout) {
-    return sendPayload(peer, createMessage(type, hints).encode(), timeout);
+      ReaderEndpoint peer, PeerMessage.Type type, Duration timeout) {
+    return sendPayload(peer, createMessage(type).encode(), timeout);
   }
 
   CompletableFuture<PeerMessage> sendPayload(
@@ -186,7 +185,7 @@ final class Membership {
 
   /** Exchanges states with {@code peer}. A reply makes a lost peer a member again. */
   CompletableFuture<Void> exchangeStatus(Registration peer, Duration timeout) {
-    return sendMessage(getEndpoint(peer), PeerMessage.Type.STATUS, List.of(), timeout)
+    return sendMessage(getEndpoint(peer), PeerMessage.Type.STATUS, timeout)
         .thenRun(() -> recordReply(peer));
   }
 

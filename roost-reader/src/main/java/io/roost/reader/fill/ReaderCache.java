@@ -89,7 +89,7 @@ final class ReaderCache implements LocalCache {
       if (pages.equals(PageEntry.listEntries(directory, start, end))) {
         for (int i = start; i < end; i++) {
           getCache()
-              .offerPage(
+              .offerPeerPage(
                   version,
                   directory,
                   i,

@@ -1,15 +1,11 @@
-package io.roost.cache;
+package io.roost.cache.memory;
 
-import static io.roost.cache.CachedPage.NO_LOCATION;
-import static io.roost.cache.SegmentCache.ABSENT;
-import static io.roost.cache.SegmentCache.NOT_CACHED;
-import static io.roost.cache.SegmentCache.PRESENT;
+import static io.roost.cache.memory.StoredPage.NO_LOCATION;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ContainerType;
 import io.roost.bitmap.Page;
-import io.roost.cache.memory.OffHeapMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -29,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * loads the location, reads the bytes, and accepts the result only if the location is still the
  * same. Otherwise it may have read recycled memory, and discards the result or the exception.
  */
-final class PageArena implements PageStore {
+public final class PageArena implements PageStore {
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
-  /** Set in every location, so that none equals {@link CachedPage#NO_LOCATION}. */
+  /** Set in every location, so that none equals {@link StoredPage#NO_LOCATION}. */
   private static final long VALID_LOCATION_BIT = Long.MIN_VALUE;
 
   private static final int MIN_REGION_BYTES = 128 << 10;
@@ -42,7 +38,7 @@ final class PageArena implements PageStore {
 
   private static final class Region {
     final long address;
-    final List<CachedPage> pages = new ArrayList<>();
+    final List<StoredPage> pages = new ArrayList<>();
     long generation;
     int usedBytes;
     int liveBytes;
@@ -63,7 +59,7 @@ final class PageArena implements PageStore {
   private Region openRegion;
   private Region emptyRegion;
 
-  PageArena(long byteCount) {
+  public PageArena(long byteCount) {
     if (byteCount < 2 * MIN_REGION_BYTES || byteCount > ADDRESS_MASK) {
       throw new IllegalArgumentException(
           "byteCount is %d, expected %d..%d"
@@ -88,7 +84,7 @@ final class PageArena implements PageStore {
   }
 
   @Override
-  public void addPage(CachedPage page, MemorySegment source, long offset) {
+  public void addPage(StoredPage page, MemorySegment source, long offset) {
     if (openRegion.usedBytes + page.getCachedLength() > regionBytes) {
       compactEmptiestRegion();
     }
@@ -103,11 +99,11 @@ final class PageArena implements PageStore {
   }
 
   @Override
-  public void removePage(CachedPage page) {
-    Region region = regions[(int) ((page.location & ADDRESS_MASK) / regionBytes)];
+  public void removePage(StoredPage page) {
+    Region region = getRegion(page);
     page.location = NO_LOCATION;
     region.liveBytes -= page.getCachedLength();
-    CachedPage last = region.pages.removeLast();
+    StoredPage last = region.pages.removeLast();
     if (page.regionIndex < region.pages.size()) {
       region.pages.set(page.regionIndex, last);
       last.regionIndex = page.regionIndex;
@@ -115,7 +111,16 @@ final class PageArena implements PageStore {
   }
 
   @Override
-  public byte probe(CachedPage page, int id) {
+  public void movePage(StoredPage source, StoredPage target) {
+    getRegion(source).pages.set(source.regionIndex, target);
+    target.regionIndex = source.regionIndex;
+    target.bitmapOffset = source.bitmapOffset;
+    target.location = source.location;
+    source.location = NO_LOCATION;
+  }
+
+  @Override
+  public byte probe(StoredPage page, int id) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
       try {
         byte result = probeAt(page, location & ADDRESS_MASK, id);
@@ -136,7 +141,7 @@ final class PageArena implements PageStore {
    * DRAM reads in flight, which a loop over {@link #probe} is not.
    */
   @Override
-  public void probeAll(@Nullable CachedPage[] pages, int[] ids, int count, byte[] results) {
+  public void probeAll(@Nullable StoredPage[] pages, int[] ids, int count, byte[] results) {
     long[] scratch = PROBE_BUFFERS.get();
     if (scratch.length < 2 * count) {
       scratch = new long[2 * ids.length];
@@ -144,7 +149,7 @@ final class PageArena implements PageStore {
     }
     // The first count elements are byte addresses, and the next count the locations they came from.
     for (int i = 0; i < count; i++) {
-      CachedPage page = pages[i];
+      StoredPage page = pages[i];
       long location = page == null ? NO_LOCATION : page.location;
       if (page == null || location == NO_LOCATION || page.bitmapOffset == 0) {
         scratch[i] = 0;
@@ -158,7 +163,7 @@ final class PageArena implements PageStore {
       scratch[i] = memory.get(JAVA_BYTE, scratch[i]);
     }
     for (int i = 0; i < count; i++) {
-      CachedPage page = pages[i];
+      StoredPage page = pages[i];
       if (page != null) {
         long location = scratch[count + i];
         results[i] =
@@ -170,7 +175,7 @@ final class PageArena implements PageStore {
   }
 
   @Override
-  public boolean copyPage(CachedPage page, MemorySegment destination) {
+  public boolean copyPage(StoredPage page, MemorySegment destination) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
       MemorySegment target = page.isEliasFano() ? DECODERS.get().getBuffer() : destination;
       MemorySegment.copy(memory, location & ADDRESS_MASK, target, 0, page.cachedLength);
@@ -184,7 +189,7 @@ final class PageArena implements PageStore {
     return false;
   }
 
-  private static long getBitmapByteAddress(CachedPage page, long address, int id) {
+  private static long getBitmapByteAddress(StoredPage page, long address, int id) {
     return address + page.bitmapOffset + ((id - (page.firstKey << 16)) >>> 3);
   }
 
@@ -192,7 +197,7 @@ final class PageArena implements PageStore {
     return (byte) ((bits >> (id & 7)) & 1);
   }
 
-  private byte probeAt(CachedPage page, long address, int id) {
+  private byte probeAt(StoredPage page, long address, int id) {
     if (page.bitmapOffset != 0) {
       return selectBit(memory.get(JAVA_BYTE, getBitmapByteAddress(page, address, id)), id);
     }
@@ -203,12 +208,12 @@ final class PageArena implements PageStore {
     return isMember ? PRESENT : ABSENT;
   }
 
-  private static boolean isStillAt(CachedPage page, long location) {
+  private static boolean isStillAt(StoredPage page, long location) {
     VarHandle.acquireFence();
     return page.location == location;
   }
 
-  private static byte findBitmapOffset(CachedPage page, MemorySegment source, long offset) {
+  private static byte findBitmapOffset(StoredPage page, MemorySegment source, long offset) {
     int chunkCount = Page.getChunkCount(source, offset);
     if (chunkCount != page.lastKey - page.firstKey + 1) {
       return 0;
@@ -224,12 +229,16 @@ final class PageArena implements PageStore {
     return (byte) (firstOffset - offset);
   }
 
+  private Region getRegion(StoredPage page) {
+    return regions[(int) ((page.location & ADDRESS_MASK) / regionBytes)];
+  }
+
   private long getNextAddress() {
     return openRegion.address + openRegion.usedBytes;
   }
 
   /** Publishes the bytes that were just written at {@link #getNextAddress} as the page's. */
-  private void commitPage(CachedPage page) {
+  private void commitPage(StoredPage page) {
     page.location = VALID_LOCATION_BIT | (openRegion.generation << ADDRESS_BITS) | getNextAddress();
     page.regionIndex = openRegion.pages.size();
     openRegion.pages.add(page);
@@ -248,7 +257,7 @@ final class PageArena implements PageStore {
     emptyRegion = source;
     // Orders the earlier changes of locations before the writes that recycle their memory.
     VarHandle.storeStoreFence();
-    for (CachedPage page : source.pages) {
+    for (StoredPage page : source.pages) {
       MemorySegment.copy(
           memory, page.location & ADDRESS_MASK, memory, getNextAddress(), page.getCachedLength());
       commitPage(page);

@@ -1,4 +1,4 @@
-package io.roost.cache;
+package io.roost.cache.memory;
 
 import io.roost.bitmap.Page;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +19,7 @@ import java.util.Arrays;
  * key count, word offsets of the upper and the low bits); the keys; a 16-bit count of the values
  * before every 256th bucket; the upper bits; the low bits and one spare word.
  */
-final class EliasFano {
+public final class EliasFano {
   private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
   private static final ValueLayout.OfChar FIELD = ValueLayout.JAVA_CHAR_UNALIGNED;
   private static final int MAX_CARDINALITY = Character.MAX_VALUE;
@@ -72,7 +72,7 @@ final class EliasFano {
    * Returns the length of a page's Elias-Fano form if that saves an eighth, otherwise {@code
    * storedLength}. Passing {@code keySpan} for an unknown {@code chunkCount} gives an upper bound.
    */
-  static int chooseLength(int storedLength, int cardinality, int keySpan, int chunkCount) {
+  public static int chooseLength(int storedLength, int cardinality, int keySpan, int chunkCount) {
     if (cardinality > MAX_CARDINALITY) {
       return storedLength;
     }

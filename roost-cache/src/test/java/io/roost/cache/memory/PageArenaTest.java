@@ -1,4 +1,4 @@
-package io.roost.cache;
+package io.roost.cache.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,13 +18,13 @@ class PageArenaTest {
   private static final int ID_COUNT = 4 << 16;
 
   /** One page with the multiples of {@code divisor}: bitmaps if it is small, else Elias-Fano. */
-  private record Sample(int divisor, CachedPage page, MemorySegment bytes) {
+  private record Sample(int divisor, StoredPage page, MemorySegment bytes) {
     static Sample create(int divisor) {
       SegmentObject object =
           SegmentObject.encode(
               IdSet.of(IntStream.range(0, ID_COUNT).filter(id -> id % divisor == 0).toArray()));
       PageDirectory directory = object.getDirectory();
-      var page = new CachedPage(0, 3, directory.getLength(0), directory.getCardinality(0));
+      var page = new StoredPage(0, 3, directory.getLength(0), directory.getCardinality(0));
       page.cachedLength = (char) EliasFano.chooseLength(page.storedLength, page.cardinality, 4, 4);
       return new Sample(
           divisor, page, object.getBytes().asSlice(directory.getOffset(0), page.storedLength));
@@ -37,10 +37,10 @@ class PageArenaTest {
     var arena = new PageArena(384 << 10);
     Sample first = Sample.create(30);
     arena.addPage(first.page, first.bytes, 0);
-    CachedPage uninitialized = Sample.create(31).page;
+    StoredPage uninitialized = Sample.create(31).page;
     uninitialized.location = 0;
-    assertThat(arena.probe(uninitialized, 30)).isEqualTo(SegmentCache.NOT_CACHED);
-    assertThat(arena.probe(first.page, 30)).isEqualTo(SegmentCache.PRESENT);
+    assertThat(arena.probe(uninitialized, 30)).isEqualTo(PageStore.NOT_CACHED);
+    assertThat(arena.probe(first.page, 30)).isEqualTo(PageStore.PRESENT);
   }
 
   @Test
@@ -56,7 +56,7 @@ class PageArenaTest {
       long cachedBytes = 0;
       while (!readers.isDone()) {
         Sample sample = samples.get(random.nextInt(samples.size()));
-        if (sample.page.location != CachedPage.NO_LOCATION) {
+        if (sample.page.location != StoredPage.NO_LOCATION) {
           arena.removePage(sample.page);
           cachedBytes -= sample.page.cachedLength;
         } else if (cachedBytes + sample.page.cachedLength <= arena.getCapacityBytes()) {
@@ -75,10 +75,10 @@ class PageArenaTest {
       Sample sample = samples.get(random.nextInt(samples.size()));
       int id = random.nextInt(ID_COUNT);
       byte result = arena.probe(sample.page, id);
-      if (result == SegmentCache.NOT_CACHED) {
+      if (result == PageStore.NOT_CACHED) {
         continue;
       }
-      assertThat(result == SegmentCache.PRESENT).isEqualTo(id % sample.divisor == 0);
+      assertThat(result == PageStore.PRESENT).isEqualTo(id % sample.divisor == 0);
       if (++hitCount % 200 == 0 && arena.copyPage(sample.page, copy)) {
         assertThat(copy.asSlice(0, sample.bytes.byteSize()).mismatch(sample.bytes)).isEqualTo(-1);
       }

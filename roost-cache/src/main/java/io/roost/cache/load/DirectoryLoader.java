@@ -1,0 +1,129 @@
+package io.roost.cache.load;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.storage.SegmentVersion;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and caches page directories, one read for all waiters. Confined to the cache thread. */
+public final class DirectoryLoader {
+  private static final int ENTRY_OVERHEAD_BYTES = 240;
+
+  /**
+   * A verified directory.
+   *
+   * @param object the whole object with unverified pages, if it was read with the directory
+   */
+  public record LoadedDirectory(PageDirectory directory, @Nullable MemorySegment object) {
+    /** Passes each page of {@code object} that verifies, with its index. */
+    public void forEachIntactPage(ObjIntConsumer<MemorySegment> consumer) {
+      for (int i = 0; object != null && i < directory.getPageCount(); i++) {
+        MemorySegment page = object.asSlice(directory.getOffset(i), directory.getLength(i));
+        try {
+          Page.verify(page, 0, directory.getLength(i), directory.getChecksum(i));
+        } catch (CorruptDataException _) {
+          // A query that needs the page reads it again, and then reports the corruption.
+          continue;
+        }
+        consumer.accept(page, i);
+      }
+    }
+  }
+
+  private final PageSource pageSource;
+  private final Executor cacheThread;
+  private final Cache<SegmentVersion, PageDirectory> directories;
+  private final AtomicLong heapBytes = new AtomicLong();
+
+  /** The key includes the priority, so that a check never waits behind a prefetch. */
+  private final Map<DirectoryRequest, CompletableFuture<LoadedDirectory>> pendingReads =
+      new HashMap<>();
+
+  public DirectoryLoader(PageSource pageSource, Executor cacheThread, long capacityBytes) {
+    this.pageSource = pageSource;
+    this.cacheThread = cacheThread;
+    directories =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(capacityBytes)
+            .<SegmentVersion, PageDirectory>weigher(
+                (_, directory) -> ENTRY_OVERHEAD_BYTES + directory.getHeapBytes())
+            .build();
+  }
+
+  /** Returns the directory if it is cached. Any thread may call this. */
+  public @Nullable PageDirectory findDirectory(SegmentVersion version) {
+    return directories.getIfPresent(version);
+  }
+
+  /** Returns the size of the cached directories. Any thread may call this. */
+  public long getHeapBytes() {
+    return heapBytes.get();
+  }
+
+  /** Caches the directory. Any thread may call this. */
+  public void retainDirectory(SegmentVersion version, PageDirectory directory) {
+    directories.put(version, directory);
+    updateHeapBytes();
+  }
+
+  public void removeDirectory(SegmentVersion version) {
+    directories.invalidate(version);
+    updateHeapBytes();
+  }
+
+  /** Runs {@code action} on the cache thread. Its argument is valid only during the call. */
+  public <T> CompletableFuture<T> loadDirectory(
+      SegmentVersion version, Priority priority, Function<LoadedDirectory, T> action) {
+    PageDirectory directory = findDirectory(version);
+    CompletableFuture<LoadedDirectory> loaded =
+        directory != null
+            ? CompletableFuture.completedFuture(new LoadedDirectory(directory, null))
+            : pendingReads.computeIfAbsent(
+                new DirectoryRequest(version, CachedVersion.isReadWhole(version), priority),
+                this::readDirectory);
+    return loaded.thenApply(action);
+  }
+
+  private CompletableFuture<LoadedDirectory> readDirectory(DirectoryRequest request) {
+    var result = new CompletableFuture<LoadedDirectory>();
+    var _ =
+        pageSource
+            .readDirectory(request)
+            .whenCompleteAsync(
+                (range, failure) -> {
+                  var _ = pendingReads.remove(request);
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                    return;
+                  }
+                  try (range) {
+                    MemorySegment bytes = range.getBytes();
+                    result.complete(
+                        new LoadedDirectory(
+                            request.parseDirectory(bytes), request.includesPages() ? bytes : null));
+                  } catch (RuntimeException error) {
+                    result.completeExceptionally(error);
+                  }
+                },
+                cacheThread);
+    return result;
+  }
+
+  private void updateHeapBytes() {
+    heapBytes.set(directories.policy().eviction().orElseThrow().weightedSize().orElseThrow());
+  }
+}

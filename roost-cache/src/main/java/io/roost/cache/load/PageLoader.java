@@ -1,0 +1,200 @@
+package io.roost.cache.load;
+
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.policy.CacheClock;
+import io.roost.cache.policy.PageRanker;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads runs of adjacent pages, offers them to the cache and answers the requests that wait for
+ * them. A waiter is answered from the fetched bytes, whether or not the page is cached. Confined to
+ * the cache thread.
+ */
+public final class PageLoader {
+  /**
+   * A read that is older than this is queued or throttled. A more urgent request does not join it,
+   * and it is cancelled if nobody waits for it. A younger read continues, so that callers with
+   * timeouts below the store's latency still get their pages cached.
+   */
+  private static final int MAX_PROMPT_READ_TICKS = 2;
+
+  /** Receives a verified page, whose bytes are valid only during the call. */
+  public interface PageVisitor {
+    void visitPage(MemorySegment source, long offset);
+  }
+
+  private record Waiter(
+      CachedPage page, Priority priority, CompletableFuture<?> request, PageVisitor visitor) {}
+
+  /** One read in flight. It refers to no table, since tables are replaced as they grow. */
+  private static final class Fetch {
+    final PageRequest request;
+    final List<CachedPage> pages;
+    final int startTick;
+    final CompletableFuture<FetchedRange> read;
+    final List<Waiter> waiters = new ArrayList<>();
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    Fetch(
+        PageRequest request,
+        List<CachedPage> pages,
+        int startTick,
+        CompletableFuture<FetchedRange> read) {
+      this.request = request;
+      this.pages = pages;
+      this.startTick = startTick;
+      this.read = read;
+    }
+  }
+
+  private final PageSource pageSource;
+  private final Executor cacheThread;
+  private final CacheClock clock;
+  private final PageRanker ranker;
+  private final Map<CachedPage, Fetch> fetchesByPage = new HashMap<>();
+  private final Set<Fetch> demandFetches = new LinkedHashSet<>();
+
+  public PageLoader(
+      PageSource pageSource, Executor cacheThread, CacheClock clock, PageRanker ranker) {
+    this.pageSource = pageSource;
+    this.cacheThread = cacheThread;
+    this.clock = clock;
+    this.ranker = ranker;
+  }
+
+  /** Passes an uncached page to {@code visitor} once it is read, or fails {@code request}. */
+  public void readPage(
+      CachedVersion version,
+      int entry,
+      Priority priority,
+      CompletableFuture<?> request,
+      PageVisitor visitor) {
+    CachedPage page = version.table.getOrCreatePage(entry);
+    Fetch fetch = fetchesByPage.get(page);
+    if (fetch == null || (priority.compareTo(fetch.request.priority()) < 0 && isDelayed(fetch))) {
+      fetch = startFetch(version, entry, entry, priority);
+    }
+    fetch.waiters.add(new Waiter(page, priority, request, visitor));
+  }
+
+  /** Starts one read of the entries {@code firstEntry..lastEntry} of the version's table. */
+  public CompletableFuture<Void> fetchPages(
+      CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
+    return startFetch(version, firstEntry, lastEntry, priority).completion;
+  }
+
+  /** Cancels the delayed reads whose requests have all ended. */
+  public void cancelAbandonedReads() {
+    for (Fetch fetch : demandFetches) {
+      if (isDelayed(fetch) && fetch.waiters.stream().allMatch(waiter -> waiter.request.isDone())) {
+        fetch.read.cancel(false);
+      }
+    }
+  }
+
+  private boolean isDelayed(Fetch fetch) {
+    return clock.getTick() - fetch.startTick > MAX_PROMPT_READ_TICKS;
+  }
+
+  private Fetch startFetch(
+      CachedVersion version, int firstEntry, int lastEntry, Priority priority) {
+    PageTable table = version.table;
+    List<PageEntry> entries = new ArrayList<>();
+    List<CachedPage> pages = new ArrayList<>();
+    for (int entry = firstEntry; entry <= lastEntry; entry++) {
+      CachedPage page = table.getOrCreatePage(entry);
+      pages.add(page);
+      entries.add(
+          new PageEntry(
+              page.firstKey,
+              page.lastKey,
+              table.getOffset(entry),
+              page.storedLength,
+              table.getChecksum(entry)));
+    }
+    var request = new PageRequest(version.version, entries, priority);
+    var fetch = new Fetch(request, pages, clock.getTick(), pageSource.readPages(request));
+    version.pendingReadCount++;
+    for (CachedPage page : pages) {
+      page.pendingReadCount++;
+      fetchesByPage.put(page, fetch);
+    }
+    if (priority != Priority.PREFETCH) {
+      demandFetches.add(fetch);
+    }
+    var _ =
+        fetch.read.whenCompleteAsync(
+            (range, failure) -> finishFetch(fetch, range, failure), cacheThread);
+    return fetch;
+  }
+
+  private void finishFetch(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
+    fetch.pages.getFirst().version.pendingReadCount--;
+    demandFetches.remove(fetch);
+    for (CachedPage page : fetch.pages) {
+      page.pendingReadCount--;
+      fetchesByPage.remove(page, fetch);
+    }
+    if (failure != null) {
+      failFetch(fetch, RoostException.from(failure));
+      return;
+    }
+    try (FetchedRange fetched = Objects.requireNonNull(range)) {
+      MemorySegment bytes = fetched.getBytes();
+      for (int i = 0; i < fetch.pages.size(); i++) {
+        ranker.offerPage(fetch.pages.get(i), bytes, getOffset(fetch, i));
+      }
+      for (Waiter waiter : fetch.waiters) {
+        waiter.visitor.visitPage(bytes, getOffset(fetch, fetch.pages.indexOf(waiter.page)));
+      }
+    } catch (RuntimeException error) {
+      fetch.waiters.forEach(waiter -> waiter.request.completeExceptionally(error));
+      fetch.completion.completeExceptionally(error);
+    }
+    fetch.completion.complete(null);
+  }
+
+  private static int getOffset(Fetch fetch, int pageIndex) {
+    return fetch.request.pages().get(pageIndex).offset() - fetch.request.getOffset();
+  }
+
+  /**
+   * A request must not fail because a read of another priority was refused, the read was cancelled
+   * or a neighbouring page is corrupt, so its own page is then read again.
+   */
+  private void failFetch(Fetch fetch, RoostException failure) {
+    boolean shouldRetrySinglePage =
+        fetch.read.isCancelled()
+            || (fetch.pages.size() > 1 && failure.getCode() == ErrorCode.CORRUPT_DATA);
+    for (Waiter waiter : fetch.waiters) {
+      if (!shouldRetrySinglePage && waiter.priority == fetch.request.priority()) {
+        waiter.request.completeExceptionally(failure);
+      } else if (!waiter.request.isDone()) {
+        CachedVersion version = waiter.page.version;
+        readPage(
+            version,
+            version.table.findEntry(waiter.page.firstKey),
+            waiter.priority,
+            waiter.request,
+            waiter.visitor);
+      }
+    }
+    fetch.completion.completeExceptionally(failure);
+  }
+}

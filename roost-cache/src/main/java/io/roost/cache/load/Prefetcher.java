@@ -1,0 +1,326 @@
+package io.roost.cache.load;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.Page;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
+import io.roost.cache.index.VersionIndex;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.policy.CacheClock;
+import io.roost.cache.policy.EvictionQueue;
+import io.roost.cache.policy.PageRanker;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Loads the pages that are worth more than those they would displace, best first and in large
+ * ranges, and the directories of rated versions. This one rule fills a cold cache, loads a new
+ * version, takes over partitions and reads ahead. Confined to the cache thread.
+ *
+ * <p>A page that a check would soon read anyway is loaded at once. The others are paced, because
+ * bursts of fill traffic delay the checks that share the network.
+ */
+public final class Prefetcher {
+  /** A prefetched page must be worth about 1.4 times its victims, so that noise causes no churn. */
+  private static final int RANK_MARGIN = 2;
+
+  /** The rank of a full page with a hit every 30 s. */
+  private static final int MIN_URGENT_RANK = EvictionQueue.getRank(1.0 / 30 / Page.MAX_LENGTH);
+
+  /** A standby copy is as urgent as a replica's page with a sixteenth of its hits. */
+  private static final int STANDBY_RANK_DISCOUNT = 16;
+
+  private static final int MAX_PENDING_BYTES = 16 << 20;
+  private static final int MAX_PENDING_READS = 96;
+  private static final int MIN_PACED_BYTES_PER_SECOND = 8 << 20;
+
+  /** The pace reads the cache's capacity in at most this time. */
+  private static final int MAX_FILL_SECONDS = 300;
+
+  private static final int MAX_PACED_READ_BYTES = 1 << 20;
+
+  /** A request counts as this many more bytes toward the pace. */
+  private static final int REQUEST_COST_BYTES = 32 << 10;
+
+  /** A job leaves the pages that are this far below its rank to a later job. */
+  private static final int JOB_RANK_RANGE = 8;
+
+  /** A pass over the entries of one version that have one role. */
+  private static final class Job {
+    final JobKey key;
+    final int rank;
+    final int priority;
+    final int lastKey;
+    int nextKey;
+    int bestSkippedRank;
+
+    Job(JobKey key, int rank, int firstKey, int lastKey) {
+      this.key = key;
+      this.rank = rank;
+      this.nextKey = firstKey;
+      this.lastKey = lastKey;
+      priority = rank - (key.role == Role.STANDBY ? STANDBY_RANK_DISCOUNT : 0);
+    }
+  }
+
+  private record JobKey(CachedVersion version, Role role) {}
+
+  private final PriorityQueue<Job> jobs =
+      new PriorityQueue<>(Comparator.comparingInt(job -> -job.priority));
+
+  /** The queued jobs that cover a whole version. */
+  private final Map<JobKey, Job> jobsByKey = new HashMap<>();
+
+  private final Map<CachedVersion, PrefetchBackoff> backoffs = new HashMap<>();
+  private final AtomicLong prefetchedBytes = new AtomicLong();
+  private final CacheClock clock;
+  private final VersionIndex index;
+  private final PageRanker ranker;
+  private final EvictionQueue queue;
+  private final PageLoader loader;
+  private final Function<CachedVersion, CompletableFuture<?>> openVersion;
+  private final long pacedBytesPerTick;
+  private CompletableFuture<Void> replicaCompletion = CompletableFuture.allOf();
+
+  /** The queued jobs and the reads in flight in the replica role. */
+  private int replicaTaskCount;
+
+  private long remainingPacedBytes;
+  private int pendingBytes;
+  private int pendingReadCount;
+
+  /** Set by a refused read until the next tick. */
+  private boolean isPaused;
+
+  private boolean isStartingReads;
+
+  /** {@code openVersion} adds the pages in which this reader has a role to a version's table. */
+  public Prefetcher(
+      CacheClock clock,
+      VersionIndex index,
+      PageRanker ranker,
+      EvictionQueue queue,
+      PageLoader loader,
+      Function<CachedVersion, CompletableFuture<?>> openVersion) {
+    this.clock = clock;
+    this.index = index;
+    this.ranker = ranker;
+    this.queue = queue;
+    this.loader = loader;
+    this.openVersion = openVersion;
+    pacedBytesPerTick =
+        Math.max(MIN_PACED_BYTES_PER_SECOND, queue.getCapacityBytes() / MAX_FILL_SECONDS)
+            / CacheClock.TICKS_PER_SECOND;
+    remainingPacedBytes = pacedBytesPerTick;
+  }
+
+  public long getPrefetchedBytes() {
+    return prefetchedBytes.get();
+  }
+
+  /** Returns a future that completes when nothing is queued or in flight in the replica role. */
+  public CompletableFuture<Void> getReplicaCompletion() {
+    return replicaCompletion;
+  }
+
+  /** Returns the lowest rank at which a page is prefetched in {@code role}. */
+  public int getMinRank(Role role) {
+    // In a small cache, counting all reads in flight would exclude even the hottest pages.
+    long displacedBytes =
+        Math.min((long) pendingBytes + MAX_PACED_READ_BYTES, queue.getCapacityBytes() / 4);
+    int rank = queue.findAdmissionRank(displacedBytes, role == Role.STANDBY);
+    if (role == Role.STANDBY && queue.getFreeBytes() < queue.getCapacityBytes() / 2) {
+      rank = Math.max(rank, queue.findStandbyRetentionRank());
+    }
+    return Math.min(rank + RANK_MARGIN, EvictionQueue.MAX_RANK);
+  }
+
+  /** Queues the version in each role in which its prefetch rank is high enough. */
+  public void considerVersion(CachedVersion version) {
+    considerRole(version, Role.REPLICA);
+    considerRole(version, Role.STANDBY);
+  }
+
+  /** Queues the pinned pages of {@code firstKey..lastKey} before everything else. */
+  public void loadPinnedPages(CachedVersion version, int firstKey, int lastKey) {
+    addJob(new Job(new JobKey(version, Role.REPLICA), EvictionQueue.MAX_RANK, firstKey, lastKey));
+  }
+
+  /** Renews the budget of paced reads. */
+  public void startTick() {
+    isPaused = false;
+    remainingPacedBytes = Math.min(remainingPacedBytes, 0) + pacedBytesPerTick;
+    backoffs.values().removeIf(backoff -> backoff.endTick() <= clock.getTick());
+  }
+
+  /** Starts reads until the jobs, the pace or the budget for reads in flight run out. */
+  public void startReads() {
+    if (isStartingReads) {
+      return;
+    }
+    isStartingReads = true;
+    try {
+      while (!isPaused
+          && pendingBytes < MAX_PENDING_BYTES
+          && pendingReadCount < MAX_PENDING_READS
+          && !jobs.isEmpty()
+          && (isUrgent(jobs.element()) || remainingPacedBytes > 0)) {
+        Job job = jobs.remove();
+        if (!job.key.version.isRemoved && !job.key.version.isDerivable && startNextRead(job)) {
+          jobs.add(job);
+        } else {
+          finishJob(job);
+        }
+      }
+    } finally {
+      isStartingReads = false;
+    }
+    if (replicaTaskCount == 0) {
+      replicaCompletion.complete(null);
+    }
+  }
+
+  private void considerRole(CachedVersion version, Role role) {
+    int rank = version.getPrefetchRank(role);
+    if (rank == 0 || version.isRemoved || version.isDerivable || rank < getMinRank(role)) {
+      return;
+    }
+    var key = new JobKey(version, role);
+    Job queued = jobsByKey.get(key);
+    if (queued == null || rank > queued.rank + RANK_MARGIN) {
+      if (queued != null) {
+        queued.nextKey = queued.lastKey + 1;
+      }
+      version.setPrefetchRank(role, 0);
+      var job = new Job(key, rank, 0, PageTable.MAX_KEY);
+      jobsByKey.put(key, job);
+      addJob(job);
+    }
+  }
+
+  private void addJob(Job job) {
+    jobs.add(job);
+    addTasks(job, 1);
+  }
+
+  private void addTasks(Job job, int count) {
+    replicaTaskCount += job.key.role == Role.REPLICA ? count : 0;
+    if (replicaTaskCount > 0 && replicaCompletion.isDone()) {
+      replicaCompletion = new CompletableFuture<>();
+    }
+  }
+
+  /** Queues what the job has skipped. After a failure, the next sweep of the versions does that. */
+  private void finishJob(Job job) {
+    CachedVersion version = job.key.version;
+    addTasks(job, -1);
+    version.raisePrefetchRank(job.key.role, job.bestSkippedRank);
+    if (jobsByKey.remove(job.key, job) && !backoffs.containsKey(version)) {
+      considerRole(version, job.key.role);
+    }
+  }
+
+  private static boolean isUrgent(Job job) {
+    return job.priority >= MIN_URGENT_RANK;
+  }
+
+  /** Returns false if the job has nothing left to read. */
+  private boolean startNextRead(Job job) {
+    CachedVersion version = job.key.version;
+    PageTable table = version.table;
+    int minRank = Math.max(getMinRank(job.key.role), job.rank - JOB_RANK_RANGE);
+    int firstEntry =
+        job.nextKey > job.lastKey ? table.getEntryCount() : table.findEntry(job.nextKey);
+    while (table.getFirstKey(firstEntry) <= job.lastKey && !selectEntry(job, firstEntry, minRank)) {
+      firstEntry++;
+    }
+    if (table.getFirstKey(firstEntry) > job.lastKey) {
+      return false;
+    }
+    if (!table.isPage(firstEntry)) {
+      ObjectDescriptor object = version.version.object();
+      int length =
+          CachedVersion.isReadWhole(version.version) ? object.length() : object.directoryLength();
+      version.includesStandbyPages |= job.key.role == Role.STANDBY;
+      version.isOpening = true;
+      trackRead(
+          job,
+          0,
+          PageTable.MAX_KEY,
+          length,
+          openVersion.apply(version).whenComplete((_, _) -> version.isOpening = false));
+      return false;
+    }
+    int maxLength = isUrgent(job) ? RangeFetcher.MAX_LENGTH : MAX_PACED_READ_BYTES;
+    int lastEntry = firstEntry;
+    while (table.isPage(lastEntry + 1)
+        && table.getRangeLength(firstEntry, lastEntry + 1) <= maxLength
+        && selectEntry(job, lastEntry + 1, minRank)) {
+      lastEntry++;
+    }
+    job.nextKey = table.getLastKey(lastEntry) + 1;
+    trackRead(
+        job,
+        table.getFirstKey(firstEntry),
+        table.getLastKey(lastEntry),
+        table.getRangeLength(firstEntry, lastEntry),
+        loader.fetchPages(version, firstEntry, lastEntry, Priority.PREFETCH));
+    return table.getFirstKey(lastEntry + 1) <= job.lastKey;
+  }
+
+  /** Returns whether the job should read the entry, and otherwise notes the entry's rank. */
+  private boolean selectEntry(Job job, int entry, int minRank) {
+    CachedVersion version = job.key.version;
+    if (version.table.getRole(entry) != job.key.role
+        || (!version.table.isPage(entry) && (version.isOpening || index.isAboveBudgetShare(1)))) {
+      return false;
+    }
+    int rank = ranker.getPrefetchRank(version, entry);
+    PrefetchBackoff backoff = backoffs.get(version);
+    if (rank >= minRank
+        && (backoff == null || !backoff.excludesKey(version.table.getFirstKey(entry)))) {
+      return true;
+    }
+    job.bestSkippedRank = Math.max(job.bestSkippedRank, rank);
+    return false;
+  }
+
+  private void trackRead(
+      Job job, int firstKey, int lastKey, int length, CompletableFuture<?> read) {
+    CachedVersion version = job.key.version;
+    remainingPacedBytes -= isUrgent(job) ? 0 : length + REQUEST_COST_BYTES;
+    pendingBytes += length;
+    pendingReadCount++;
+    addTasks(job, 1);
+    var _ =
+        read.whenComplete((_, failure) -> {
+          pendingBytes -= length;
+          pendingReadCount--;
+          addTasks(job, -1);
+          if (failure == null) {
+            prefetchedBytes.addAndGet(length);
+          } else {
+            if (RoostException.from(failure).getCode() == ErrorCode.OVERLOADED) {
+              isPaused = true;
+            } else {
+              backoffs.merge(
+                  version,
+                  new PrefetchBackoff(
+                      firstKey, lastKey, clock.getTick() + PrefetchBackoff.DURATION_TICKS),
+                  PrefetchBackoff::mergeLater);
+            }
+            version.raisePrefetchRank(job.key.role, job.rank);
+            considerVersion(version);
+          }
+          startReads();
+        });
+  }
+}

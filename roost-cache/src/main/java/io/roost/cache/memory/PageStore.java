@@ -1,0 +1,43 @@
+package io.roost.cache.memory;
+
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the bytes of cached pages. Any thread may read; only the cache thread adds and removes. The
+ * cache simulator supplies an implementation that keeps sizes alone.
+ */
+public interface PageStore {
+  byte ABSENT = 0;
+  byte PRESENT = 1;
+  byte NOT_CACHED = 2;
+
+  /** Returns the largest sum of {@link StoredPage#getCachedLength} that the store can hold. */
+  long getCapacityBytes();
+
+  /** Stores the verified page at {@code offset} of {@code source}. The caller has made room. */
+  void addPage(StoredPage page, MemorySegment source, long offset);
+
+  void removePage(StoredPage page);
+
+  /**
+   * Gives the stored bytes of {@code source} to {@code target}, an identical page that has none.
+   */
+  void movePage(StoredPage source, StoredPage target);
+
+  /** Returns one of the three constants for an id inside the page's key range. */
+  byte probe(StoredPage page, int id);
+
+  /** Sets {@code results[i]} as {@link #probe} does, for each non-null {@code pages[i]}. */
+  default void probeAll(@Nullable StoredPage[] pages, int[] ids, int count, byte[] results) {
+    for (int i = 0; i < count; i++) {
+      StoredPage page = pages[i];
+      if (page != null) {
+        results[i] = probe(page, ids[i]);
+      }
+    }
+  }
+
+  /** Writes the page in its stored form. Returns false if it is not cached. */
+  boolean copyPage(StoredPage page, MemorySegment destination);
+}

@@ -1,0 +1,173 @@
+package io.roost.cache.policy;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.Page;
+import io.roost.cache.CacheSettings;
+import io.roost.cache.CacheSettings.Feature;
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
+import io.roost.cache.index.VersionIndex;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Turns {@link Popularity} estimates into ranks for eviction and prefetch. Confined to the cache
+ * thread.
+ */
+public final class PageRanker {
+  private static final int MAX_RATING_INTERVAL_TICKS = 90 * CacheClock.TICKS_PER_SECOND;
+
+  private final CacheSettings settings;
+  private final CacheClock clock;
+  private final VersionIndex index;
+  private final Popularity popularity;
+  private final EvictionQueue queue;
+  private final boolean prefetchesPopularPages;
+
+  public PageRanker(
+      CacheSettings settings,
+      CacheClock clock,
+      VersionIndex index,
+      Popularity popularity,
+      EvictionQueue queue) {
+    this.settings = settings;
+    this.clock = clock;
+    this.index = index;
+    this.popularity = popularity;
+    this.queue = queue;
+    prefetchesPopularPages = settings.isEnabled(Feature.PREFETCH);
+  }
+
+  /** Caches a verified page if it is worth more than the pages that it would displace. */
+  public void offerPage(CachedPage page, MemorySegment source, long offset) {
+    CachedVersion version = page.version;
+    if (!page.isCached() && !version.isRemoved) {
+      int entry = version.table.findEntry(page.firstKey);
+      page.setCachedLength(
+          getCachedLength(version.table, entry, Page.getChunkCount(source, offset)));
+      queue.offerPage(page, getRank(version, entry), isStandbyCopy(page, entry), source, offset);
+      version.cachedHitRate += page.isCached() ? (float) popularity.getHitRate(version, entry) : 0;
+      version.table.removePageIfUnused(entry);
+      index.updateHeapBytes(version);
+    }
+  }
+
+  /** Estimates the version again, and sets the ranks of its pages and its prefetch ranks. */
+  public void rateVersion(CachedVersion version) {
+    popularity.updateEstimate(version);
+    version.setPrefetchRank(Role.REPLICA, 0);
+    version.setPrefetchRank(Role.STANDBY, 0);
+    PageTable table = version.table;
+    double totalHitRate = 0;
+    double cachedHitRate = 0;
+    boolean isTransient = clock.getTick() < version.handoverEndTick;
+    for (int entry = 0; entry < table.getEntryCount(); entry++) {
+      CachedPage page = table.getPage(entry);
+      Role role = table.getRole(entry);
+      boolean isFallback = role != Role.REPLICA && table.getHitCount(entry) > 0;
+      isTransient |= isFallback;
+      double hitRate = popularity.getHitRate(version, entry);
+      totalHitRate += role == Role.REPLICA || isFallback ? hitRate : 0;
+      if (page != null && page.isCached()) {
+        cachedHitRate += hitRate;
+        updateRank(page, entry);
+      } else if (role != Role.NONE) {
+        version.raisePrefetchRank(role, getPrefetchRank(version, entry));
+      }
+      table.removePageIfUnused(entry);
+    }
+    version.history.hitRate = (float) totalHitRate;
+    version.cachedHitRate = (float) cachedHitRate;
+    // A rate changes by a third when its exposure grows by half.
+    int intervalTicks = (int) (version.history.exposureSeconds / 2 * CacheClock.TICKS_PER_SECOND);
+    version.nextRatingTick =
+        clock.getTick() + (isTransient ? 0 : Math.min(intervalTicks, MAX_RATING_INTERVAL_TICKS));
+    index.updateHeapBytes(version);
+  }
+
+  /**
+   * Returns the rank of a page that may be prefetched, or else 0. For an omitted range it is the
+   * rank of reading the directory, which in the replica role saves a miss its second request.
+   */
+  public int getPrefetchRank(CachedVersion version, int entry) {
+    PageTable table = version.table;
+    CachedPage page = table.getPage(entry);
+    if (page != null && !table.needsRead(entry)) {
+      return 0;
+    } else if (page != null && page.pinCount > 0) {
+      return EvictionQueue.MAX_RANK;
+    } else if (!prefetchesPopularPages) {
+      return 0;
+    } else if (needsDirectoryOnly(version, entry)) {
+      return EvictionQueue.getRank(
+          popularity.getHitRate(version, entry) / version.version.object().directoryLength());
+    }
+    return popularity.isPrefetchEligible(version, entry) ? getRank(version, entry) : 0;
+  }
+
+  /** Returns whether the entry is an omitted range whose directory entries are worth holding. */
+  public static boolean needsDirectoryOnly(CachedVersion version, int entry) {
+    return !version.table.isPage(entry)
+        && version.table.getRole(entry) == Role.REPLICA
+        && !CachedVersion.isReadWhole(version.version);
+  }
+
+  /** Applies a change of the page's pins. */
+  void updatePage(CachedPage page) {
+    PageTable table = page.version.table;
+    int entry = table.findEntry(page.firstKey);
+    if (page.isCached()) {
+      queue.updateRank(page, getRank(page.version, entry), isStandbyCopy(page, entry));
+    }
+    table.removePageIfUnused(entry);
+    index.updateHeapBytes(page.version);
+  }
+
+  private void updateRank(CachedPage page, int entry) {
+    CachedVersion version = page.version;
+    if (clock.getTick() >= version.handoverEndTick
+        || version.table.getRole(entry) == Role.REPLICA) {
+      queue.updateRank(page, getRank(version, entry), isStandbyCopy(page, entry));
+    }
+  }
+
+  /** A standby page that receives checks is in use, and competes like any other. */
+  private static boolean isStandbyCopy(CachedPage page, int entry) {
+    return page.version.table.getRole(entry) == Role.STANDBY
+        && page.pinCount == 0
+        && page.hitCount <= 1;
+  }
+
+  private int getRank(CachedVersion version, int entry) {
+    PageTable table = version.table;
+    CachedPage page = table.getPage(entry);
+    if (page != null && page.pinCount > 0) {
+      return EvictionQueue.MAX_RANK;
+    }
+    int length =
+        page != null && page.getCachedLength() != 0
+            ? page.getCachedLength()
+            : table.isPage(entry)
+                ? getCachedLength(table, entry, table.getKeySpan(entry))
+                : estimateOmittedLength(version, entry);
+    return EvictionQueue.getRank(popularity.getHitRate(version, entry) / length);
+  }
+
+  private int getCachedLength(PageTable table, int entry, int chunkCount) {
+    return settings.getCachedLength(
+        table.getLength(entry), table.getCardinality(entry), table.getKeySpan(entry), chunkCount);
+  }
+
+  /** Assumes that the object's ids are evenly spread over full pages. */
+  private int estimateOmittedLength(CachedVersion version, int entry) {
+    ObjectDescriptor object = version.version.object();
+    int pageCount = Math.ceilDiv(object.length(), Page.MAX_LENGTH);
+    int keySpan = Math.ceilDiv(object.lastKey() - object.firstKey() + 1, pageCount);
+    int cardinality = Math.clamp(object.cardinality() / pageCount, 1, Integer.MAX_VALUE);
+    double cachedBytes =
+        (double) pageCount
+            * settings.getCachedLength(object.length() / pageCount, cardinality, keySpan, keySpan);
+    return (int) Math.ceil(cachedBytes * version.table.getLength(entry) / object.length());
+  }
+}

@@ -1,0 +1,172 @@
+package io.roost.cache.policy;
+
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.VersionHistory;
+import io.roost.cache.index.VersionIndex;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.SegmentLoad;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Adds probes to the hit counts and to the load report, leaving out those that predict no others:
+ * the quick repeats of one id, and a burst far beyond the version's history, such as a single
+ * batch. Traffic that continues is counted in full within seconds. Confined to the cache thread.
+ */
+public final class ProbeCounter {
+  /** Repeats of an id count once in this time, until the page has {@link #MIN_HOT_COUNT} hits. */
+  private static final float REPEAT_SECONDS = 2;
+
+  private static final float MIN_HOT_COUNT = 4;
+
+  /** One tick counts at most this many probes of a version, plus half of its count so far. */
+  private static final float MIN_BURST_COUNT = 3;
+
+  /** A page that has just become an outlier may be a campaign's, which will reach the others. */
+  private static final float ARRIVAL_SECONDS = 2;
+
+  /** A version is estimated again when its count has grown by this factor. */
+  private static final float MAX_COUNT_GROWTH = 1.25f;
+
+  /** Bounds the heap of a report that nobody collects. */
+  private static final int MAX_REPORTED_SEGMENT_COUNT = 20_000;
+
+  private static final class Load {
+    long probeCount;
+    double spreadCount;
+  }
+
+  private final CacheClock clock;
+  private final VersionIndex index;
+  private final Popularity popularity;
+  private final ReadAhead readAhead;
+  private final SequencedSet<CachedVersion> outdatedVersions = new LinkedHashSet<>();
+  private Map<String, Load> loads = new HashMap<>();
+
+  public ProbeCounter(
+      CacheClock clock, VersionIndex index, Popularity popularity, ReadAhead readAhead) {
+    this.clock = clock;
+    this.index = index;
+    this.popularity = popularity;
+    this.readAhead = readAhead;
+  }
+
+  /** Counts the probes that {@link CachedPage#recordProbe} has collected. */
+  public void countNewProbes(CachedPage page) {
+    int probeCount = page.newProbeCount;
+    int distinctCount = Math.min(page.newDistinctCount, probeCount);
+    page.newProbeCount = 0;
+    page.newDistinctCount = 0;
+    if (probeCount <= 0 || distinctCount < 0) {
+      return;
+    }
+    if (page.cardinality == 0) {
+      reportLoad(page.version, probeCount, 0);
+    } else {
+      countProbes(page.version, page.firstKey, probeCount, distinctCount);
+    }
+  }
+
+  /** Counts probes of the page that holds {@code key}. */
+  public void countProbes(CachedVersion version, int key, int probeCount, int distinctCount) {
+    reportLoad(version, probeCount, addHits(version, key, probeCount, distinctCount));
+    // Checks move to the newest version within seconds, even if others are published meanwhile.
+    CachedVersion newest =
+        version.isReplaced && !version.isRetired
+            ? index.findNewest(version.version.segment())
+            : null;
+    CachedVersion successor = newest == null ? null : newest.findNewestOpened();
+    if (successor != null && successor.version.version() > version.version.version()) {
+      var _ = addHits(successor, key, probeCount, distinctCount);
+    }
+  }
+
+  /** Passes on the versions whose counts have outgrown their estimates. */
+  public void drainOutdatedVersions(Consumer<CachedVersion> consumer) {
+    while (!outdatedVersions.isEmpty()) {
+      consumer.accept(outdatedVersions.removeFirst());
+    }
+  }
+
+  /** Returns the probes since the last call. */
+  public List<SegmentLoad> drainLoad() {
+    List<SegmentLoad> result = new ArrayList<>(loads.size());
+    loads.forEach((segment, load) ->
+        result.add(
+            new SegmentLoad(
+                segment,
+                Math.clamp(load.probeCount, 0, Integer.MAX_VALUE),
+                (int) Math.rint(load.spreadCount))));
+    loads = HashMap.newHashMap(result.size());
+    return result;
+  }
+
+  /** Adds probes to the load report alone. */
+  public void reportLoad(CachedVersion version, int probeCount, float spreadCount) {
+    version.lastProbeTick = clock.getTick();
+    Load load = loads.get(version.version.segment());
+    if (load == null && loads.size() < MAX_REPORTED_SEGMENT_COUNT) {
+      load = new Load();
+      loads.put(version.version.segment(), load);
+    }
+    if (load != null) {
+      load.probeCount += probeCount;
+      load.spreadCount += spreadCount;
+    }
+  }
+
+  /** Returns the number of probes that predict probes of other pages. */
+  private float addHits(CachedVersion version, int key, int probeCount, int distinctCount) {
+    VersionHistory history = version.history;
+    startTick(history);
+    int entry = version.table.findEntry(key);
+    if (!version.table.isPage(entry) || history.remainingBurstCount < 1) {
+      return 0;
+    }
+    CachedPage page = version.table.getOrCreatePage(entry);
+    boolean isNewAccess =
+        page.hitCount == 0 || clock.getActiveSecondsSince(page.lastHitTick) >= REPEAT_SECONDS;
+    float count =
+        Math.min(
+            history.remainingBurstCount,
+            (float)
+                (page.hitCount >= MIN_HOT_COUNT
+                    ? probeCount
+                    : Math.max(distinctCount, isNewAccess ? 1 : 0)));
+    if (count == 0) {
+      return 0;
+    }
+    if (distinctCount > 0 && version.table.getRole(entry) == Role.REPLICA) {
+      readAhead.observeProbe(page, entry);
+    }
+    if (!popularity.isOutlier(version, entry)) {
+      page.lastNormalTick = clock.getActiveTick();
+    }
+    page.hitCount += count;
+    page.lastHitTick = clock.getActiveTick();
+    history.hitCount += count;
+    history.remainingBurstCount -= count;
+    if (history.hitCount > MAX_COUNT_GROWTH * history.estimatedHitCount) {
+      outdatedVersions.add(version);
+    }
+    return clock.getActiveSecondsSince(page.lastNormalTick) < ARRIVAL_SECONDS
+        ? Math.min(count, (float) distinctCount)
+        : 0;
+  }
+
+  private void startTick(VersionHistory history) {
+    int gapTicks = clock.getActiveTick() - history.lastHitTick;
+    if (gapTicks != 0) {
+      history.longestGapTicks =
+          Math.max(gapTicks, history.longestGapTicks - 1 - (history.longestGapTicks >> 4));
+      history.lastHitTick = clock.getActiveTick();
+      history.remainingBurstCount = MIN_BURST_COUNT + history.hitCount / 2;
+    }
+  }
+}
