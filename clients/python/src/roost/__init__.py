@@ -1,0 +1,33 @@
+"""A client for Roost's HTTP API."""
+
+from ._async_client import AsyncClient
+from ._client import Client
+from ._segments import LoadOptions
+from .errors import (
+    ConflictError,
+    GuardRefusedError,
+    OutcomeUnknownError,
+    RoostError,
+    SegmentNotFoundError,
+    VersionExpiredError,
+)
+from .results import Explanation, HistoryEntry, Page, Part, Policy, Result, SegmentVersion
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ConflictError",
+    "Explanation",
+    "GuardRefusedError",
+    "HistoryEntry",
+    "LoadOptions",
+    "OutcomeUnknownError",
+    "Page",
+    "Part",
+    "Policy",
+    "Result",
+    "RoostError",
+    "SegmentNotFoundError",
+    "SegmentVersion",
+    "VersionExpiredError",
+]

@@ -1,0 +1,111 @@
+"""The requests to readers. Each public function becomes a method of both clients."""
+
+import json
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from typing import Any, SupportsIndex, TypeVar
+
+from ._call import MAX_ID, Call, check_ids, parse_value
+from .results import Explanation, Page, Part, Result
+
+T = TypeVar("T")
+
+
+def contains(expression: str, id: SupportsIndex) -> Call[Result[bool]]:
+    """Check one id. The result is true if and only if the id is a member."""
+    call = _create_query("contains", expression, lambda body: _parse_members(body, 1)[0])
+    return replace(call, method="POST", json={"ids": list(check_ids([id]))})
+
+
+def contains_each(expression: str, ids: Iterable[SupportsIndex]) -> Call[Result[list[bool]]]:
+    """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
+    batch = list(check_ids(ids))
+    call = _create_query("contains", expression, lambda body: _parse_members(body, len(batch)))
+    return replace(call, method="POST", json={"ids": batch})
+
+
+def explain(expression: str, id: SupportsIndex) -> Call[Result[Explanation]]:
+    """Check one id against the expression and against each of its segments."""
+    call = _create_query("explain", expression, lambda body: parse_value(Explanation, body))
+    return replace(call, method="POST", json={"id": next(check_ids([id]))})
+
+
+def count(expression: str, *, first_id: int = 0, last_id: int = MAX_ID) -> Call[Result[int]]:
+    """Count the members in the inclusive id range."""
+    call = _create_query("count", expression, lambda body: parse_value(int, body["count"]))
+    return replace(call, parameters={"from": first_id, "to": last_id})
+
+
+def split(
+    expression: str, part_count: int, *, first_id: int = 0, last_id: int = MAX_ID
+) -> Call[Result[list[Part]]]:
+    """Split the members into id ranges of nearly equal count, for parallel senders."""
+
+    def parse_parts(body: Any) -> list[Part]:
+        rows = ([part["from"], part["to"], part["count"]] for part in body["parts"])
+        return [Part(*parse_value(list[int], row)) for row in rows]
+
+    call = _create_query("split", expression, parse_parts)
+    return replace(call, parameters={"parts": part_count, "from": first_id, "to": last_id})
+
+
+class Pager:
+    """The requests of one iteration.
+
+    A reader's cursor needs the first request's expression, so the client's cursor also holds the
+    minimum versions that were inserted into it.
+    """
+
+    def __init__(
+        self,
+        expression: str,
+        *,
+        first_id: int = 0,
+        last_id: int = MAX_ID,
+        page_size: int = 10_000,
+        cursor: str | None = None,
+    ) -> None:
+        self.expression = expression
+        self.is_finished = False
+        self._range = {"from": first_id, "to": last_id}
+        self._page_size = page_size
+        self._cursor = cursor
+
+    def create_call(self, minimum_versions: dict[str, int]) -> Call[Page]:
+        position: dict[str, Any] = self._range
+        if self._cursor is not None:
+            reader_cursor, minimum_versions = json.loads(self._cursor)
+            position = {"cursor": parse_value(str, reader_cursor)}
+        return Call(
+            "reader",
+            "GET",
+            "/v1/members",
+            lambda body: self._parse_page(body, minimum_versions),
+            {**position, "limit": self._page_size},
+            self.expression,
+            minimum_versions,
+        )
+
+    def _parse_page(self, body: Any, minimum_versions: dict[str, int]) -> Page:
+        self.is_finished = body["next_cursor"] is None
+        self._cursor = (
+            None if self.is_finished else json.dumps([body["next_cursor"], minimum_versions])
+        )
+        return Page(parse_value(list[int], body["ids"]), self._cursor, body["versions"])
+
+
+def _create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> Call[Result[T]]:
+    return Call(
+        "reader",
+        "GET",
+        f"/v1/{endpoint}",
+        lambda body: Result(parse(body), body["versions"]),
+        expression=expression,
+    )
+
+
+def _parse_members(body: Any, id_count: int) -> list[bool]:
+    members = parse_value(list[bool], body["members"])
+    if len(members) != id_count:
+        raise ValueError(f"expected {id_count} answers, got {len(members)}")
+    return members

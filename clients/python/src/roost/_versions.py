@@ -1,0 +1,42 @@
+"""Last-seen versions, which keep a client's reads monotonic across readers."""
+
+import re
+import threading
+from collections.abc import Mapping
+
+SEGMENT_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]*")
+_OPERAND = re.compile(
+    rf"(?P<name>{SEGMENT_NAME.pattern})(?:@>=(?P<minimum>[0-9]+)|(?P<pin>\s*@\S*?(?=[\s()]|$)))?"
+)
+
+
+class LastSeenVersions:
+    """The highest version of each segment that a client has read or published. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._versions: dict[str, int] = {}
+
+    def record_versions(self, versions: Mapping[str, int]) -> None:
+        """Make later queries read at least `versions`, which may come from another process."""
+        with self._lock:
+            for name, version in versions.items():
+                self._versions[name] = max(version, self._versions.get(name, 0))
+
+    def get_versions(self, expression: str) -> dict[str, int]:
+        """Return the last-seen versions of the expression's segments."""
+        names = [match["name"] for match in _OPERAND.finditer(expression)]
+        with self._lock:
+            return {name: self._versions[name] for name in names if name in self._versions}
+
+
+def require_versions(expression: str, versions: Mapping[str, int]) -> str:
+    """Rewrite each unpinned operand that has an entry in `versions` as `name@>=version`."""
+
+    def rewrite_operand(match: re.Match[str]) -> str:
+        version = versions.get(match["name"], 0)
+        if match["pin"] or version <= int(match["minimum"] or 0):
+            return match[0]
+        return f"{match['name']}@>={version}"
+
+    return _OPERAND.sub(rewrite_operand, expression)

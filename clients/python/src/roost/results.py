@@ -1,0 +1,77 @@
+"""The values that the client returns."""
+
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Result(Generic[T]):
+    """A query's answer, and the version of each segment that it read."""
+
+    value: T
+    versions: dict[str, int]
+
+    def __bool__(self) -> bool:
+        """Return a single check's answer. Other results have no truth value."""
+        if not isinstance(self.value, bool):
+            raise TypeError(f"a Result of {type(self.value).__name__} has no truth value")
+        return self.value
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """An expression's answer for one id, and each segment's own."""
+
+    member: bool
+    operands: dict[str, bool]
+
+
+@dataclass(frozen=True)
+class Part:
+    """An inclusive id range that has `count` members."""
+
+    first_id: int
+    last_id: int
+    count: int
+
+
+@dataclass(frozen=True)
+class Page:
+    """Ascending ids. `next_cursor` resumes after them, and is None on the last page."""
+
+    ids: list[int]
+    next_cursor: str | None
+    versions: dict[str, int]
+
+
+@dataclass(frozen=True)
+class SegmentVersion:
+    """One version of a segment."""
+
+    segment: str
+    version: int
+    cardinality: int
+
+
+@dataclass(frozen=True)
+class HistoryEntry:
+    """The record of one version. `published_at` is in ISO 8601."""
+
+    version: int
+    state: str
+    cardinality: int
+    published_at: str
+    load_id: str
+    source: str
+    notes: dict[str, str]
+    combined_load_ids: list[str]
+
+
+@dataclass(frozen=True)
+class Policy:
+    """The safeguards that are stored with a segment."""
+
+    max_removed_share: float
+    retention_seconds: int

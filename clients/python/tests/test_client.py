@@ -1,0 +1,66 @@
+"""Both clients against real services."""
+
+import asyncio
+import gzip
+from pathlib import Path
+
+import pytest
+from conftest import Cluster
+
+import roost
+
+
+def test_queries_read_the_clients_own_publishes(client: roost.Client) -> None:
+    client.publish_ids("a", [1, 2, 2**32 - 1])
+    client.publish_ids("1", [2])
+    assert client.contains("a", 1)
+    client.remove_ids("a", [1])
+
+    assert not client.contains("a", 1)
+    assert client.contains("(a@1)AND(a@1 OR 1)", 1)
+    assert client.contains_each("a@>=1 excluding 1", [2**32 - 1, 2]) == roost.Result(
+        [True, False], {"a": 2, "1": 1}
+    )
+    assert client.count("a", last_id=5).value == 1
+    assert client.explain("a XOR 1", 2).value == roost.Explanation(False, {"a": True, "1": True})
+    assert client.get_segment("1") == roost.SegmentVersion("1", 1, 1)
+    with pytest.raises(roost.SegmentNotFoundError):
+        client.contains("a EXCLUDING misspelt", 7)
+
+
+def test_administers_a_segment(client: roost.Client, tmp_path: Path) -> None:
+    path = tmp_path / "ids.csv.gz"
+    path.write_bytes(gzip.compress(b"name,user\nx,1\ny,2\n"))
+    client.publish_file("b", path, roost.LoadOptions(expect_rows=2), format="csv", column="user")
+    client.add_ids("b", [3])
+    assert client.update_policy("b", max_removed_share=0) == client.get_policy("b")
+
+    with pytest.raises(roost.ConflictError):
+        client.add_ids("b", [4], roost.LoadOptions(base=1))
+    with pytest.raises(roost.GuardRefusedError):
+        client.roll_back_segment("b", 1)
+    override = roost.LoadOptions(override_policy=True)
+    assert client.roll_back_segment("b", 1, override).cardinality == 2
+    client.delete_segment("b", override)
+    assert [entry.cardinality for entry in client.get_history("b")] == [0, 2, 3, 2]
+    assert client.get_history("b", limit=1, max_version=3)[0].notes == {
+        "rollback_of": "1",
+        "override_policy": "true",
+    }
+
+
+def test_another_client_resumes_a_cursor_on_its_versions(
+    client: roost.Client, cluster: Cluster, tmp_path: Path
+) -> None:
+    client.publish_ids("c", range(10))
+    first = next(client.iterate_pages("c", last_id=7, page_size=3))
+    (tmp_path / "ids").write_text("99\n")
+
+    async def resume_iteration() -> list[int]:
+        async with roost.AsyncClient(**cluster.settings) as other:
+            await other.publish_file("c", tmp_path / "ids", format="text")
+            assert await other.contains("c", 99)
+            pages = other.iterate_pages("c", page_size=3, cursor=first.next_cursor)
+            return [id async for page in pages for id in page.ids]
+
+    assert first.ids + asyncio.run(resume_iteration()) == list(range(8))

@@ -1,0 +1,94 @@
+"""Runs the code blocks of docs/recipes.md."""
+
+import asyncio
+import re
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import REPOSITORY, Cluster
+
+import roost
+
+
+def read_code(language: str) -> str:
+    page = (REPOSITORY / "docs/recipes.md").read_text(encoding="utf-8")
+    return "\n".join(re.findall(rf"```{language}\n(.*?)```", page, re.DOTALL))
+
+
+RECIPES: dict[str, Any] = {}
+exec(read_code("python"), RECIPES)
+
+
+def list_members(client: roost.Client, expression: str) -> list[int]:
+    return [id for page in client.iterate_pages(expression) for id in page.ids]
+
+
+def test_streams_unsubscribes_idempotently(client: roost.Client, cluster: Cluster) -> None:
+    client.publish_ids("opted-out", [0])
+
+    async def deliver_events() -> int:
+        async with roost.AsyncClient(**cluster.settings) as producer:
+            await RECIPES["record_unsubscribes"](producer, {f"e{id}": id for id in range(1, 200)})
+            return (await producer.get_history("opted-out", limit=1))[0].version
+
+    version = asyncio.run(deliver_events())
+    assert asyncio.run(deliver_events()) == version
+    assert list_members(client, f"opted-out@{version}") == list(range(200))
+
+
+def test_a_repair_keeps_later_unsubscribes(client: roost.Client) -> None:
+    good = client.publish_ids("opted-out", range(100))
+    client.publish_ids("opted-out", range(10))
+    client.add_ids("opted-out", [100])
+
+    RECIPES["restore_dropped_ids"](client, good.version)
+
+    assert list_members(client, "opted-out") == list(range(101))
+
+
+def test_a_send_survives_a_readers_death_and_its_own(
+    client: roost.Client, cluster: Cluster
+) -> None:
+    audience = range(0, 2**32, 2**32 // 20_000)
+    client.publish_ids("vip", audience)
+    client.publish_ids("opted-out", audience[::3])
+    sent: list[int] = []
+    cursors: dict[int, str | None] = {}
+    batch_count = 0
+
+    def send_batch(ids: list[int]) -> None:
+        nonlocal batch_count
+        batch_count += 1
+        if batch_count == 2:
+            readers = client._servers["reader"]
+            cluster.kill_service(readers.urls[readers.index])
+            client.add_ids("opted-out", audience[2000:2500])
+            client.publish_ids("vip", [7])
+        if batch_count == 9:
+            raise InterruptedError
+        sent.extend(ids)
+
+    with pytest.raises(InterruptedError):
+        RECIPES["send_campaign"](client, "spring", "vip", send_batch, cursors)
+    RECIPES["send_campaign"](client, "spring", "vip", send_batch, cursors)
+
+    assert sent == sorted(set(audience) - set(audience[::3]) - set(audience[2000:2500]))
+
+
+def test_restores_a_backup(client: roost.Client, cluster: Cluster, tmp_path: Path) -> None:
+    client.publish_ids("opted-out", [1, 2])
+    shutil.copytree(cluster.directory / "data", tmp_path / "data")
+    (tmp_path / "unsubscribes-since-backup.txt").write_text("3\n")
+
+    with Cluster(tmp_path) as restored:
+        restored.start_store()
+        subprocess.run(
+            ["sh", "-ec", read_code("sh")], env=restored.environment, cwd=tmp_path, check=True
+        )
+        reader = restored.launch_reader()
+        restored.wait_until_ready(reader)
+        with roost.Client(reader, token="read") as restarted:
+            assert list_members(restarted, "opted-out") == [1, 2, 3]
