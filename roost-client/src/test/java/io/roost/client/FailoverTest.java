@@ -3,13 +3,18 @@ package io.roost.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.FakeReader.Fault;
+import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.wire.Requests;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,24 +82,6 @@ class FailoverTest {
     assertThat(client.contains(segment, 0).getVersion(segment)).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "INTERNAL", "CORRUPT_DATA"})
-  void keepsTheFirstAttemptWhenItsHedgeFails(ErrorCode code) throws InterruptedException {
-    owner.version = 2;
-    nextChoice.nextErrors.add(new RoostException(code, "hedge failed", 90_000, Map.of(), null));
-    var resumption = new CompletableFuture<Boolean>();
-    owner.pauseUntil(resumption);
-    var result = client.containsAsync(segment, 0);
-    try {
-      nextChoice.checks.take();
-      // This reply follows the hedge's error on the same connection.
-      client.contains(segment, 1);
-    } finally {
-      resumption.complete(true);
-    }
-    assertThat(result.join().getVersion(segment)).isEqualTo(2);
-  }
-
   @Test
   void retriesARefusedHedgeWhileTheOwnerStaysPaused() {
     owner.fault = Fault.PAUSED;
@@ -126,5 +113,33 @@ class FailoverTest {
       client.contains(segment, 0);
     }
     assertThat(client.getReaders()).containsExactly(nextChoice.member);
+  }
+
+  @Test
+  void returnsToAnOlderEpochOnlyWhenNoReplyCarriesItsOwn() {
+    var eventLoops = Transports.createEventLoopGroup("test", 1);
+    RoostClientBuilder settings = owner.createClientBuilder();
+    try (var pool = new ConnectionPool(eventLoops, settings.createConnectionOptions())) {
+      var clock = new AtomicLong();
+      var router = new Router(pool, settings, clock::get);
+      var endpoint = pool.getEndpoint(owner.member);
+      Duration timeout = Duration.ofMinutes(1);
+      router.loadAssignment(timeout).join();
+      owner.assignment = Assignment.of(-1, Assignment.EMPTY.serving());
+
+      for (int epoch : new int[] {-1, 0, -1}) {
+        router.recordEpoch(endpoint, epoch);
+        clock.addAndGet(Router.MAX_EPOCH_MISMATCH.toNanos());
+      }
+      // A fetch would precede the ping on the same connection.
+      endpoint.send(Requests.PING, timeout).join();
+      assertThat(router.getMembers()).hasSize(2);
+
+      router.recordEpoch(endpoint, -1);
+      endpoint.send(Requests.PING, timeout).join();
+      assertThat(router.getMembers()).isEmpty();
+    } finally {
+      var unused = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
   }
 }

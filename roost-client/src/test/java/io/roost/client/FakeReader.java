@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -75,16 +74,6 @@ final class FakeReader implements AutoCloseable {
 
   RoostClientBuilder createClientBuilder() {
     return RoostClient.builder(member.address().toString());
-  }
-
-  /** Blocks the event loop until {@code resumption} completes. Requests wait in the socket. */
-  void pauseUntil(CompletableFuture<?> resumption) {
-    var paused = new CompletableFuture<Boolean>();
-    eventLoops.execute(() -> {
-      paused.complete(true);
-      resumption.join();
-    });
-    paused.join();
   }
 
   @Override

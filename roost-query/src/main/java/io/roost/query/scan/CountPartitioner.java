@@ -37,6 +37,9 @@ final class CountPartitioner {
 
   private static final int MAX_CONTIGUOUS_PARTS = 32;
 
+  /** The replicas of a small operand must not be left to read large cold operands alone. */
+  private static final int MAX_PARALLELISM_LOSS = 4;
+
   /** After this many readers have failed the same ids, this reader counts them itself. */
   private static final int MAX_FAILURE_COUNT = 2;
 
@@ -149,6 +152,9 @@ final class CountPartitioner {
         Math.min(
             Math.ceil((span.getLastKey() - span.getFirstKey() + 1) / partitionKeyCount),
             Math.ceilDiv(readers.available().cardinality(), hot.placement().getReplicaCount()));
+    if (MAX_PARALLELISM_LOSS * partCount < countContiguousParts()) {
+      return false;
+    }
     double replicaCost = 0;
     double contiguousCost = 0;
     for (Operand operand : operands) {
@@ -208,19 +214,26 @@ final class CountPartitioner {
     return best;
   }
 
+  private double sumBytes() {
+    return operands.stream().mapToDouble(Operand::bytes).sum();
+  }
+
+  private int countContiguousParts() {
+    double partBytes = MIN_PART_BYTES + operands.size() * REQUEST_COST_BYTES;
+    int maxPartCount = Math.min(readers.available().cardinality(), MAX_CONTIGUOUS_PARTS);
+    return Math.min((int) (sumBytes() / partBytes), maxPartCount);
+  }
+
   /** The same versions get the same readers, which keep the pages that fit in free cache space. */
   private NavigableMap<Integer, Integer> assignContiguously() {
-    double totalBytes = operands.stream().mapToDouble(Operand::bytes).sum();
-    double partBytes = MIN_PART_BYTES + operands.size() * REQUEST_COST_BYTES;
     int memberCount = readers.available().cardinality();
-    int partCount =
-        Math.min((int) (totalBytes / partBytes), Math.min(memberCount, MAX_CONTIGUOUS_PARTS));
+    int partCount = countContiguousParts();
     if (partCount < 2) {
       return new TreeMap<>(Map.of(span.getLastKey(), readers.selfIndex()));
     }
     int[] members = readers.available().stream().toArray();
     int firstIndex =
-        partCount == memberCount ? 0 : Math.floorMod(Double.hashCode(totalBytes), memberCount);
+        partCount == memberCount ? 0 : Math.floorMod(Double.hashCode(sumBytes()), memberCount);
     long keyCount = span.getLastKey() - span.getFirstKey() + 1L;
     var membersByLastKey = new TreeMap<Integer, Integer>();
     for (int part = 0; part < partCount; part++) {

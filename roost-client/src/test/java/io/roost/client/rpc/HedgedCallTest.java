@@ -1,0 +1,209 @@
+package io.roost.client.rpc;
+
+import static io.roost.client.AttemptListener.Kind.FIRST;
+import static io.roost.client.AttemptListener.Kind.HEDGE;
+import static io.roost.client.AttemptListener.Kind.RETRY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.client.AttemptListener.Kind;
+import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.wire.Requests;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class HedgedCallTest {
+  private static final Deadline DEADLINE = new Deadline(5_000_000_000L);
+
+  private final FleetLatency latency = new FleetLatency();
+  private final FakeEndpoint replica = new FakeEndpoint(0, latency);
+  private final FakeEndpoint standby = new FakeEndpoint(1, latency);
+  private final FakeEndpoint lastChoice = new FakeEndpoint(2, latency);
+  private final List<Kind> attempts = new ArrayList<>();
+  private final Queue<Runnable> timerTasks = new ArrayDeque<>();
+  private final CompletableFuture<String> localResult = new CompletableFuture<>();
+  private long nowNanos;
+  private long lastDelayNanos;
+  private int fallbackCount;
+  private final CallContext context =
+      new CallContext(
+          (reader, kind) -> attempts.add(kind),
+          DEADLINE.nanos(),
+          () -> nowNanos,
+          (task, delayNanos) -> {
+            lastDelayNanos = delayNanos;
+            timerTasks.add(task);
+          });
+
+  @Test
+  void takesTheFirstReplyAndCancelsTheOtherAttempt() {
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    standby.sendReply();
+
+    assertThat(call).isCompletedWithValue(standby.toString());
+    assertThat(attempts).containsExactly(FIRST, HEDGE);
+    assertThat(List.of(replica.cancellationCount, standby.cancellationCount)).containsExactly(1, 0);
+  }
+
+  @Test
+  void usesAReaderWithoutACopyOnlyWhenAllOthersAreUnresponsive() {
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    standby.lastCall.onOverdue();
+    replica.expireReadIdleTimeout();
+    assertThat(lastChoice.callCount).isZero();
+
+    standby.expireReadIdleTimeout();
+    lastChoice.sendReply();
+    assertThat(call).isCompletedWithValue(lastChoice.toString());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "INTERNAL", "CORRUPT_DATA"})
+  void keepsTheFirstAttemptWhenItsHedgesFail(ErrorCode code) {
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    standby.sendError(code);
+    assertThat(attempts).containsExactly(FIRST, HEDGE);
+    replica.expireReadIdleTimeout();
+    standby.sendError(code);
+
+    replica.sendReply();
+    assertThat(call).isCompletedWithValue(replica.toString());
+  }
+
+  @Test
+  void failsOverButDoesNotHedgeWithoutBudget() {
+    exhaustBudget();
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    replica.closeConnection();
+    standby.sendReply();
+
+    assertThat(attempts).containsExactly(FIRST, RETRY);
+    assertThat(call).isCompletedWithValue(standby.toString());
+  }
+
+  @Test
+  void backsOffFromAnOverloadedReplicaUntilTheDeadline() {
+    var call = startCall(null);
+    for (long minDelayMillis : new long[] {100, 200, 400, 800, 800}) {
+      replica.sendError(ErrorCode.OVERLOADED);
+      assertThat(lastDelayNanos / 1_000_000).isBetween(minDelayMillis, minDelayMillis * 3 / 2);
+      timerTasks.remove().run();
+    }
+    nowNanos = DEADLINE.nanos() - 1;
+    replica.sendError(ErrorCode.OVERLOADED);
+
+    assertFailure(call, ErrorCode.OVERLOADED);
+    assertThat(standby.callCount).isZero();
+  }
+
+  @Test
+  void suspectsAReaderThatCannotReachTheStore() {
+    var call = startCall(null);
+    replica.sendError(ErrorCode.STORE_UNAVAILABLE);
+    standby.sendReply();
+
+    assertThat(call).isCompletedWithValue(standby.toString());
+    assertThat(replica.detector.isSuspected(0)).isTrue();
+    assertThat(replica.detector.isSuspected(FailureDetector.STORE_FAILURE_NANOS)).isFalse();
+  }
+
+  @Test
+  void readerFallsBackOnceAndKeepsThePeersAttempts() {
+    var call = startPeerCall();
+    replica.expireReadIdleTimeout();
+    standby.closeConnection();
+    lastChoice.sendError(ErrorCode.VERSION_NOT_FOUND);
+    assertThat(call.startHedge(Scope.ALL)).isFalse();
+    assertThat(fallbackCount).isOne();
+
+    replica.sendReply();
+    assertThat(call).isCompletedWithValue(replica.toString());
+    assertThat(localResult).isCancelled();
+  }
+
+  @Test
+  void readerReportsTheErrorOfItsFallback() {
+    var call = startPeerCall();
+    List.of(replica, standby, lastChoice).forEach(FakeEndpoint::expireReadIdleTimeout);
+    localResult.completeExceptionally(new RoostException(ErrorCode.VERSION_EXPIRED, "collected"));
+
+    assertFailure(call, ErrorCode.VERSION_EXPIRED);
+    assertThat(replica.cancellationCount).isOne();
+  }
+
+  @Test
+  void readerPassesOnTheRefusalOfAnOverloadedReplica() {
+    var call = startPeerCall();
+    replica.sendError(ErrorCode.OVERLOADED);
+
+    assertFailure(call, ErrorCode.OVERLOADED);
+    assertThat(standby.callCount + fallbackCount).isZero();
+  }
+
+  @Test
+  void readerDoesNotBypassAResponsiveReplicaWithoutBudget() {
+    exhaustBudget();
+    var call = startPeerCall();
+    replica.sendError(ErrorCode.STORE_UNAVAILABLE);
+
+    assertFailure(call, ErrorCode.STORE_UNAVAILABLE);
+    assertThat(standby.callCount + fallbackCount).isZero();
+  }
+
+  private void exhaustBudget() {
+    for (int i = 0; i < RetryBudget.MAX_TOKEN_COUNT; i++) {
+      context.budget.tryAcquire(nowNanos);
+    }
+  }
+
+  private static void assertFailure(CompletableFuture<String> call, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> call.getNow(""))
+        .cause()
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  private HedgedCall<Boolean, String> startPeerCall() {
+    return startCall(failedEndpoints -> {
+      fallbackCount++;
+      return localResult;
+    });
+  }
+
+  private HedgedCall<Boolean, String> startCall(HedgedCall.Fallback<String> fallback) {
+    var call =
+        new HedgedCall<>(context, Requests.PING, DEADLINE, fallback) {
+          @Override
+          protected Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            List<Endpoint> choices =
+                switch (scope) {
+                  case REPLICAS -> List.of(replica);
+                  case COPIES -> List.of(replica, standby);
+                  case ALL -> List.of(replica, standby, lastChoice);
+                };
+            return choices.stream()
+                .filter(endpoint -> ReplicaSelector.isEligible(endpoint, excluded))
+                .findFirst()
+                .orElse(null);
+          }
+
+          @Override
+          protected String convertReply(Boolean reply, Endpoint source, int epoch) {
+            return source.toString();
+          }
+        };
+    call.start(replica);
+    return call;
+  }
+}
