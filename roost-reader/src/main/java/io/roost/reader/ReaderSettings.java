@@ -42,7 +42,7 @@ public record ReaderSettings(
   /**
    * Resolves the address to bind, or throws {@code invalid_argument} if it is unsafe or unusable.
    */
-  InetSocketAddress resolveListenAddress() {
+  public InetSocketAddress resolveListenAddress() {
     InetSocketAddress address = listenAddress.toSocketAddress();
     createToken().validateListenAddress(address);
     return address;

@@ -102,6 +102,9 @@ public record LocalBenchmark(
       configureStore(store, getStoreSettings());
       progress.accept("Starting " + readerCount + " readers, with logs in " + logDirectory);
       cluster.services.setLauncher(readerLauncher);
+      if (scale != Scale.SMOKE) {
+        cluster.services.enableReaderWarmUp();
+      }
       return driveReaders(cluster.services.startReaders(readerCount, readerOptions), location);
     }
   }

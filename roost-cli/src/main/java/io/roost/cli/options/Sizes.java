@@ -6,7 +6,6 @@ import java.util.regex.Pattern;
 
 /** Parses the values of size options. */
 public final class Sizes {
-  /** Must accept only what {@code bin/reader-jvm-options.sh} does. */
   private static final Pattern SIZE = Pattern.compile("(?i)([0-9]{1,7})([MG])(?:iB?)?");
 
   private Sizes() {}

@@ -8,6 +8,8 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ProxyHttpService;
 import io.roost.storage.store.StoreLocation;
+import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -43,6 +45,16 @@ public final class StoreOptions {
             new RoostException(
                 ErrorCode.INVALID_ARGUMENT,
                 "no store is selected: pass --store s3://BUCKET[/PREFIX], set ROOST_STORE or start `roost dev`"));
+  }
+
+  /** Returns whether the store is Amazon S3 or has an HTTPS endpoint. */
+  public boolean usesTls() {
+    if (storeUrl == null) {
+      return false;
+    }
+    List<URI> endpoints = getLocation().endpoints();
+    return endpoints.isEmpty()
+        || endpoints.stream().anyMatch(endpoint -> "https".equalsIgnoreCase(endpoint.getScheme()));
   }
 
   /** Returns the store of a {@link LocalCluster}, which never receives the user's credentials. */

@@ -5,17 +5,20 @@ import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.Sizes;
 import io.roost.cli.options.StoreOptions;
 import io.roost.cli.options.TokenSources;
+import io.roost.cli.warmup.ReaderWarmUp;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.query.memory.JvmLimits;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.ReaderSettings;
 import io.roost.storage.store.RateLimitedLogger;
 import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,8 +32,7 @@ import picocli.CommandLine.Option;
 final class ReaderCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderCommand.class);
 
-  private static final long MIN_MEMORY_LIMIT_BYTES = 320 << 20;
-  private static final long DEFAULT_NETWORK_BYTES = 16 << 20;
+  private static final int MAX_WARM_UP_SECONDS = 60;
 
   @Mixin private final StoreOptions store = new StoreOptions();
   @Mixin private final ServerTlsOptions tls = new ServerTlsOptions();
@@ -82,6 +84,14 @@ final class ReaderCommand implements Callable<Integer> {
   private int eventLoopCount = Math.min(2, Runtime.getRuntime().availableProcessors());
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      defaultValue = "${env:ROOST_WARM_UP:-4}",
+      description =
+          "The time limit for compiling the request paths before the port opens, or 0 to skip that. Default: ROOST_WARM_UP, or 4.")
+  private int warmUpSeconds;
+
+  @Option(
       names = "--token",
       paramLabel = "TOKEN",
       description =
@@ -107,6 +117,12 @@ final class ReaderCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ReaderSettings settings = createSettings();
     StoreLocation location = store.getLocation();
+    Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
+    // An unsafe address is reported before the warm-up.
+    var _ = settings.resolveListenAddress();
+    if (warmUpSeconds > 0) {
+      ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds));
+    }
     var server = new ReaderServer(settings, location::open);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(
@@ -119,22 +135,21 @@ final class ReaderCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ReaderSettings createSettings() {
+  JvmLimits planJvmLimits() {
     long limitBytes = Sizes.parseSize("--memory-limit", memoryLimit);
-    if (limitBytes < MIN_MEMORY_LIMIT_BYTES) {
+    if (limitBytes < MemoryPlan.MIN_LIMIT_BYTES) {
       throw Arguments.createError(
-          "--memory-limit must be at least "
-              + (MIN_MEMORY_LIMIT_BYTES >> 20)
-              + "MiB, got "
-              + memoryLimit);
+          "--memory-limit must be at least %dMiB, got %s"
+              .formatted(MemoryPlan.MIN_LIMIT_BYTES >> 20, memoryLimit));
     }
+    return JvmLimits.create(limitBytes, store.usesTls(), tls.isEnabled());
+  }
+
+  private ReaderSettings createSettings() {
     var memory =
         MemoryPlan.create(
-            limitBytes,
-            Runtime.getRuntime().maxMemory(),
-            Long.getLong("roost.tlsHeapBytes", 0),
-            Long.getLong("io.netty.maxDirectMemory", DEFAULT_NETWORK_BYTES),
-            cacheLimit == null ? limitBytes : Sizes.parseSize("--cache-limit", cacheLimit));
+            planJvmLimits().withActualValues(),
+            cacheLimit == null ? Long.MAX_VALUE : Sizes.parseSize("--cache-limit", cacheLimit));
     Arguments.checkRange("--event-loops", eventLoopCount, 1, memory.getMaxEventLoopCount());
     if (memberId != null && !memberId.matches("[\\w.:-]{1,128}")) {
       throw Arguments.createError(

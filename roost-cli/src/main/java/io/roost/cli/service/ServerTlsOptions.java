@@ -21,6 +21,10 @@ final class ServerTlsOptions {
       description = "The certificate's unencrypted PKCS#8 PEM key.")
   private @Nullable Path privateKey;
 
+  boolean isEnabled() {
+    return certificateChain != null;
+  }
+
   /** Returns the identity, or null if the service uses plain TCP. */
   @Nullable SslContext loadContext() {
     if (certificateChain == null && privateKey == null) {

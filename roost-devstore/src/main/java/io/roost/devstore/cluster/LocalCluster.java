@@ -42,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Below the ephemeral range, so that no outgoing connection takes a stopped service's port. */
   private static final int MIN_PORT = 20_000;
 
+  private static final String WARM_UP_VARIABLE = "ROOST_WARM_UP";
   private static final int MAX_PORT = 32_000;
   private static final int PORT_ATTEMPT_COUNT = 100;
 
@@ -102,6 +103,21 @@ public final class LocalCluster implements AutoCloseable {
             keyFile.toString());
   }
 
+  /**
+   * Makes later readers start as in production: from an ahead-of-time cache, which this creates if
+   * the launcher can, and with the default warm-up. Otherwise they skip the warm-up.
+   */
+  public void enableReaderWarmUp() throws IOException {
+    // The launcher treats an empty variable as unset.
+    setEnvironment(WARM_UP_VARIABLE, "");
+    createCommand("aot", List.of("create-aot-cache"))
+        .redirectErrorStream(true)
+        .redirectOutput(logDirectory.resolve("create-aot-cache.log").toFile())
+        .start()
+        .onExit()
+        .join();
+  }
+
   /** Starts the test store and waits until it accepts connections. */
   public ManagedProcess startStore(Path dataDirectory, int port, List<String> options) {
     List<String> arguments = new ArrayList<>(List.of("--data-directory", dataDirectory.toString()));
@@ -159,6 +175,7 @@ public final class LocalCluster implements AutoCloseable {
     variables.put("JAVA_HOME", System.getProperty("java.home"));
     // A rebuild would replace the jars of the running processes.
     variables.put("ROOST_SKIP_BUILD", "1");
+    variables.put(WARM_UP_VARIABLE, "0");
     if (store != null) {
       variables.put("ROOST_STORE", STORE_URL);
       variables.put("ROOST_ENDPOINT", store.getUri().toString());

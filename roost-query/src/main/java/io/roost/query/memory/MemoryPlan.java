@@ -7,7 +7,7 @@ import io.roost.protocol.RoostException;
  * Divides the limit on a reader's resident memory. The cache gets what the other budgets leave.
  *
  * @param limitBytes the limit for the whole process
- * @param heapBytes the Java heap, which {@code bin/reader-jvm-options.sh} derives from the limit
+ * @param heapBytes the Java heap, which {@link JvmLimits} derives from the limit
  * @param runtimeBytes the JVM outside its heap: libraries, classes, compiled code, compiler arenas
  *     and thread stacks
  * @param networkBytes off-heap connection buffers
@@ -24,6 +24,7 @@ public record MemoryPlan(
     long fetchBytes,
     long cacheBytes) {
   private static final long MIB = 1 << 20;
+  public static final long MIN_LIMIT_BYTES = 320 * MIB;
   private static final long MIN_CACHE_BYTES = 8 * MIB;
 
   /** The classes, compiled code and compiler arenas of handshakes and ciphers. */
@@ -32,21 +33,19 @@ public record MemoryPlan(
   /** Returns the plan for a process without TLS. */
   public static MemoryPlan create(
       long limitBytes, long heapBytes, long networkBytes, long cacheLimitBytes) {
-    return create(limitBytes, heapBytes, 0, networkBytes, cacheLimitBytes);
+    return create(new JvmLimits(limitBytes, heapBytes, 0, networkBytes), cacheLimitBytes);
   }
 
   /**
    * Returns the plan for a process with the given heap and network budgets.
    *
-   * @param tlsHeapBytes the part of {@code maxHeapBytes} for TLS sessions with the store and peers
    * @throws RoostException {@code invalid_argument} if too little is left for the cache
    */
-  public static MemoryPlan create(
-      long limitBytes,
-      long maxHeapBytes,
-      long tlsHeapBytes,
-      long networkBytes,
-      long cacheLimitBytes) {
+  public static MemoryPlan create(JvmLimits jvm, long cacheLimitBytes) {
+    long limitBytes = jvm.limitBytes();
+    long maxHeapBytes = jvm.maxHeapBytes();
+    long tlsHeapBytes = jvm.tlsHeapBytes();
+    long networkBytes = jvm.networkBytes();
     if (cacheLimitBytes < MIN_CACHE_BYTES) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -77,7 +76,12 @@ public record MemoryPlan(
   }
 
   public static long getCacheMetadataBytes(long cacheBytes) {
-    return 8 * MIB + cacheBytes / 100;
+    return 22 * MIB + cacheBytes / 100;
+  }
+
+  public MemoryPlan withFetchBytes(long byteCount) {
+    return new MemoryPlan(
+        limitBytes, heapBytes, runtimeBytes, networkBytes, tlsHeapBytes, byteCount, cacheBytes);
   }
 
   /** Returns the share of the heap for prepared expressions and for checks that wait. */

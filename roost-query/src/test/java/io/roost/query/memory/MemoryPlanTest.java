@@ -3,8 +3,6 @@ package io.roost.query.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.util.Scanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,50 +12,19 @@ class MemoryPlanTest {
   private static final long MIB = 1 << 20;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "--memory-limit 4GiB",
-        "--memory-limit=4096m",
-        "--memory-limit 04G",
-        "--memory-limit 4GiB --store s3://b --tls-certificate c.pem"
-      })
-  void leaves85PercentOfFourGibibytesToCache(String arguments) throws Exception {
-    MemoryPlan plan = createLauncherPlan(arguments);
-    assertThat(plan.limitBytes()).isEqualTo(4096 * MIB);
-    assertThat(plan.cacheBytes()).isGreaterThan(plan.limitBytes() * 85 / 100);
+  @ValueSource(booleans = {false, true})
+  void leaves85PercentOfFourGibibytesToCache(boolean hasTls) {
+    var plan = MemoryPlan.create(JvmLimits.create(4096 * MIB, hasTls, hasTls), Long.MAX_VALUE);
+    assertThat(plan.cacheBytes()).isGreaterThan(4096 * MIB * 85 / 100);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "--store s3://b --endpoint http://127.0.0.1, 0",
-    "--store s3://b --endpoint=http://127.0.0.1 --tls-certificate c.pem, 40",
-    "--store s3://b, 36",
-    "--store=s3://b --endpoint https://127.0.0.1 --tls-certificate=c.pem, 56"
-  })
-  void takesTlsMemoryOnlyFromCache(String arguments, long expectedMib) throws Exception {
-    MemoryPlan plan = createLauncherPlan("--memory-limit 512MiB " + arguments);
+  @CsvSource({"false, false, 0", "false, true, 40", "true, false, 36", "true, true, 56"})
+  void takesTlsMemoryOnlyFromCache(boolean hasStoreTls, boolean hasServerTls, long expectedMib) {
+    var plan =
+        MemoryPlan.create(JvmLimits.create(512 * MIB, hasStoreTls, hasServerTls), Long.MAX_VALUE);
     assertThat(plan.cacheBytes()).isEqualTo((190 - expectedMib) * MIB);
     assertThat(plan.heapBytes()).isEqualTo(112 * MIB);
-  }
-
-  private static MemoryPlan createLauncherPlan(String arguments) throws IOException {
-    String script =
-        """
-        unset "${!ROOST_@}"
-        source ../bin/reader-jvm-options.sh %s
-        echo $memory_limit_mib $((heap_mib + tls_heap_mib)) $tls_heap_mib $network_mib
-        """
-            .formatted(arguments);
-    var command = new ProcessBuilder("bash", "-c", script);
-    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    try (var output = new Scanner(command.start().inputReader())) {
-      return MemoryPlan.create(
-          output.nextLong() * MIB,
-          output.nextLong() * MIB,
-          output.nextLong() * MIB,
-          output.nextLong() * MIB,
-          Long.MAX_VALUE);
-    }
   }
 
   @Test

@@ -1,0 +1,118 @@
+package io.roost.cli.warmup;
+
+import io.roost.client.RoostClient;
+import io.roost.protocol.HostPort;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.ObjectStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends sample traffic to two temporary readers, so that the JVM loads and compiles the code of
+ * hits, misses, forwarded checks and counts. Interpreted, that code cannot keep up with a full
+ * load.
+ */
+public final class ReaderWarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReaderWarmUp.class);
+
+  /** Takes the methods of a native check past the optimizing compiler's invocation threshold. */
+  private static final int ROUND_COUNT = 48;
+
+  private static final int ROUNDS_PER_CLIENT = 4;
+
+  /** The first requests of a new JVM on a busy machine can outlast the default timeouts. */
+  private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(1);
+
+  private final AtomicInteger completedRoundCount = new AtomicInteger();
+
+  ReaderWarmUp() {}
+
+  /**
+   * Warms up for at most {@code timeout}. A failure is only logged. Call this before the real
+   * reader starts, because it discards all log output meanwhile.
+   */
+  public static void warmUp(Duration timeout) throws InterruptedException {
+    var warmUp = new ReaderWarmUp();
+    long startNanos = System.nanoTime();
+    try {
+      warmUp.runWithoutLogging(ROUND_COUNT, timeout);
+      LOGGER.info(
+          "Warmed up with {} of {} rounds of sample requests in {} ms",
+          warmUp.getCompletedRoundCount(),
+          ROUND_COUNT,
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    } catch (ExecutionException failure) {
+      LOGGER.warn("The warm-up failed, so the first requests will be slower", failure.getCause());
+    }
+  }
+
+  int getCompletedRoundCount() {
+    return completedRoundCount.get();
+  }
+
+  void runWithoutLogging(int roundCount, Duration timeout)
+      throws InterruptedException, ExecutionException {
+    PrintStream standardError = System.err;
+    // The temporary readers' membership changes would read like those of the real fleet.
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    // An interrupt ends the socket reads of a virtual thread too.
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Boolean> rounds =
+          executor.submit(() -> {
+            runRounds(roundCount);
+            return true;
+          });
+      try {
+        rounds.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        rounds.cancel(true);
+      }
+    } finally {
+      System.setErr(standardError);
+    }
+  }
+
+  void runRounds(int roundCount) throws IOException, InterruptedException, ExecutionException {
+    var store = new InMemoryObjectStore();
+    var environment =
+        new StorageEnvironment(
+            TimeSource.SYSTEM, StorageEnvironment.SYSTEM.random(), Runnable::run, Duration.ZERO);
+    try (var publisher = new Publisher(store, environment);
+        var rangeServer = new RangeServer(store);
+        ObjectStore rangeStore = rangeServer.getLocation().open();
+        var fleet = new SampleFleet(store, rangeStore)) {
+      var traffic = new SampleTraffic(publisher, fleet.getToken());
+      traffic.publishSegments();
+      List<HostPort> readers = List.of(fleet.startReader(), fleet.startReader());
+      for (int clientIndex = 0; getCompletedRoundCount() < roundCount; clientIndex++) {
+        HostPort reader = readers.get(clientIndex % readers.size());
+        try (RoostClient client =
+            RoostClient.builder(reader.toString())
+                .setToken(fleet.getToken())
+                .setThreadCount(1)
+                .setConnectTimeout(CLIENT_TIMEOUT)
+                .setCheckTimeout(CLIENT_TIMEOUT)
+                .connect()) {
+          do {
+            traffic.sendRound(client, reader);
+          } while (completedRoundCount.incrementAndGet() < roundCount
+              && getCompletedRoundCount() % ROUNDS_PER_CLIENT != 0);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Compiles a reader's request paths before it serves. See journal/cold-start-collapse.md. */
+@NullMarked
+package io.roost.cli.warmup;
+
+import org.jspecify.annotations.NullMarked;

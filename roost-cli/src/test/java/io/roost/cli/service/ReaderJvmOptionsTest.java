@@ -1,0 +1,37 @@
+package io.roost.cli.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.query.memory.JvmLimits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReaderJvmOptionsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "--memory-limit=4096m --endpoint http://127.0.0.1, 4096, false, false",
+    "--memory-limit 04G --endpoint https://127.0.0.1, 4096, true, false",
+    "--memory-limit 1Gi --endpoint=http://127.0.0.1 --tls-certificate c.pem, 1024, false, true",
+    "--memory-limit many, 320, false, false",
+    "--memory-limit 1MiB, 320, false, false",
+    "--memory-limit 4GiB --unknown, 320, false, false"
+  })
+  void derivesLimitsFromArguments(
+      String arguments, long limitMib, boolean hasStoreTls, boolean hasServerTls) {
+    assertThat(ReaderJvmOptions.planJvmLimits(("reader --store s3://b " + arguments).split(" ")))
+        .isEqualTo(JvmLimits.create(limitMib << 20, hasStoreTls, hasServerTls));
+  }
+
+  /** The JVM silently ignores a compile command for a method that has been renamed. */
+  @Test
+  void namesNoInternalMethodInCompileCommands() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../bin/reader-jvm-options.sh")))
+        .filteredOn(line -> line.contains("CompileCommand"))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains("io.roost"));
+  }
+}
