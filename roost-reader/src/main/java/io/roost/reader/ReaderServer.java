@@ -3,7 +3,10 @@ package io.roost.reader;
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
+import io.roost.cache.disk.DiskSettings;
+import io.roost.cache.disk.FillEnvironment;
 import io.roost.cache.load.StorePageSource;
+import io.roost.cache.peer.BufferAllocator;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
@@ -18,6 +21,7 @@ import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.cluster.Cluster;
 import io.roost.reader.fill.PeerFills;
+import io.roost.reader.fill.ReaderDisk;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
 import io.roost.reader.peer.Peers;
@@ -39,6 +43,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,8 +67,14 @@ public final class ReaderServer implements AutoCloseable {
   private final ReaderServices services;
   private final HttpApi httpApi;
 
-  /** Binds the port and starts to serve. The reader joins the fleet in the background. */
+  /** Starts a reader without a disk cache. */
   public ReaderServer(ReaderSettings settings, StoreOpener stores) {
+    this(settings, null, stores);
+  }
+
+  /** Binds the port and starts to serve. The reader joins the fleet in the background. */
+  public ReaderServer(
+      ReaderSettings settings, @Nullable DiskSettings diskSettings, StoreOpener stores) {
     try {
       InetSocketAddress address = settings.resolveListenAddress();
       EventLoopGroup eventLoops =
@@ -73,7 +84,7 @@ public final class ReaderServer implements AutoCloseable {
       eventLoops.forEach(eventLoop -> eventLoop.execute(TimeSlice::requestShortSlice));
       var listener = new Listener(address, eventLoops, settings.getListenerSettings());
       closeActions.push(listener::close);
-      services = startServices(settings, stores, eventLoops, listener);
+      services = startServices(settings, diskSettings, stores, eventLoops, listener);
       httpApi = new HttpApi(services);
       listener.startAccepting(
           () -> new ProtocolSelector(services, httpApi), this::reportSaturation);
@@ -84,7 +95,11 @@ public final class ReaderServer implements AutoCloseable {
   }
 
   private ReaderServices startServices(
-      ReaderSettings settings, StoreOpener stores, EventLoopGroup eventLoops, Listener listener) {
+      ReaderSettings settings,
+      @Nullable DiskSettings diskSettings,
+      StoreOpener stores,
+      EventLoopGroup eventLoops,
+      Listener listener) {
     MemoryPlan memory = settings.memory();
     ObjectStore pointerStore = openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT);
     var fetcher =
@@ -97,13 +112,18 @@ public final class ReaderServer implements AutoCloseable {
         new Cluster(settings.createMember(listener.getPort()), pointerStore, peerConnections);
     closeActions.push(cluster::close);
 
+    BufferAllocator allocator =
+        (length, priority) ->
+            CompletableFuture.completedFuture(fetcher.tryAllocateBuffer(length, priority))
+                .thenApply(Objects::requireNonNull);
+    var disk = new ReaderDisk(diskSettings, allocator);
+    closeActions.push(disk::close);
+    // This reader's own reads try the disk before the peers, and the peers' reads before the store.
     var fills =
         new PeerFills(
             new PeerFills.Store(
-                new StorePageSource(fetcher),
-                (length, priority) ->
-                    CompletableFuture.completedFuture(fetcher.tryAllocateBuffer(length, priority))
-                        .thenApply(Objects::requireNonNull),
+                disk.wrapSource(new StorePageSource(fetcher)),
+                allocator,
                 memory.fetchBytes(),
                 pointerStore),
             cluster::getAssignment,
@@ -112,8 +132,9 @@ public final class ReaderServer implements AutoCloseable {
     closeActions.push(fills::close);
     var cache =
         new SegmentCache(
-            CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
-            fills.getPageSource());
+            CacheSettings.of(
+                memory.cacheBytes() - disk.getOffHeapBytes(), memory.getCacheMetadataBytes()),
+            disk.wrapSource(fills.getPageSource()));
     scheduleMaintenance(cache, fills);
     var resolver =
         new VersionResolver(
@@ -124,6 +145,7 @@ public final class ReaderServer implements AutoCloseable {
                 cache.onDelete(entry.segment());
               } else {
                 cache.onNewVersion(entry.data());
+                disk.onNewVersion(entry.data());
               }
             });
     closeActions.push(resolver::close);
@@ -137,7 +159,7 @@ public final class ReaderServer implements AutoCloseable {
             new ScanSettings(
                 scanThreadCount, fetcher.getScanBudgetBytes(), memory.getScanHeapBytes()),
             cache,
-            fills.wrapScanFetcher(fetcher),
+            disk.wrapScanFetcher(fills.wrapScanFetcher(fetcher)),
             peers.createScanFleet());
     closeActions.push(scans::close);
 
@@ -155,9 +177,14 @@ public final class ReaderServer implements AutoCloseable {
                     checks.getStatistics(),
                     fetcher.getStatistics(),
                     fills.getStatistics(),
+                    disk.getStatistics(),
                     scans.getStatistics(),
                     listener.getConnectionCount()));
     resolver.start();
+    disk.startFill(
+        fills.getPageSource(),
+        new FillEnvironment(
+            resolver::listLatestVersions, cluster::getAssignment, cache::getProbeRate));
     cluster.start(cache, resolver);
     return new ReaderServices(
         resolver,

@@ -161,31 +161,19 @@ public final class PeerPageSource implements PageSource {
       List<Transfer> transfers,
       CompletableFuture<FetchedRange> result,
       Function<RoostException, CompletableFuture<FetchedRange>> fallback) {
-    CompletableFuture<FetchedRange> allocation =
-        allocator.allocateBuffer(request.getLength(), request.priority());
-    var _ = result.handle((_, failure) -> failure != null && allocation.cancel(false));
-    var _ =
-        allocation
-            .thenCompose(buffer ->
-                CompletableFuture.allOf(
-                    transfers.stream()
-                        .map(transfer ->
-                            transfer.copyBytes(
-                                buffer
-                                    .getBytes()
-                                    .asSlice(
-                                        (long) transfer.remainder.getOffset()
-                                            - request.getOffset()),
-                                result))
-                        .toArray(CompletableFuture<?>[]::new)))
-            .whenComplete((_, failure) -> {
-              if (failure != null || !result.complete(allocation.resultNow())) {
-                RangeFutures.discardResult(allocation);
-              }
-              if (failure != null && !result.isDone()) {
-                RangeFutures.forwardResult(fallback.apply(RoostException.from(failure)), result);
-              }
-            });
+    RangeFutures.fillBuffer(
+        allocator.allocateBuffer(request.getLength(), request.priority()),
+        bytes ->
+            CompletableFuture.allOf(
+                transfers.stream()
+                    .map(transfer ->
+                        transfer.copyBytes(
+                            bytes.asSlice(
+                                (long) transfer.remainder.getOffset() - request.getOffset()),
+                            result))
+                    .toArray(CompletableFuture<?>[]::new)),
+        result,
+        fallback);
   }
 
   /** Copies a range whose pages have the same sources. Its steps run one after another. */

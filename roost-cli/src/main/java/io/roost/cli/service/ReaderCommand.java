@@ -35,6 +35,7 @@ final class ReaderCommand implements Callable<Integer> {
   private static final int MAX_WARM_UP_SECONDS = 60;
 
   @Mixin private final StoreOptions store = new StoreOptions();
+  @Mixin private final DiskOptions disk = new DiskOptions();
   @Mixin private final ServerTlsOptions tls = new ServerTlsOptions();
 
   @Option(
@@ -116,6 +117,7 @@ final class ReaderCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ReaderSettings settings = createSettings();
+    var diskSettings = disk.createSettings(settings.memory());
     StoreLocation location = store.getLocation();
     Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
     // An unsafe address is reported before the warm-up.
@@ -123,7 +125,7 @@ final class ReaderCommand implements Callable<Integer> {
     if (warmUpSeconds > 0) {
       ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds));
     }
-    var server = new ReaderServer(settings, location::open);
+    var server = new ReaderServer(settings, diskSettings, location::open);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(
         "Serving {} on {} with {} MiB of cache in {} MiB",

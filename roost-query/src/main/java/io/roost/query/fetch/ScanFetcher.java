@@ -6,6 +6,7 @@ import io.roost.cache.load.RangeFetcher.FetchedRange;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads byte ranges for scans, whose GETs may be sent before they have a buffer. Thread-safe. */
 public interface ScanFetcher {
@@ -29,5 +30,36 @@ public interface ScanFetcher {
         request.getLength(),
         bufferRequest,
         request::verifyPages);
+  }
+
+  /** Returns a fetcher that asks {@code tier} for whole pages before it asks this one. */
+  default ScanFetcher withTier(Tier tier) {
+    ScanFetcher next = this;
+    return new ScanFetcher() {
+      @Override
+      public CompletableFuture<FetchedRange> fetchDeferred(
+          String objectKey,
+          long offset,
+          int length,
+          CompletableFuture<?> bufferRequest,
+          Consumer<MemorySegment> verifier) {
+        return next.fetchDeferred(objectKey, offset, length, bufferRequest, verifier);
+      }
+
+      @Override
+      public CompletableFuture<FetchedRange> fetchPages(
+          PageRequest request, CompletableFuture<?> bufferRequest) {
+        return tier.readPages(
+            request, bufferRequest, () -> next.fetchPages(request, bufferRequest));
+      }
+    };
+  }
+
+  /** A source of pages that calls {@code fallback} for those that it lacks. */
+  interface Tier {
+    CompletableFuture<FetchedRange> readPages(
+        PageRequest request,
+        CompletableFuture<?> bufferRequest,
+        Supplier<CompletableFuture<FetchedRange>> fallback);
   }
 }

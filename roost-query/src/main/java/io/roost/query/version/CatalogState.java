@@ -253,13 +253,19 @@ final class CatalogState {
   }
 
   /** Lists the newest versions. That ends their deferrals, since the caller has now seen them. */
-  synchronized List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
+  synchronized List<SegmentVersion> listLatestVersions(
+      String prefix, String startAfter, int limit) {
     if (!confirmedAt.isYoungerThan(FRESHNESS_MILLIS, Timestamp.read(time))) {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE,
           "segments cannot be listed while the catalog is unreachable, missing or being rebuilt");
     }
-    List<SegmentVersion> page = known.listSegments(prefix, startAfter, limit);
+    return known.listSegments(prefix, startAfter, limit);
+  }
+
+  /** As {@link #listLatestVersions} for a client, after which no older version may be served. */
+  synchronized List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
+    List<SegmentVersion> page = listLatestVersions(prefix, startAfter, limit);
     for (SegmentVersion version : page) {
       if (deferrals.remove(version.segment()) != null) {
         generation.incrementAndGet();

@@ -193,6 +193,11 @@ public final class VersionResolver implements AutoCloseable {
     return state.listSegments(prefix, startAfter, limit);
   }
 
+  /** As {@link #listSegments}, for warming only. A short list keeps the catalog's lock free. */
+  public List<SegmentVersion> listLatestVersions(String startAfter) {
+    return state.listLatestVersions("", startAfter, /* limit= */ 256);
+  }
+
   public VersionStatistics getStatistics() {
     return new VersionStatistics(
         state.getSegmentCount(),

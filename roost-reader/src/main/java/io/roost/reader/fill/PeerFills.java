@@ -1,9 +1,7 @@
 package io.roost.reader.fill;
 
 import io.roost.cache.SegmentCache;
-import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
-import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.cache.peer.FillServer;
 import io.roost.cache.peer.FillStatistics;
@@ -17,9 +15,7 @@ import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.ObjectStore;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -90,24 +86,7 @@ public final class PeerFills implements AutoCloseable {
 
   /** Returns a fetcher that prefers the peers' caches to {@code store}. */
   public ScanFetcher wrapScanFetcher(ScanFetcher store) {
-    return new ScanFetcher() {
-      @Override
-      public CompletableFuture<FetchedRange> fetchDeferred(
-          String objectKey,
-          long offset,
-          int length,
-          CompletableFuture<?> bufferRequest,
-          Consumer<MemorySegment> verifier) {
-        return store.fetchDeferred(objectKey, offset, length, bufferRequest, verifier);
-      }
-
-      @Override
-      public CompletableFuture<FetchedRange> fetchPages(
-          PageRequest request, CompletableFuture<?> bufferRequest) {
-        return pageSource.readCachedPages(
-            request, bufferRequest, () -> store.fetchPages(request, bufferRequest));
-      }
-    };
+    return store.withTier(pageSource::readCachedPages);
   }
 
   /** Releases expired buffers and the connections to former members. Call it every 100 ms. */

@@ -7,6 +7,8 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.roost.cache.CacheStatistics;
+import io.roost.cache.disk.DiskFailure;
+import io.roost.cache.disk.DiskStatistics;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.peer.FillStatistics;
 import io.roost.query.check.CheckStatistics;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToLongFunction;
 
 /** One scrape of {@code /metrics}. */
 final class MetricsPage {
@@ -60,6 +63,9 @@ final class MetricsPage {
         versions.regressionCount());
 
     addFetchStatistics(statistics.fetches());
+    if (statistics.disk() != null) {
+      addDiskStatistics(statistics.disk());
+    }
 
     FillStatistics fills = statistics.fills();
     addCounter("roost_fill_requests", "Page requests sent to peers", fills.requestCount());
@@ -84,22 +90,51 @@ final class MetricsPage {
   private void addFetchStatistics(FetchStatistics fetches) {
     for (FetchStatistics.Counter counter : FetchStatistics.Counter.values()) {
       String name = counter.name().toLowerCase(Locale.ROOT);
-      var snapshot =
-          CounterSnapshot.builder()
-              .name("roost_store_" + name)
-              .help("Data reads: " + name.replace('_', ' '));
-      for (RangeFetcher.Priority priority : RangeFetcher.Priority.values()) {
-        snapshot.dataPoint(
-            CounterSnapshot.CounterDataPointSnapshot.builder()
-                .labels(Labels.of("priority", priority.name().toLowerCase(Locale.ROOT)))
-                .value((double) fetches.getCount(priority, counter))
-                .build());
-      }
-      snapshots.add(snapshot.build());
+      addCounters(
+          "roost_store_" + name,
+          "Data reads: " + name.replace('_', ' '),
+          "priority",
+          RangeFetcher.Priority.values(),
+          priority -> fetches.getCount(priority, counter));
     }
     addGauge("roost_store_in_flight", "Data reads in flight", fetches.inFlightCount());
     addGauge("roost_store_queued", "Data reads that wait", fetches.queuedCount());
     addGauge("roost_store_buffer_bytes", "Fetch buffers in use", fetches.usedBufferBytes());
+  }
+
+  private void addDiskStatistics(DiskStatistics disk) {
+    addGauge("roost_disk_used_bytes", "Space of the disk cache's files", disk.usedBytes());
+    addGauge("roost_disk_capacity_bytes", "Space that they may use", disk.capacityBytes());
+    addGauge("roost_disk_files", "Files of the disk cache", disk.fileCount());
+    addGauge(
+        "roost_disk_backlog",
+        "Versions and reads that the fill has yet to finish",
+        disk.backlogCount());
+    addCounter("roost_disk_reads", "Reads that the disk served", disk.readCount());
+    addCounter(
+        "roost_disk_check_reads", "Disk reads that checks waited for", disk.checkReadCount());
+    addCounter("roost_disk_read_bytes", "Bytes that the disk served", disk.readBytes());
+    addCounter("roost_disk_written_bytes", "Bytes written to disk", disk.writtenBytes());
+    addCounters(
+        "roost_disk_failures",
+        "Disk faults, none of which fails a query",
+        "kind",
+        DiskFailure.values(),
+        kind -> disk.failureCounts().getOrDefault(kind, 0L));
+  }
+
+  /** Adds a counter with one series for each of {@code labelValues}. */
+  private <T extends Enum<T>> void addCounters(
+      String name, String help, String label, T[] labelValues, ToLongFunction<T> counts) {
+    var snapshot = CounterSnapshot.builder().name(name).help(help);
+    for (T labelValue : labelValues) {
+      snapshot.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(Labels.of(label, labelValue.name().toLowerCase(Locale.ROOT)))
+              .value((double) counts.applyAsLong(labelValue))
+              .build());
+    }
+    snapshots.add(snapshot.build());
   }
 
   void addProcessMetrics(MemoryPlan memory) {

@@ -1,0 +1,230 @@
+package io.roost.cache.disk;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tier's files, in a locked subdirectory. Only the filler's thread may call methods other than
+ * {@link #readBytes}, {@link #markDamaged} and the getters.
+ *
+ * <p>Each file is written once, sequentially, and never synced: a torn write fails verification.
+ * Only regular files with an extent's name are ever deleted.
+ *
+ * <p>Invariant: while {@link #isWritable}, the index lists every file, so it bounds the disk use. A
+ * failed write or delete ends that until the next {@link #refreshDirectory}. Reads continue.
+ */
+final class ExtentFiles {
+  static final String SUBDIRECTORY = "roost-extents";
+  static final OpenOption DIRECT = findDirectOption();
+
+  private static final int WRITE_BUFFER_BYTES = 512 << 10;
+
+  /** The space that is left to other users of the file system. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
+  /** {@link FileChannel#open}, so that tests can inject faults. */
+  interface FileOpener {
+    FileChannel openFile(Path file, OpenOption... options) throws IOException;
+  }
+
+  final ExtentIndex index = new ExtentIndex();
+  final FailureCounter failures;
+  private final DiskSettings settings;
+  private final Path directory;
+  private final Path lockFile;
+  private final FileOpener opener;
+  private final MemorySegment writeBuffer = allocateBuffer(WRITE_BUFFER_BYTES);
+  private @Nullable FileChannel lockChannel;
+  private @Nullable Object lockFileKey;
+  private volatile boolean isWritable;
+  private volatile long capacityBytes;
+
+  ExtentFiles(DiskSettings settings, FileOpener opener) {
+    this.settings = settings;
+    this.opener = opener;
+    directory = settings.directory().resolve(SUBDIRECTORY);
+    lockFile = directory.resolve("lock");
+    failures = new FailureCounter(settings.directory());
+  }
+
+  static MemorySegment allocateBuffer(int length) {
+    return Arena.ofAuto().allocate(length, Extent.BLOCK_BYTES);
+  }
+
+  boolean isWritable() {
+    return isWritable;
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Locks and lists the directory if necessary, and measures the free space. */
+  void refreshDirectory() {
+    try {
+      if (lockChannel != null
+          && !(Files.exists(lockFile) && Objects.equals(lockFileKey, readLockFileKey()))) {
+        failures.recordFailure(DiskFailure.DIRECTORY, lockFile + " was deleted");
+        releaseLock();
+      }
+      if (lockChannel == null) {
+        acquireLock();
+      }
+      if (!isWritable) {
+        isWritable = true;
+        listFiles();
+      }
+      long usableBytes = Files.getFileStore(directory).getUsableSpace();
+      capacityBytes =
+          Math.clamp(index.getUsedBytes() + usableBytes - MIN_FREE_BYTES, 0, settings.limitBytes());
+      if (capacityBytes < settings.limitBytes() && usableBytes < 2 * MIN_FREE_BYTES) {
+        failures.recordFailure(DiskFailure.FULL, "only " + usableBytes + " bytes are free");
+      }
+    } catch (IOException | DirectoryIteratorException | OverlappingFileLockException failure) {
+      failures.recordFailure(DiskFailure.DIRECTORY, failure.toString());
+      releaseLock();
+    }
+  }
+
+  /** Stops using the directory, and leaves its files. */
+  void releaseLock() {
+    isWritable = false;
+    capacityBytes = 0;
+    index.getExtents().forEach(index::removeExtent);
+    try (FileChannel _ = lockChannel) {
+      lockChannel = null;
+    } catch (IOException failure) {
+      failures.recordFailure(DiskFailure.DIRECTORY, failure.toString());
+    }
+  }
+
+  /**
+   * Reads the object's bytes from {@code offset}, up to {@code endOffset} or the end of the extent
+   * or of {@code buffer}. Returns them as a slice of {@code buffer}.
+   */
+  MemorySegment readBytes(Extent extent, int offset, int endOffset, MemorySegment buffer)
+      throws IOException {
+    int position = offset - extent.offset;
+    int padding = position % Extent.BLOCK_BYTES;
+    int length =
+        Math.min(
+            Math.min(endOffset, extent.getEndOffset()) - offset, (int) buffer.byteSize() - padding);
+    try (FileChannel file = opener.openFile(getPath(extent), READ, DIRECT)) {
+      ByteBuffer blocks = buffer.asSlice(0, Extent.alignLength(padding + length)).asByteBuffer();
+      if (file.read(blocks, (long) position - padding) < padding + length) {
+        throw new EOFException(getPath(extent) + " ends before byte " + (position + length));
+      }
+    }
+    return buffer.asSlice(padding, length);
+  }
+
+  /** Creates the extent's file and adds it to the index. Returns whether that succeeded. */
+  boolean writeExtent(Extent extent, MemorySegment bytes) {
+    try (FileChannel file = opener.openFile(getPath(extent), CREATE_NEW, WRITE, DIRECT)) {
+      for (int position = 0; position < extent.length; position += WRITE_BUFFER_BYTES) {
+        int length = Math.min(WRITE_BUFFER_BYTES, extent.length - position);
+        MemorySegment blocks = writeBuffer.asSlice(0, Extent.alignLength(length));
+        blocks.copyFrom(bytes.asSlice(position, length)).asSlice(length).fill((byte) 0);
+        if (file.write(blocks.asByteBuffer()) < blocks.byteSize()) {
+          throw new IOException(getPath(extent) + " had a partial write at byte " + position);
+        }
+      }
+    } catch (IOException | UnsupportedOperationException failure) {
+      stopWrites(failure);
+      return false;
+    }
+    index.addExtent(extent);
+    return true;
+  }
+
+  void deleteExtent(Extent extent) {
+    // A concurrent read that finds no file must not find the extent in the index either.
+    index.removeExtent(extent);
+    try {
+      if (Files.isRegularFile(getPath(extent), NOFOLLOW_LINKS)) {
+        Files.deleteIfExists(getPath(extent));
+      }
+    } catch (IOException failure) {
+      stopWrites(failure);
+    }
+  }
+
+  /** Makes reads skip an extent that has failed. The next plan deletes its file. */
+  void markDamaged(Extent extent, DiskFailure kind, Exception cause) {
+    // Otherwise the extent was evicted during the read.
+    if (index.hasExtent(extent)) {
+      extent.isDamaged = true;
+      failures.recordFailure(kind, getPath(extent) + ": " + cause);
+    }
+  }
+
+  /** The module jdk.unsupported exports it, but naming it causes an unsuppressible warning. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("--disk-cache needs the JDK module jdk.unsupported", failure);
+    }
+  }
+
+  private void stopWrites(Exception cause) {
+    isWritable = false;
+    failures.recordFailure(DiskFailure.WRITE, cause.toString());
+  }
+
+  private void acquireLock() throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    lockChannel = opener.openFile(lockFile, CREATE, WRITE, NOFOLLOW_LINKS);
+    if (lockChannel.tryLock() == null) {
+      throw new IOException(lockFile + " is locked by another reader");
+    }
+    lockFileKey = readLockFileKey();
+  }
+
+  private @Nullable Object readLockFileKey() throws IOException {
+    return Files.readAttributes(lockFile, BasicFileAttributes.class).fileKey();
+  }
+
+  /** Adds every complete file to the index, and deletes those whose write was interrupted. */
+  private void listFiles() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        Extent extent = Extent.parseFileName(file.getFileName().toString());
+        if (extent == null || !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+          continue;
+        }
+        if (file.toFile().length() != Extent.alignLength(extent.length)
+            || !index.addExtent(extent)) {
+          deleteExtent(extent);
+        }
+      }
+    }
+  }
+
+  private Path getPath(Extent extent) {
+    return directory.resolve(extent.getFileName());
+  }
+}

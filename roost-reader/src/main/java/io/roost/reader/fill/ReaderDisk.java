@@ -1,0 +1,67 @@
+package io.roost.reader.fill;
+
+import io.roost.cache.disk.DiskSettings;
+import io.roost.cache.disk.DiskStatistics;
+import io.roost.cache.disk.DiskTier;
+import io.roost.cache.disk.FillEnvironment;
+import io.roost.cache.load.PageSource;
+import io.roost.cache.peer.BufferAllocator;
+import io.roost.query.fetch.ScanFetcher;
+import io.roost.query.system.TimeSlice;
+import io.roost.storage.SegmentVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a reader to its optional {@link DiskTier}. Without one, it wraps nothing. */
+public final class ReaderDisk implements AutoCloseable {
+  private final @Nullable DiskTier tier;
+
+  public ReaderDisk(@Nullable DiskSettings settings, BufferAllocator allocator) {
+    tier = settings == null ? null : new DiskTier(settings, allocator, ReaderDisk::createThread);
+  }
+
+  /** Returns the memory that the tier takes from the cache's budget. */
+  public long getOffHeapBytes() {
+    return tier == null ? 0 : DiskTier.OFF_HEAP_BYTES;
+  }
+
+  public PageSource wrapSource(PageSource fallback) {
+    return tier == null ? fallback : tier.wrapSource(fallback);
+  }
+
+  public ScanFetcher wrapScanFetcher(ScanFetcher fallback) {
+    return tier == null ? fallback : fallback.withTier(tier::readBytes);
+  }
+
+  public void startFill(PageSource source, FillEnvironment environment) {
+    if (tier != null) {
+      tier.startFill(source, environment);
+    }
+  }
+
+  public void onNewVersion(SegmentVersion version) {
+    if (tier != null) {
+      tier.onNewVersion(version);
+    }
+  }
+
+  public @Nullable DiskStatistics getStatistics() {
+    return tier == null ? null : tier.getStatistics();
+  }
+
+  @Override
+  public void close() {
+    if (tier != null) {
+      tier.close();
+    }
+  }
+
+  private static Thread createThread(Runnable task) {
+    return Thread.ofPlatform()
+        .name("roost-disk")
+        .daemon()
+        .unstarted(() -> {
+          TimeSlice.requestShortSlice();
+          task.run();
+        });
+  }
+}
