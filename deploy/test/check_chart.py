@@ -226,6 +226,15 @@ def check_codecs(writer: Pod, launcher: Path, endpoint: str, is_isolated: bool) 
         )
 
 
+def check_alert_metrics(release: Release) -> None:
+    """Checks that a process exports every metric that an alert rule uses."""
+    rules = (TEST_DIRECTORY / "../../docs/alerts.yml").read_text()
+    metrics = "".join(release.get_text(pod, "/metrics") for pod in release.pods)
+    exported_names = set(re.findall(r"^roost_\w+", metrics, re.MULTILINE))
+    missing_names = set(re.findall(r"roost_\w+", rules)) - exported_names
+    assert not missing_names, f"no process exports {missing_names}"
+
+
 def start_store(launcher: Path, directory: Path, stack: ExitStack) -> str:
     """Returns the endpoint of a new test store."""
     log_file = directory / "store.log"
@@ -285,6 +294,7 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
         release.get_text(pod, "/v1/count?q=spread@%3E%3D1")
         assert "warning" not in release.get_text(pod, "/readyz")
 
+    check_alert_metrics(release)
     check_rotation(release, directory, java_options, stack)
 
     for pod in (release.readers[0], release.writer):

@@ -17,6 +17,7 @@ READ_ONLY_SCRIPT = """
 mount --bind "$0" "$0"
 mount -o remount,bind,ro /
 mount -o remount,bind,ro "$(findmnt -n -o TARGET --target /tmp | tail -n 1)"
+test ! -w /tmp
 exec "$@"
 """
 

@@ -36,6 +36,7 @@ class ScanRetentionTest {
         assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(6))).isGreaterThan(2L * ID_COUNT);
         assertThatExceptionOfType(RoostException.class)
             .isThrownBy(() -> countExpectedIds(longScan))
+            .withMessageContaining("@1 has expired")
             .extracting(RoostException::getCode)
             .isEqualTo(ErrorCode.VERSION_EXPIRED);
       }
