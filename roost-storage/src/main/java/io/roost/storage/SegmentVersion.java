@@ -1,7 +1,6 @@
 package io.roost.storage;
 
 import io.roost.bitmap.ObjectDescriptor;
-import io.roost.protocol.Partitioning;
 import io.roost.protocol.placement.PartitionScheme;
 
 /** One immutable version of a segment: all that a reader needs to fetch and verify its object. */
@@ -14,10 +13,5 @@ public record SegmentVersion(
   /** Returns the version's {@link PartitionScheme} layout. */
   public int chooseLayout() {
     return PartitionScheme.chooseLayout(object.length(), object.firstKey(), object.lastKey());
-  }
-
-  /** Returns the version's {@link Partitioning} layout. */
-  public int getLayout() {
-    return Partitioning.chooseLayout(object.length(), object.firstKey(), object.lastKey());
   }
 }

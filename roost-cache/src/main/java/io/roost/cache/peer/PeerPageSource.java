@@ -131,7 +131,7 @@ public final class PeerPageSource implements PageSource {
 
   private List<Transfer> planTransfers(RangeRequest request, boolean mayLoad) {
     SegmentVersion version = request.version();
-    SegmentRoles roles = assignment.get().getRoles(version.segment(), version.getLayout());
+    SegmentRoles roles = assignment.get().getRoles(version.segment(), version.chooseLayout());
     if (!(request instanceof PageRequest pageRequest)) {
       return List.of(
           new Transfer(

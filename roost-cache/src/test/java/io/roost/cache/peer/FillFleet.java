@@ -169,7 +169,8 @@ final class FillFleet {
 
     void cacheReplicatedPages() {
       var roles =
-          new LocalAssignment(assignment, member).getRoles(VERSION.segment(), VERSION.getLayout());
+          new LocalAssignment(assignment, member)
+              .getRoles(VERSION.segment(), VERSION.chooseLayout());
       PAGES.stream()
           .map(PageEntry::firstKey)
           .filter(key -> roles.getRole(key, key) == LocalAssignment.Role.REPLICA)

@@ -41,7 +41,6 @@ final class FakeStorage implements ScanFetcher, PageCache {
   volatile IntPredicate isCached = _ -> false;
   volatile IntPredicate isEvicted = _ -> false;
   volatile Consumer<MemorySegment> responseFault = _ -> {};
-  volatile long freeBytes;
 
   private final Map<String, SegmentVersion> versions = new ConcurrentHashMap<>();
   private final Map<String, SegmentObject> objects = new ConcurrentHashMap<>();
@@ -141,11 +140,6 @@ final class FakeStorage implements ScanFetcher, PageCache {
   public void offerPage(
       SegmentVersion version, PageDirectory directory, int index, MemorySegment page) {
     Page.verify(page, 0, directory.getLength(index), directory.getChecksum(index));
-  }
-
-  @Override
-  public long getFreeBytes() {
-    return freeBytes;
   }
 
   /** Overwrites its bytes when closed, so that a use after release gives a wrong answer. */

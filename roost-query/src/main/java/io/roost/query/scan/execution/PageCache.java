@@ -1,7 +1,6 @@
 package io.roost.query.scan.execution;
 
 import io.roost.bitmap.PageDirectory;
-import io.roost.cache.CacheStatistics;
 import io.roost.cache.SegmentCache;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
@@ -16,8 +15,6 @@ public interface PageCache {
   boolean copyPage(SegmentVersion version, int firstKey, MemorySegment destination);
 
   void offerPage(SegmentVersion version, PageDirectory directory, int index, MemorySegment page);
-
-  long getFreeBytes();
 
   static PageCache of(SegmentCache cache) {
     return new PageCache() {
@@ -40,12 +37,6 @@ public interface PageCache {
       public void offerPage(
           SegmentVersion version, PageDirectory directory, int index, MemorySegment page) {
         cache.offerPage(version, directory, index, page);
-      }
-
-      @Override
-      public long getFreeBytes() {
-        CacheStatistics statistics = cache.getStatistics();
-        return statistics.capacityBytes() - statistics.cachedBytes();
       }
     };
   }
