@@ -19,9 +19,9 @@ import io.roost.query.scan.ScanService;
 import io.roost.query.scan.execution.ScanSettings;
 import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
-import io.roost.reader.cluster.Cluster;
 import io.roost.reader.fill.PeerFills;
 import io.roost.reader.fill.ReaderDisk;
+import io.roost.reader.fleet.Fleet;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
 import io.roost.reader.peer.Peers;
@@ -52,6 +52,8 @@ public final class ReaderServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
   private static final int CATALOG_CONNECTIONS = 16;
   private static final int POINTER_CONNECTIONS = 64;
+  private static final int FLEET_CONNECTIONS = 32;
+  private static final Duration FLEET_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POINTER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
@@ -108,9 +110,13 @@ public final class ReaderServer implements AutoCloseable {
     closeActions.push(fetcher::close);
     var peerConnections = new ConnectionPool(eventLoops, settings.peerOptions());
     closeActions.push(peerConnections::close);
-    var cluster =
-        new Cluster(settings.createMember(listener.getPort()), pointerStore, peerConnections);
-    closeActions.push(cluster::close);
+    var fleet =
+        new Fleet(
+            settings.createMember(listener.getPort()),
+            memory.cacheBytes(),
+            openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT),
+            peerConnections);
+    closeActions.push(fleet::close);
 
     BufferAllocator allocator =
         (length, priority) ->
@@ -126,7 +132,7 @@ public final class ReaderServer implements AutoCloseable {
                 allocator,
                 memory.fetchBytes(),
                 pointerStore),
-            cluster::getAssignment,
+            fleet::getAssignment,
             peerConnections,
             settings.peerOptions());
     closeActions.push(fills::close);
@@ -149,8 +155,9 @@ public final class ReaderServer implements AutoCloseable {
               }
             });
     closeActions.push(resolver::close);
+    resolver.deferSwitches(fleet::isHot);
     fills.start(cache, resolver, cache::onNewVersion);
-    var peers = new Peers(cluster.getSelf(), cluster::getAssignment, peerConnections);
+    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
     var checks =
         new CheckEngine(resolver, cache, peers.createCheckRouter(), memory.getCheckHeapBytes());
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -168,7 +175,7 @@ public final class ReaderServer implements AutoCloseable {
         new ReaderMonitor(
             memory,
             resolver,
-            cluster,
+            fleet,
             requestMetrics,
             () ->
                 new ReaderStatistics(
@@ -184,14 +191,14 @@ public final class ReaderServer implements AutoCloseable {
     disk.startFill(
         fills.getPageSource(),
         new FillEnvironment(
-            resolver::listLatestVersions, cluster::getAssignment, cache::getProbeRate));
-    cluster.start(cache, resolver);
+            resolver::listLatestVersions, fleet::getAssignment, cache::getProbeRate));
+    fleet.start(cache, resolver, checks::drainForwardedCounts);
     return new ReaderServices(
         resolver,
         checks,
         new ScanRunner(resolver, scans),
         fills,
-        cluster,
+        fleet,
         settings.createToken(),
         requestMetrics,
         monitor,
@@ -249,12 +256,20 @@ public final class ReaderServer implements AutoCloseable {
 
   /** Returns the address that peers and clients use. */
   public HostPort getAddress() {
-    return services.cluster().getSelf().address();
+    return services.fleet().getSelf().address();
   }
 
   /** Returns what {@code /readyz} reports. */
   public boolean isReady() {
     return services.monitor().isReady();
+  }
+
+  Fleet getFleet() {
+    return services.fleet();
+  }
+
+  ReaderStatistics getStatistics() {
+    return services.monitor().getStatistics();
   }
 
   HttpApi getHttpApi() {
@@ -264,7 +279,7 @@ public final class ReaderServer implements AutoCloseable {
   /** Hands over to the peers and waits for requests in flight. The reader serves until closed. */
   public void drain() throws InterruptedException {
     services.monitor().markDraining();
-    services.cluster().drain();
+    services.fleet().drain();
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     boolean isBusy = true;
     while (isBusy && System.nanoTime() - deadlineNanos < 0) {

@@ -38,7 +38,7 @@ final class ReaderFleet implements AutoCloseable {
   static final MemoryPlan MEMORY = MemoryPlan.create(512 * MIB, 80 * MIB, 12 * MIB, 16 * MIB);
 
   private final AtomicLong storeClockOffsetSeconds = new AtomicLong();
-  private final InMemoryObjectStore store =
+  final InMemoryObjectStore store =
       new InMemoryObjectStore(() -> Instant.now().plusSeconds(storeClockOffsetSeconds.get()));
   private final List<ReaderServer> readers = new ArrayList<>();
 
@@ -125,7 +125,9 @@ final class ReaderFleet implements AutoCloseable {
     return reader;
   }
 
-  /** A reader lists a ready peer only at its next tick, and a client adopts any reader's list. */
+  /**
+   * A reader lists a ready peer only after its next report, and a client adopts any reader's list.
+   */
   static void waitForMemberCount(ReaderServer reader, int expectedCount) {
     waitUntil(() -> {
       try (var client = RoostClient.builder(reader.getAddress().toString()).connect()) {

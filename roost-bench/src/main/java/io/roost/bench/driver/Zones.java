@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Assigns readers and clients to {@code count} zones, round-robin by index. */
-record Zones(int count) {
+public record Zones(int count) {
   /** Returns the {@code --zone} of the readers and clients in {@code zone}. */
-  String getName(int zone) {
+  public String getName(int zone) {
     return "zone-" + zone;
   }
 

@@ -7,6 +7,7 @@ import io.roost.bench.driver.LoadDriver;
 import io.roost.bench.driver.Scenario;
 import io.roost.bench.driver.Shard;
 import io.roost.bench.driver.Task;
+import io.roost.bench.driver.Zones;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.stub.EchoHandler;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -105,7 +107,15 @@ public record LocalBenchmark(
       if (scale != Scale.SMOKE) {
         cluster.services.enableReaderWarmUp();
       }
-      return driveReaders(cluster.services.startReaders(readerCount, readerOptions), location);
+      var zones = new Zones(settings.zoneCount());
+      List<ManagedProcess> readers = new ArrayList<>();
+      for (int index = 0; index < readerCount; index++) {
+        // Earlier builds ignore the variable, and would refuse the option.
+        cluster.services.setEnvironment("ROOST_ZONE", zones.getName(index % zones.count()));
+        readers.add(cluster.services.launchReader(LocalCluster.ANY_PORT, readerOptions));
+      }
+      readers.forEach(ManagedProcess::waitUntilReady);
+      return driveReaders(readers, location);
     }
   }
 

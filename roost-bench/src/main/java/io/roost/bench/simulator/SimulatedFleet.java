@@ -136,7 +136,8 @@ final class SimulatedFleet {
     for (int reader = 0; reader < aliveCount; reader++) {
       long warmTopologyId = warmTopologyIds[reader % caches.size()];
       var status =
-          new MemberStatus(members.get(reader), false, cacheBytes, warmTopologyId, unreachable);
+          new MemberStatus(
+              members.get(reader), false, false, cacheBytes, warmTopologyId, unreachable);
       planner.recordReport(status, reader == 0 ? drainCounts() : LoadReport.EMPTY);
       if (reader < caches.size()) {
         var _ =

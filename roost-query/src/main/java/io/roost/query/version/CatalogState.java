@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,7 @@ final class CatalogState {
 
   private final TimeSource time;
   private final VersionListener listener;
-  private final RequestRateSketch requestRates = new RequestRateSketch();
+  volatile Predicate<String> isHot = _ -> false;
   private final AtomicLong generation = new AtomicLong();
   private final AtomicLong identityGeneration = new AtomicLong();
 
@@ -130,7 +131,6 @@ final class CatalogState {
   /** Records that every entry of the catalog, as of a poll, has been applied. */
   synchronized void confirmCatalog(Timestamp sentAt) {
     confirmedAt = confirmedAt.selectLater(sentAt);
-    requestRates.halveCounts();
     Timestamp now = Timestamp.read(time);
     if (deferrals.values().removeIf(deferral -> hasExpired(deferral, now))) {
       generation.incrementAndGet();
@@ -164,9 +164,6 @@ final class CatalogState {
         || (deferredSince != null
             && !deferredSince.isYoungerThan(MAX_DEFERRAL_MILLIS, nowNanos, nowMillis))) {
       return false;
-    }
-    for (int i = 0; i < resolved.getSegmentCount(); i++) {
-      requestRates.recordRequest(resolved.getVersion(i).segment());
     }
     return true;
   }
@@ -229,7 +226,6 @@ final class CatalogState {
     if (latest.version() < constraint.version()) {
       return null;
     }
-    requestRates.recordRequest(segment);
     Deferral deferral = deferrals.get(segment);
     if (deferral != null) {
       if (deferral.previous.version() >= constraint.version() && !hasExpired(deferral, now)) {
@@ -340,7 +336,7 @@ final class CatalogState {
       known.addEarlierVersion(previous);
       if (entry.data() == null || !known.isCoveredByCatalog(segment)) {
         deferrals.remove(segment);
-      } else if (requestRates.isHot(segment) && deferrals.size() < MAX_DEFERRAL_COUNT) {
+      } else if (isHot.test(segment) && deferrals.size() < MAX_DEFERRAL_COUNT) {
         deferrals.putIfAbsent(segment, new Deferral(previousData, confirmedAt));
       }
     }

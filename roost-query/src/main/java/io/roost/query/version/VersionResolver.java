@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,11 @@ public final class VersionResolver implements AutoCloseable {
     this.pointerReads = new SharedReads<>(time, readExecutor);
     this.historyReads = new SharedReads<>(time, readExecutor);
     this.createdAt = Timestamp.read(time);
+  }
+
+  /** Keeps serving a replaced version of the {@code isHot} segments while its successor loads. */
+  public void deferSwitches(Predicate<String> isHot) {
+    state.isHot = isHot;
   }
 
   /** Starts polling in the background. */

@@ -282,6 +282,7 @@ final class Simulation {
             _ -> {},
             createEnvironment().time(),
             scheduler::startTask);
+    resolver.deferSwitches(_ -> random.nextBoolean());
     return () -> {
       if (random.nextInt(20) == 0) {
         throw new FaultyStore.ProcessCrash();

@@ -327,9 +327,7 @@ class VersionResolverTest {
 
   /** Publishes version 2 of a hot segment, 400 ms after the last poll that lacked it. */
   private void deferSecondVersion() {
-    for (int i = 0; i < 100; i++) {
-      resolveVersion("vip");
-    }
+    resolver.deferSwitches("vip"::equals);
     fixture.advanceMillis(400);
     publishAndPoll();
     assertThat(resolveVersion("vip")).isEqualTo(1);

@@ -114,7 +114,7 @@ final class ScanEndpoints {
         result -> {
           String nextCursor =
               ResultCursor.encodeNext(
-                  result.query(), range, result.value(), services.cluster().supportsObjectIds());
+                  result.query(), range, result.value(), services.fleet().supportsObjectIds());
           exchange.sendChunks(
               head,
               new MemberPageEncoder(

@@ -7,7 +7,7 @@ import io.roost.protocol.wire.ReaderStatus;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.memory.ResidentMemory;
 import io.roost.query.version.VersionResolver;
-import io.roost.reader.cluster.Cluster;
+import io.roost.reader.fleet.Fleet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -19,7 +19,7 @@ public final class ReaderMonitor {
 
   private final MemoryPlan memory;
   private final VersionResolver resolver;
-  private final Cluster cluster;
+  private final Fleet fleet;
   private final RequestMetrics requestMetrics;
   private final Supplier<ReaderStatistics> statisticsSource;
   private final long startNanos = System.nanoTime();
@@ -28,12 +28,12 @@ public final class ReaderMonitor {
   public ReaderMonitor(
       MemoryPlan memory,
       VersionResolver resolver,
-      Cluster cluster,
+      Fleet fleet,
       RequestMetrics requestMetrics,
       Supplier<ReaderStatistics> statisticsSource) {
     this.memory = memory;
     this.resolver = resolver;
-    this.cluster = cluster;
+    this.fleet = fleet;
     this.requestMetrics = requestMetrics;
     this.statisticsSource = statisticsSource;
   }
@@ -84,14 +84,16 @@ public final class ReaderMonitor {
         cache.missCount());
   }
 
+  public ReaderStatistics getStatistics() {
+    return statisticsSource.get();
+  }
+
   /** Returns the Prometheus text. Reads {@code /proc}, so it must not run on an event loop. */
   public byte[] renderMetrics() {
     var page = new MetricsPage(requestMetrics.collectSnapshots());
     page.addGauge("roost_ready", "1 if /readyz succeeds", isReady() ? 1 : 0);
-    page.addGauge(
-        "roost_members",
-        "Readers in this reader's placement",
-        cluster.getPlacement().getMemberCount());
+    page.addGauge("roost_members", "Readers in this reader's placement", fleet.getMembers().size());
+    page.addGauge("roost_planner", "1 if this reader is the planner", fleet.isPlanner() ? 1 : 0);
     page.addStatistics(statisticsSource.get());
     page.addProcessMetrics(memory);
     return page.render();
@@ -101,7 +103,7 @@ public final class ReaderMonitor {
     if (isDraining) {
       return "draining";
     }
-    if (!cluster.isJoined()) {
+    if (!fleet.isJoined()) {
       return "joining";
     }
     return resolver.isReady() ? SERVING : "stale";

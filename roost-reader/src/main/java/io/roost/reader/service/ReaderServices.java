@@ -2,8 +2,8 @@ package io.roost.reader.service;
 
 import io.roost.query.check.CheckEngine;
 import io.roost.query.version.VersionResolver;
-import io.roost.reader.cluster.Cluster;
 import io.roost.reader.fill.PeerFills;
+import io.roost.reader.fleet.Fleet;
 import io.roost.server.AccessToken;
 import java.util.concurrent.Executor;
 
@@ -18,7 +18,7 @@ public record ReaderServices(
     CheckEngine checks,
     ScanRunner scans,
     PeerFills fills,
-    Cluster cluster,
+    Fleet fleet,
     AccessToken token,
     RequestMetrics requestMetrics,
     ReaderMonitor monitor,

@@ -35,7 +35,7 @@ public final class NativeFrontEnd {
   public NativeFrontEnd(ReaderServices services, Checker checker) {
     this.services = services;
     this.checker = checker;
-    this.replies = new ReplyWriter(() -> services.cluster().getPlacement().getMemberListHash());
+    this.replies = new ReplyWriter(() -> services.fleet().getAssignment().getAssignment().epoch());
     this.repliesWithObjectIds = replies.withObjectIds();
   }
 

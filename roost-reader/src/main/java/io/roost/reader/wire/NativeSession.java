@@ -121,7 +121,7 @@ final class NativeSession implements Session {
           ErrorCode.UNAUTHENTICATED, "The first frame must be HELLO, got " + frame.getType());
     }
     frame.validatePayload();
-    frame.checkIncarnation(services.cluster().getSelf());
+    frame.checkIncarnation(services.fleet().getSelf());
     grant = services.token().createGrant(frame.getToken());
     if (grant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
@@ -141,7 +141,7 @@ final class NativeSession implements Session {
       case CANCEL -> cancelScan(requestId);
       case MEMBER_LIST ->
           replies.writeAssignment(
-              connection.getOutput(), frame, services.cluster().getAssignment().getAssignment());
+              connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
       case STATUS ->
           replyLater(
               requestId,
@@ -152,7 +152,7 @@ final class NativeSession implements Session {
           replyLater(
               requestId,
               Operation.OTHER,
-              services.cluster().handlePeerMessage(frame.copyPeerMessage()),
+              services.fleet().handlePeerMessage(frame.copyPeerMessage()),
               (output, message) -> replies.writePeerMessage(output, requestId, message));
       case FILL -> getFillSession().handleRequest(requestId, frame.sliceBody());
       case HELLO, REPLY, ERROR ->

@@ -37,6 +37,7 @@ final class Membership {
     @Nullable MemberStatus status;
 
     int silentTicks;
+    int staleTicks;
     final Set<Long> witnesses = new HashSet<>();
 
     Entry(Member member) {
@@ -85,7 +86,14 @@ final class Membership {
 
   /** Removes the members that have been silent for long enough, to other readers too. */
   void runTick() {
-    entries.values().forEach(entry -> entry.silentTicks++);
+    for (Entry entry : entries.values()) {
+      entry.silentTicks++;
+      entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
+    }
+    // An outage of the store itself moves no data.
+    if (2 * listMembers(entry -> entry.staleTicks > 0).size() > entries.size()) {
+      entries.values().forEach(entry -> entry.staleTicks = 0);
+    }
     int suspectCount = listSuspects().size();
     if (suspectCount == 0) {
       return;
@@ -133,6 +141,7 @@ final class Membership {
     return entries.values().stream()
         .allMatch(entry ->
             entry.isDraining
+                || entry.staleTicks > 0
                 || entry.isSuspect()
                 || entry.status == null
                 || entry.status.warmTopologyId() == target.getId());
@@ -148,7 +157,7 @@ final class Membership {
   }
 
   List<Member> listStayingMembers() {
-    return listMembers(entry -> !entry.isDraining);
+    return listMembers(entry -> !entry.isDraining && entry.staleTicks < FEW_REMOVAL_TICKS);
   }
 
   List<Member> listSilentMembers() {

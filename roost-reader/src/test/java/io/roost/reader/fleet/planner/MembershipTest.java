@@ -59,6 +59,20 @@ final class MembershipTest {
   }
 
   @Test
+  void removesAReaderThatAloneHasLostTheStore() {
+    fleet.staleMembers.addAll(fleet.reportingMembers);
+    fleet.runSeconds(10);
+    fleet.staleMembers.subList(1, 12).clear();
+    fleet.runSeconds(1);
+    assertThat(fleet.getServingMembers()).hasSize(12);
+
+    fleet.runSeconds(2);
+    assertThat(fleet.getServingMembers())
+        .hasSize(11)
+        .doesNotContainAnyElementsOf(fleet.staleMembers);
+  }
+
+  @Test
   void aRestartedReaderReplacesItsPredecessor() {
     Member crashed = fleet.reportingMembers.removeLast();
     var restarted = new Member(crashed.id(), crashed.address(), 99, crashed.zone());

@@ -18,6 +18,7 @@ final class PlannerFixture {
   final Planner planner;
   final List<Member> reportingMembers = new ArrayList<>();
   final List<Member> drainingMembers = new ArrayList<>();
+  final List<Member> staleMembers = new ArrayList<>();
   final Map<String, Integer> probeRates = new HashMap<>();
   final Map<List<String>, Integer> forwardedRates = new HashMap<>();
   boolean confirmsSuspects = true;
@@ -59,6 +60,7 @@ final class PlannerFixture {
             new MemberStatus(
                 member,
                 drainingMembers.contains(member),
+                staleMembers.contains(member),
                 cacheBytes,
                 isWarm ? getAssignment().target().topology().getId() : 0,
                 confirmsSuspects ? suspects : List.of()),

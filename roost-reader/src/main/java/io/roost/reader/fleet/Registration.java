@@ -1,4 +1,4 @@
-package io.roost.reader.cluster;
+package io.roost.reader.fleet;
 
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;

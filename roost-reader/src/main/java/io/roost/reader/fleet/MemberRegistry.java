@@ -1,4 +1,4 @@
-package io.roost.reader.cluster;
+package io.roost.reader.fleet;
 
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
@@ -44,9 +44,7 @@ final class MemberRegistry {
    * of two readers that start together finds the other. Expiry uses only the store's clock.
    */
   synchronized Set<Registration> listPeers() {
-    if (nanoClock.getAsLong() - nextRenewalNanos >= 0) {
-      renewRegistration();
-    }
+    renewIfDue();
     List<ObjectSummary> objects = store.list(Registration.PREFIX);
     Optional<Instant> registeredAt =
         objects.stream()
@@ -68,7 +66,17 @@ final class MemberRegistry {
     deleteRegistration(self);
   }
 
-  private void renewRegistration() {
+  boolean isSelf(Registration registration) {
+    return registration.equals(self);
+  }
+
+  synchronized void renewIfDue() {
+    if (nanoClock.getAsLong() - nextRenewalNanos >= 0) {
+      renewRegistration();
+    }
+  }
+
+  synchronized void renewRegistration() {
     if (!isDeregistered) {
       store.put(self.getKey(), new byte[0], WriteCondition.NONE);
       nextRenewalNanos = nanoClock.getAsLong() + RENEWAL_INTERVAL.toNanos();

@@ -1,4 +1,4 @@
-package io.roost.reader.cluster;
+package io.roost.reader.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,121 @@
+package io.roost.reader.fleet;
+
+import io.roost.cache.SegmentCache;
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.store.ObjectStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the planner's rates to the cache, which then loads this reader's share of the target
+ * placement. That is all there is to joining, restarting and taking over from another reader.
+ */
+final class Handover {
+  /** A version switch is deferred from this many probes a second in the whole fleet. */
+  private static final float HOT_RATE = 2;
+
+  /** A change that arrives this shortly before a new save id may be newer than the saved rate. */
+  private static final long SAVE_NANOS = 1_500_000_000;
+
+  private static final int MAX_CHANGE_COUNT = 8192;
+
+  private record RateChange(SegmentRate rate, long receivedNanos) {}
+
+  private final ObjectStore store;
+  private final SegmentCache cache;
+  private final Function<String, @Nullable SegmentVersion> findLatestVersion;
+  private final Set<String> hotSegments = ConcurrentHashMap.newKeySet();
+
+  /** The changes that the saved rates may lack, by segment. */
+  private final Map<String, RateChange> changes = new ConcurrentHashMap<>();
+
+  private volatile @Nullable PlanMessage latestPlan;
+  private volatile long loadingTopologyId;
+  private volatile long warmTopologyId;
+  private long appliedSaveId;
+
+  Handover(
+      ObjectStore store,
+      SegmentCache cache,
+      Function<String, @Nullable SegmentVersion> findLatestVersion) {
+    this.store = store;
+    this.cache = cache;
+    this.findLatestVersion = findLatestVersion;
+  }
+
+  boolean isHot(String segment) {
+    return hotSegments.contains(segment);
+  }
+
+  long getWarmTopologyId() {
+    return warmTopologyId;
+  }
+
+  /** Applies the plan's rate changes without blocking. The cache already has its assignment. */
+  void acceptPlan(PlanMessage plan) {
+    long nowNanos = System.nanoTime();
+    PlanMessage previous = latestPlan;
+    if (previous == null
+        || previous.saveId() != plan.saveId()
+        || changes.size() > MAX_CHANGE_COUNT) {
+      changes.values().removeIf(change -> nowNanos - change.receivedNanos() > SAVE_NANOS);
+    }
+    for (SegmentRate rate : plan.rateChanges()) {
+      changes.put(rate.segment(), new RateChange(rate, nowNanos));
+      if (rate.probeRate() >= HOT_RATE) {
+        hotSegments.add(rate.segment());
+      }
+    }
+    if (!plan.rateChanges().isEmpty()) {
+      var _ = cache.applyRates(plan.rateChanges(), findLatestVersion);
+    }
+    latestPlan = plan;
+  }
+
+  /** Applies all saved rates if they or the target topology are new. Blocks; for one thread. */
+  void applySavedRates() {
+    PlanMessage plan = latestPlan;
+    if (plan == null) {
+      return;
+    }
+    long topologyId = plan.assignment().target().topology().getId();
+    if (plan.saveId() == appliedSaveId && topologyId == loadingTopologyId) {
+      return;
+    }
+    Set<String> savedHotSegments = new HashSet<>();
+    var _ = SavedAssignment.read(store, rates -> applySlice(rates, savedHotSegments));
+    hotSegments.addAll(savedHotSegments);
+    hotSegments.removeIf(
+        segment -> !savedHotSegments.contains(segment) && !changes.containsKey(segment));
+    appliedSaveId = plan.saveId();
+    if (topologyId != loadingTopologyId) {
+      loadingTopologyId = topologyId;
+      var _ =
+          cache
+              .awaitPrefetch()
+              .thenRun(() -> {
+                if (topologyId == loadingTopologyId) {
+                  warmTopologyId = topologyId;
+                }
+              });
+    }
+  }
+
+  private void applySlice(List<SegmentRate> rates, Set<String> savedHotSegments) {
+    rates.stream()
+        .filter(rate -> rate.probeRate() >= HOT_RATE)
+        .forEach(rate -> savedHotSegments.add(rate.segment()));
+    cache.applyRates(rates.stream().map(this::selectNewest).toList(), findLatestVersion).join();
+  }
+
+  private SegmentRate selectNewest(SegmentRate saved) {
+    RateChange change = changes.get(saved.segment());
+    return change == null ? saved : change.rate();
+  }
+}

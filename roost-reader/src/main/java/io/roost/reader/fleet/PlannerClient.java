@@ -1,0 +1,105 @@
+package io.roost.reader.fleet;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the planner, or makes this reader the planner, and sends it reports. Blocking. */
+final class PlannerClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannerClient.class);
+
+  private final MemberRegistry registry;
+  private final PlannerLease lease;
+  private final PeerMessenger messenger;
+  private final Supplier<PlannerService> serviceFactory;
+  private @Nullable Registration planner;
+  private volatile @Nullable PlannerService service;
+  private volatile boolean isClosed;
+
+  PlannerClient(
+      MemberRegistry registry,
+      PlannerLease lease,
+      PeerMessenger messenger,
+      Supplier<PlannerService> serviceFactory) {
+    this.registry = registry;
+    this.lease = lease;
+    this.messenger = messenger;
+    this.serviceFactory = serviceFactory;
+  }
+
+  /** Returns this reader's planner, or null if it is not the planner. Any thread may call it. */
+  @Nullable PlannerService getService() {
+    return service;
+  }
+
+  /** Returns the reply, or null if no planner answers. Fails if the store does. */
+  @Nullable PlanMessage sendReport(ReportMessage report, Assignment known) {
+    PlannerService own = service;
+    if (own != null && !own.isReplaced()) {
+      return own.handleReport(report);
+    }
+    stopService();
+    Registration target =
+        planner != null ? planner : lease.findPlanner(!report.status().isDraining()).orElse(null);
+    planner = null;
+    if (target == null) {
+      return null;
+    }
+    if (registry.isSelf(target)) {
+      return startService().handleReport(report);
+    }
+    try {
+      byte[] reply = messenger.sendMessage(target, report.encode()).join();
+      planner = target;
+      return PlanMessage.decode(reply, known);
+    } catch (CompletionException failure) {
+      LOGGER.debug("The planner {} did not accept a report", target.address(), failure);
+      if (RoostException.from(failure).getCode() == ErrorCode.INVALID_ARGUMENT) {
+        registry.renewRegistration();
+      }
+      return null;
+    }
+  }
+
+  /** Stops planning, and lets another reader take the lease at once. */
+  void resign() {
+    boolean wasPlanner = service != null;
+    close();
+    if (wasPlanner) {
+      try {
+        lease.release();
+      } catch (RoostException failure) {
+        LOGGER.debug("Left {} to expire", PlannerLease.KEY, failure);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    stopService();
+  }
+
+  private PlannerService startService() {
+    PlannerService started = serviceFactory.get();
+    LOGGER.info("This reader is now the planner");
+    service = started;
+    if (isClosed) {
+      stopService();
+    }
+    return started;
+  }
+
+  private void stopService() {
+    PlannerService stopped = service;
+    service = null;
+    if (stopped != null) {
+      stopped.close();
+    }
+  }
+}

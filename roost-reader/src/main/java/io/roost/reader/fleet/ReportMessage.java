@@ -1,0 +1,86 @@
+package io.roost.reader.fleet;
+
+import static io.roost.protocol.wire.Frames.readString;
+import static io.roost.protocol.wire.Frames.writeString;
+import static io.roost.reader.fleet.Fields.readList;
+import static io.roost.reader.fleet.Fields.writeList;
+import static java.util.stream.Collectors.toMap;
+
+import io.netty.buffer.ByteBuf;
+import io.roost.protocol.SegmentNames;
+import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.SegmentLoad;
+import io.roost.reader.fleet.planner.MemberStatus;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a reader sends to the planner, which answers with a {@link PlanMessage}.
+ *
+ * @param topologyIds the topologies that the reader has, and that the reply may omit
+ * @param changeId the {@link PlanMessage#changeId} of the previous reply
+ */
+record ReportMessage(MemberStatus status, LoadReport load, List<Long> topologyIds, long changeId) {
+  /** The first byte of the message. */
+  static final byte MESSAGE_TYPE = 'R';
+
+  byte[] encode() {
+    return Fields.encode(output -> {
+      AssignmentCodec.writeMember(output.writeByte(MESSAGE_TYPE), status.member());
+      output.writeBoolean(status.isDraining()).writeBoolean(status.isStale());
+      output.writeLongLE(status.cacheBytes()).writeLongLE(status.warmTopologyId());
+      writeList(output, status.unreachableIncarnations(), output::writeLongLE);
+      writeLoad(output);
+      writeList(output, topologyIds, output::writeLongLE);
+      output.writeLongLE(changeId);
+    });
+  }
+
+  static ReportMessage decode(byte[] bytes) {
+    return Fields.decode(
+        bytes,
+        input ->
+            new ReportMessage(
+                new MemberStatus(
+                    AssignmentCodec.readMember(input.skipBytes(1)),
+                    input.readBoolean(),
+                    input.readBoolean(),
+                    input.readLongLE(),
+                    input.readLongLE(),
+                    readList(input, input::readLongLE)),
+                readLoad(input),
+                readList(input, input::readLongLE),
+                input.readLongLE()));
+  }
+
+  private void writeLoad(ByteBuf output) {
+    writeList(
+        output,
+        load.segments(),
+        segment -> {
+          writeString(output, segment.segment());
+          output.writeIntLE(segment.probeCount()).writeIntLE(segment.spreadCount());
+        });
+    writeList(
+        output,
+        load.forwardedCounts().entrySet(),
+        group -> {
+          writeList(output, group.getKey(), segment -> writeString(output, segment));
+          output.writeIntLE(group.getValue());
+        });
+  }
+
+  private static LoadReport readLoad(ByteBuf input) {
+    return new LoadReport(
+        readList(
+            input, () -> new SegmentLoad(readName(input), input.readIntLE(), input.readIntLE())),
+        readList(input, () -> Map.entry(readList(input, () -> readName(input)), input.readIntLE()))
+            .stream()
+            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Integer::sum)));
+  }
+
+  private static String readName(ByteBuf input) {
+    return SegmentNames.checkName(readString(input));
+  }
+}

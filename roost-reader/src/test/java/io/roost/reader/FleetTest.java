@@ -1,0 +1,99 @@
+package io.roost.reader;
+
+import static io.roost.devstore.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.client.RoostClient;
+import io.roost.protocol.Member;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class FleetTest {
+  private static final int SEGMENT_COUNT = 20;
+
+  @AutoClose private final ReaderFleet fleet = new ReaderFleet();
+
+  FleetTest() {
+    for (int i = 0; i < SEGMENT_COUNT; i++) {
+      fleet.publish("s" + i, i);
+    }
+  }
+
+  @Test
+  void anotherReaderPlansAfterThePlannerDiesAndItsObjectsAreDamaged() {
+    ReaderServer first = fleet.startReader();
+    ReaderServer second = fleet.startReader();
+    ReaderServer third = fleet.startReader();
+    waitForMembers(first, second, third);
+    assertThat(first.getFleet().isPlanner()).isTrue();
+
+    first.close();
+    for (String key : List.of("members/planner", "members/assignment")) {
+      fleet.store.put(key, new byte[] {1, 2, 3}, WriteCondition.NONE);
+    }
+
+    assertAllAnswers(second);
+    waitForMembers(second, third);
+    assertAllAnswers(third);
+  }
+
+  @Test
+  void aReaderLoadsWhatTheFleetUsedWithoutAnyTraffic() throws InterruptedException {
+    ReaderServer first = fleet.startReader();
+    assertAllAnswers(first);
+    ReaderServer second = fleet.startReader();
+    waitForMembers(first, second);
+
+    first.drain();
+    assertThat(first.getFleet().getMembers()).containsExactly(second.getFleet().getSelf());
+    assertThat(fleet.store.list("members/v1/")).hasSize(1);
+    first.close();
+    waitForCachedSegments(second);
+
+    second.drain();
+    second.close();
+    waitForCachedSegments(fleet.startReader());
+  }
+
+  @Test
+  void servesAloneWithoutPermissionForTheFleetsObjects() {
+    fleet.storeHook =
+        key -> {
+          if (key.startsWith("members/")) {
+            throw new StoreException(
+                StoreException.Kind.REJECTED, "access to " + key + " is denied");
+          }
+        };
+
+    assertAllAnswers(fleet.startReader());
+  }
+
+  private static void waitForCachedSegments(ReaderServer reader) {
+    waitUntil(() -> reader.getStatistics().cache().pageCount() >= SEGMENT_COUNT);
+  }
+
+  private static void waitForMembers(ReaderServer... readers) {
+    List<Member> expected = Stream.of(readers).map(reader -> reader.getFleet().getSelf()).toList();
+    for (ReaderServer reader : readers) {
+      waitUntil(() -> {
+        List<Member> members = reader.getFleet().getMembers();
+        return members.size() == expected.size() && members.containsAll(expected);
+      });
+    }
+  }
+
+  private static void assertAllAnswers(ReaderServer reader) {
+    try (var client = RoostClient.builder(reader.getAddress().toString()).connect()) {
+      for (int i = 0; i < SEGMENT_COUNT; i++) {
+        assertThat(client.contains("s" + i, i).getValue()).isTrue();
+        assertThat(client.contains("s" + i, i + 1).getValue()).isFalse();
+      }
+    }
+  }
+}
