@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
 
 /** Downloads whole versions into memory, for diffs, rollbacks and verification. Thread-safe. */
 public final class ObjectLoader {
-  private static final int RANGE_LENGTH = 8 << 20;
-  private static final int PARALLELISM = 16;
+  private static final int RANGE_LENGTH = 4 << 20;
+  private static final int PARALLELISM = 32;
 
   /** Keeps a large base version out of the heap, which is sized for the new version alone. */
   private static final int MIN_OFF_HEAP_LENGTH = 32 << 20;

@@ -5,10 +5,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.publish.Addition;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
@@ -65,21 +65,19 @@ public final class SegmentLoader {
    * names no base never conflicts, and may share its version with concurrent ones.
    */
   public VersionRecord publishSegment(LoadRequest request) {
+    if (request.change() instanceof SegmentChange.Update change
+        && change.removed() == null
+        && request.options().baseVersion() == null) {
+      return publishInOrder(request);
+    }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      if (request.change() instanceof SegmentChange.Update(IdSource added, IdSource removed)
-          && added != null
-          && removed == null
-          && request.options().baseVersion() == null) {
-        Addition addition = readAddition(request, added, reservation);
-        return queues.publishAddition(
-            addition, () -> reservation.reserveRewrite(addition.getStartData()));
-      }
       Load load = publisher.beginLoad(request.segment(), request.options());
       if (request.change() instanceof SegmentChange.Update change) {
         load.checkUpdateBase();
         UpdateInput input = readUpdate(change, observeRead(reservation));
         checkRowCount(request, input.rowCount());
-        return publishUpdate(load, input, reservation);
+        reservation.reserveRewrite(load.getBaseData());
+        return load.publishUpdate(input.update());
       }
       if (request.change() instanceof SegmentChange.Repeat repeat) {
         checkRowCount(request, repeat.original().getCardinality());
@@ -100,18 +98,15 @@ public final class SegmentLoader {
    */
   public VersionRecord publishInOrder(LoadRequest request) {
     if (!(request.change() instanceof SegmentChange.Update change)
-        || change.removed() == null
         || request.options().baseVersion() != null) {
       return publishSegment(request);
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      PendingUpdate update = publisher.beginUpdate(request.segment(), request.options());
       UpdateInput input = readUpdate(change, observeRead(reservation));
       checkRowCount(request, input.rowCount());
-      return queues.runLoad(
-          request.segment(),
-          () ->
-              publishUpdate(
-                  publisher.beginLoad(request.segment(), request.options()), input, reservation));
+      update.setChange(input.update());
+      return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
     }
   }
 
@@ -158,14 +153,6 @@ public final class SegmentLoader {
     }
   }
 
-  private Addition readAddition(LoadRequest request, IdSource source, ReadListener reservation) {
-    Addition addition = publisher.beginAddition(request.segment(), request.options());
-    InputIds input = source.readIds(observeRead(reservation));
-    checkRowCount(request, input.rowCount());
-    addition.setIds(input.ids());
-    return addition;
-  }
-
   private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {
     var rowCount = new AtomicLong();
     Function<IdSource, IdSet> reader =
@@ -179,12 +166,6 @@ public final class SegmentLoader {
             change.added() == null ? null : reader.apply(change.added()),
             change.removed() == null ? null : reader.apply(change.removed()));
     return new UpdateInput(update, rowCount.get());
-  }
-
-  private static VersionRecord publishUpdate(
-      Load load, UpdateInput input, MemoryBudget.Reservation reservation) {
-    reservation.reserveRewrite(load.getBaseData());
-    return load.publishUpdate(input.update());
   }
 
   private ReadListener observeRead(ReadListener reservation) {

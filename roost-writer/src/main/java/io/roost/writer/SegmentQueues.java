@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.publish.Addition;
-import io.roost.storage.publish.AdditionBatch;
+import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.UpdateBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -19,18 +19,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs each segment's loads in arrival order, and combines consecutive additions. Thread-safe.
+ * Runs each segment's loads in arrival order, and combines consecutive updates. Thread-safe.
  *
  * <p>This is a group commit. The thread of the oldest entry is the segment's leader. If its load is
- * an addition, it also publishes those that follow it, up to the next load of another kind.
+ * an update, it also publishes those that follow it, up to the first that its batch does not take.
  */
 final class SegmentQueues {
   /**
    * A waiting load.
    *
-   * @param isLeader completes with false when a leader's batch takes {@code addition}
+   * @param isLeader completes with false when a leader's batch takes {@code update}
    */
-  private record Entry(@Nullable Addition addition, CompletableFuture<Boolean> isLeader) {}
+  private record Entry(@Nullable PendingUpdate update, CompletableFuture<Boolean> isLeader) {}
 
   private final Publisher publisher;
   private final Duration timeout;
@@ -44,19 +44,19 @@ final class SegmentQueues {
     this.timeout = timeout;
   }
 
-  /** Publishes {@code addition}. Only a leader runs {@code reserveMemory}. */
-  VersionRecord publishAddition(Addition addition, Runnable reserveMemory) {
-    String segment = addition.getSegment();
-    if (awaitLeadership(segment, addition)) {
+  /** Publishes {@code update}. Only a leader runs {@code reserveMemory}. */
+  VersionRecord publishUpdate(PendingUpdate update, Runnable reserveMemory) {
+    String segment = update.getSegment();
+    if (awaitLeadership(segment, update)) {
       try {
         reserveMemory.run();
-        AdditionBatch batch = publisher.createBatch(addition);
-        batch.publishAdditions(() -> fillBatch(segment, batch));
+        UpdateBatch batch = publisher.createBatch(update);
+        batch.publishUpdates(() -> fillBatch(segment, batch));
       } finally {
         releaseLeadership(segment);
       }
     }
-    return addition.awaitResult();
+    return update.awaitResult();
   }
 
   /** Runs {@code load} after the earlier loads of {@code segment}, and before the later ones. */
@@ -73,8 +73,8 @@ final class SegmentQueues {
     return queues.values().stream().mapToInt(Queue::size).sum();
   }
 
-  private boolean awaitLeadership(String segment, @Nullable Addition addition) {
-    var entry = new Entry(addition, new CompletableFuture<>());
+  private boolean awaitLeadership(String segment, @Nullable PendingUpdate update) {
+    var entry = new Entry(update, new CompletableFuture<>());
     Queue<Entry> queue;
     synchronized (this) {
       queue = queues.putIfAbsent(segment, new ArrayDeque<>());
@@ -100,10 +100,10 @@ final class SegmentQueues {
     return entry.isLeader().join();
   }
 
-  private synchronized void fillBatch(String segment, AdditionBatch batch) {
+  private synchronized void fillBatch(String segment, UpdateBatch batch) {
     Queue<Entry> queue = requireNonNull(queues.get(segment));
     while (!queue.isEmpty()) {
-      Addition next = queue.element().addition();
+      PendingUpdate next = queue.element().update();
       if (next == null || !batch.tryAdd(next)) {
         return;
       }

@@ -246,7 +246,8 @@ public final class UnsubscribeBenchmark {
           return body.required("version").longValue();
         }
         code = body.required("code").asString();
-        if (response.statusCode() != 429 && response.statusCode() != 503) {
+        boolean isRemovalConflict = mode.equals("remove") && code.equals("conflict");
+        if (!isRemovalConflict && response.statusCode() != 429 && response.statusCode() != 503) {
           throw new IllegalStateException(code);
         }
       } catch (IOException _) {

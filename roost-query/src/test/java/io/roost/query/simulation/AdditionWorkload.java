@@ -5,10 +5,11 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.publish.Addition;
-import io.roost.storage.publish.AdditionBatch;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.UpdateBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,29 +36,37 @@ final class AdditionWorkload {
   }
 
   void publishBatch(Publisher publisher, String segment) {
-    Map<Addition, Integer> ids = new LinkedHashMap<>();
+    Map<PendingUpdate, Integer> ids = new LinkedHashMap<>();
     List<Integer> sharedIds = sharedIdsBySegment.computeIfAbsent(segment, _ -> new ArrayList<>());
-    Supplier<Addition> factory =
+    Supplier<PendingUpdate> factory =
         () -> {
           int id = drawId(sharedIds);
-          Addition addition =
-              publisher.beginAddition(segment, LoadOptions.DEFAULT.withLoadId("add-" + id));
-          addition.setIds(IdSet.of(id));
+          PendingUpdate addition =
+              publisher.beginUpdate(segment, LoadOptions.DEFAULT.withLoadId("add-" + id));
+          addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(0) : null));
           checker.registerAddition(segment, "add-" + id, id);
           ids.put(addition, id);
           return addition;
         };
-    AdditionBatch batch = publisher.createBatch(factory.get());
+    UpdateBatch batch = publisher.createBatch(factory.get());
     var attemptCount = new AtomicInteger();
-    batch.publishAdditions(() -> {
+    batch.publishUpdates(() -> {
       if (attemptCount.incrementAndGet() > 1) {
         eventCounter.accept("addition_rebased");
       }
       while (random.nextBoolean()) {
-        checker.check(batch.tryAdd(factory.get()), "errors", "a small batch was full");
+        PendingUpdate next = factory.get();
+        if (!batch.tryAdd(next)) {
+          ids.remove(next);
+        }
       }
     });
-    ids.forEach((addition, id) -> checkResult(addition, "add-" + id, sharedIds.contains(id)));
+    ids.forEach((addition, id) -> checkResult(addition, id, sharedIds.contains(id)));
+  }
+
+  /** Such a load also removes the id 0, which no version has, so it may conflict. */
+  private static boolean hasRemoval(int id) {
+    return id % 5 == 0;
   }
 
   private int drawId(List<Integer> sharedIds) {
@@ -73,7 +82,8 @@ final class AdditionWorkload {
     return lastId;
   }
 
-  private void checkResult(Addition addition, String loadId, boolean isShared) {
+  private void checkResult(PendingUpdate addition, int id, boolean isShared) {
+    String loadId = "add-" + id;
     try {
       VersionRecord record = addition.awaitResult();
       checker.checkAcknowledgement(loadId, record);
@@ -96,7 +106,7 @@ final class AdditionWorkload {
       eventCounter.accept("addition_" + code.getWireName());
       checker.checkDamageReport(failure.getMessage());
       checker.check(
-          code != ErrorCode.CONFLICT
+          (code != ErrorCode.CONFLICT || hasRemoval(id))
               && code != ErrorCode.INTERNAL
               && code != ErrorCode.INVALID_ARGUMENT,
           "errors",

@@ -31,6 +31,15 @@ public record IdUpdate(SegmentObject added, SegmentObject removed, String summar
     return new IdUpdate(addedObject, removedObject, summary.toString());
   }
 
+  /** Returns whether the load has an input to remove, even an empty one. */
+  boolean hasRemoval() {
+    return !removed.equals(NO_IDS);
+  }
+
+  long getIdCount() {
+    return added.getCardinality() + removed.getCardinality();
+  }
+
   /** Returns whether {@code loadId} made this update in {@code record}. */
   boolean matchesLoad(VersionRecord record, String loadId) {
     return summary.equals(

@@ -66,6 +66,13 @@ public final class Load {
     return base;
   }
 
+  /**
+   * Supplies the object of {@link #getBaseData}, so that {@link #readBase} need not download it.
+   */
+  void setBase(SegmentObject base) {
+    this.base = base;
+  }
+
   /** Compares {@code ids} with the base version. */
   public SetDiff computeDiff(IdSet ids) {
     return ids instanceof UpdatedSet updated && updated.getBase().equals(base)
@@ -95,11 +102,14 @@ public final class Load {
 
   /** Publishes the base version with {@code update} applied. A repeat needs no base object. */
   public VersionRecord publishUpdate(IdUpdate update) {
-    return publishUpdate(update, Map.of(), record -> update.matchesLoad(record, getLoadId()));
+    return publishUpdate(
+        update,
+        Map.of(IdUpdate.NOTE, update.summary()),
+        record -> update.matchesLoad(record, getLoadId()));
   }
 
   VersionRecord publishUpdate(
-      IdUpdate update, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
+      IdUpdate update, Map<String, String> notes, Predicate<VersionRecord> hasSameContent) {
     checkUpdateBase();
     IdSet ids = null;
     try {
@@ -109,8 +119,6 @@ public final class Load {
         throw failure;
       }
     }
-    Map<String, String> notes = new HashMap<>(extraNotes);
-    notes.put(IdUpdate.NOTE, update.summary());
     return ids == null ? repeatVersion(hasSameContent) : publishVersion(ids, notes, hasSameContent);
   }
 

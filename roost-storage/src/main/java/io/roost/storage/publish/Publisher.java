@@ -68,29 +68,29 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Starts a load that only adds ids and names no base. Call this before reading the input, so that
-   * a deletion meanwhile fails the load with {@code segment_not_found}.
+   * Starts a load that adds or removes ids and names no base. Call this before reading the input,
+   * so that a deletion meanwhile fails the load with {@code segment_not_found}.
    */
-  public Addition beginAddition(String segment, LoadOptions options) {
+  public PendingUpdate beginUpdate(String segment, LoadOptions options) {
     if (options.baseVersion() != null) {
       throw Arguments.createError(
           "baseVersion is "
               + options.baseVersion()
-              + ", but an addition has no base; use beginLoad");
+              + ", but beginUpdate takes none; use beginLoad");
     }
-    return getSegment(segment).beginAddition(options);
+    return getSegment(segment).beginUpdate(options);
   }
 
-  /** Returns a batch that holds {@code first}, whose ids must be set. */
-  public AdditionBatch createBatch(Addition first) {
-    return new AdditionBatch(getSegment(first.getSegment()), first);
+  /** Returns a batch that holds {@code first}, whose change must be set. */
+  public UpdateBatch createBatch(PendingUpdate first) {
+    return new UpdateBatch(getSegment(first.getSegment()), first);
   }
 
   /** Adds {@code ids} to whichever version is current at the commit. It never conflicts. */
   public VersionRecord addIds(String segment, IdSet ids, LoadOptions options) {
-    Addition addition = beginAddition(segment, options);
-    addition.setIds(ids);
-    createBatch(addition).publishAdditions(() -> {});
+    PendingUpdate addition = beginUpdate(segment, options);
+    addition.setChange(IdUpdate.of(ids, null));
+    createBatch(addition).publishUpdates(() -> {});
     return addition.awaitResult();
   }
 

@@ -69,7 +69,7 @@ final class SegmentPublisher {
   }
 
   /** Concurrent calls share one read of the pointer, which is sent after each of them began. */
-  Addition beginAddition(LoadOptions options) {
+  PendingUpdate beginUpdate(LoadOptions options) {
     startRead.awaitActiveRun();
     startRead.runOrJoin(() -> startPointer = metadata.readPointer(segment).pointer());
     Pointer shared = startPointer;
@@ -79,7 +79,7 @@ final class SegmentPublisher {
     if (pointer.getData() == null && repeatedVersion == 0) {
       throw Load.createMissingBaseError(segment);
     }
-    return new Addition(pointer, resolveLoadId(options), options, repeatedVersion);
+    return new PendingUpdate(pointer, resolveLoadId(options), options, repeatedVersion);
   }
 
   String resolveLoadId(LoadOptions options) {

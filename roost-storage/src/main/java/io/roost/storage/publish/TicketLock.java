@@ -46,7 +46,7 @@ final class TicketLock {
   private final String segment;
   private final String key;
 
-  /** The duration of this process's last publish under the lock, or 0. */
+  /** The time from this process's last acquisition to its compare-and-swap, or 0. */
   private volatile long lastDurationMillis;
 
   TicketLock(ObjectStore store, StorageEnvironment environment, String segment) {
@@ -65,7 +65,7 @@ final class TicketLock {
     } catch (RoostException failure) {
       LOGGER.debug("Publishing {} without its ticket lock: {}", segment, failure.getMessage());
     }
-    lease.startNanos = environment.time().nanoTime();
+    lease.startMillis = environment.time().currentTimeMillis();
     return lease;
   }
 
@@ -78,21 +78,21 @@ final class TicketLock {
     private Pointer pointer = Pointer.createInitial(segment);
     private Optional<StoredObject> storedTicket = Optional.empty();
     private Ticket ticket = Ticket.NONE;
-    private long startNanos;
+    private long startMillis;
 
     /** The ETag of {@code ticket}, or null if there is nothing to release. */
     private @Nullable String etag;
 
-    /** Returns the pointer's version at the end of the wait. */
-    long getObservedVersion() {
-      return pointer.getVersion();
+    /** Returns the unverified pointer at the end of the wait. */
+    Pointer getPointer() {
+      return pointer;
     }
 
     /** Reports the load's result, which is an old version if its load id was repeated. */
     void recordResult(VersionRecord record) {
       if (record.version() >= ticket.version()) {
         etag = null;
-        lastDurationMillis = Math.max(1, getMillisSince(startNanos));
+        lastDurationMillis = Math.max(1, record.publishedAt().toEpochMilli() - startMillis);
       }
     }
 
@@ -160,7 +160,7 @@ final class TicketLock {
       SegmentVersion base = pointer.getData();
       long timeoutMillis =
           lastDurationMillis > 0
-              ? lastDurationMillis * 3 / 2
+              ? 2 * lastDurationMillis
               : INITIAL_TIMEOUT_MILLIS
                   + (base == null ? 0L : base.object().length() / INITIAL_BYTES_PER_MILLI);
       ticket =

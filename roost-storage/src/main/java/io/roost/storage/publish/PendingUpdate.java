@@ -2,7 +2,7 @@ package io.roost.storage.publish;
 
 import static java.util.Objects.requireNonNull;
 
-import io.roost.bitmap.IdSet;
+import io.roost.bitmap.SegmentObject;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CombinedLoads;
@@ -12,10 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A load that only adds ids and names no base. It is applied to whichever version is current when
- * it commits, so it never conflicts. Set its ids, then publish it in an {@link AdditionBatch}.
+ * A load that adds or removes ids and names no base. If it only adds, it is applied to whichever
+ * version is current when it commits, so it never conflicts. Set its change, then publish it in an
+ * {@link UpdateBatch}.
  */
-public final class Addition {
+public final class PendingUpdate {
   final String loadId;
   final LoadOptions options;
   final CompletableFuture<VersionRecord> result = new CompletableFuture<>();
@@ -28,9 +29,9 @@ public final class Addition {
 
   private final String segment;
   private final @Nullable SegmentVersion startData;
-  private @Nullable IdUpdate update;
+  private @Nullable IdUpdate change;
 
-  Addition(Pointer pointer, String loadId, LoadOptions options, long repeatedVersion) {
+  PendingUpdate(Pointer pointer, String loadId, LoadOptions options, long repeatedVersion) {
     this.segment = pointer.segment();
     this.startVersion = pointer.getVersion();
     this.startData = pointer.getData();
@@ -48,28 +49,39 @@ public final class Addition {
     return startData;
   }
 
-  /** Copies the ids to add. */
-  public void setIds(IdSet ids) {
-    update = IdUpdate.of(ids, null);
+  public void setChange(IdUpdate change) {
+    this.change = change;
   }
 
-  /** Waits for the batch that took this addition. See {@link Publisher} for the outcomes. */
+  /** Waits for the batch that took this update. See {@link Publisher} for the outcomes. */
   public VersionRecord awaitResult() {
     StorageEnvironment.joinFuture(result);
     return result.join();
   }
 
-  IdUpdate getUpdate() {
-    return requireNonNull(update, "setIds was not called");
+  IdUpdate getChange() {
+    return requireNonNull(change, "setChange was not called");
+  }
+
+  /** Additions need equal notes. A removal needs the other to be an addition of other ids. */
+  boolean canShareVersion(PendingUpdate other) {
+    if (!getChange().hasRemoval()) {
+      return other.getChange().hasRemoval()
+          ? other.canShareVersion(this)
+          : options.notes().equals(other.options.notes());
+    }
+    SegmentObject added = other.getChange().added();
+    return !other.getChange().hasRemoval()
+        && SetDiff.compute(getChange().removed(), added).addedCount() == added.getCardinality();
   }
 
   String formatEntry() {
-    return CombinedLoads.formatEntry(loadId, getUpdate().summary());
+    return CombinedLoads.formatEntry(loadId, getChange().summary());
   }
 
   /** Completes the load with the announced version that its load id has won. */
   void acknowledgeVersion(VersionRecord record) {
-    if (getUpdate().matchesLoad(record, loadId)) {
+    if (getChange().matchesLoad(record, loadId)) {
       result.complete(record);
     } else {
       result.completeExceptionally(PointerTransaction.createReuseError(loadId, record));

@@ -8,12 +8,14 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.Ticket;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class AdditionTest extends StorageFixture {
+class UpdateBatchTest extends StorageFixture {
   @BeforeEach
   void publishBase() {
     publisher.publishSegment("a", IdSet.of(0));
@@ -47,6 +49,37 @@ class AdditionTest extends StorageFixture {
 
     assertThat(addAll(stalled, 1, 2)).containsExactly(3L, 2L);
     assertContent("a", 0, 1, 2, 3);
+  }
+
+  @Test
+  void aRemovalSharesItsVersionAndKeepsItsOwnLoadId() {
+    addAll(publisher, 1, 2);
+
+    assertThat(addAll(publisher, 3, -1, 4)).containsExactly(3L, 3L, 3L);
+    assertThat(addAll(publisher, -1, 4, 5)).containsExactly(3L, 3L, 4L);
+    assertThat(metadata.findLoad(metadata.readPointer("a").pointer(), "add--1")).isPresent();
+    assertContent("a", 0, 2, 3, 4, 5);
+  }
+
+  @Test
+  void aConflictOrAGuardFailsOnlyTheRemoval() {
+    var stalled =
+        new Publisher(stallFirstPut("pointers/", () -> addAll(publisher, 1)), environment);
+    assertFails(ErrorCode.CONFLICT, publishBatch(stalled, -1, 2).getFirst()::awaitResult);
+    publisher.updatePolicy("a", _ -> new SegmentPolicy(0, Duration.ZERO));
+    assertFails(ErrorCode.GUARD_REFUSED, publishBatch(publisher, -1, 3).getFirst()::awaitResult);
+
+    assertContent("a", 0, 1, 2, 3);
+  }
+
+  @Test
+  void additionsArePublishedAlthoughAnotherRunOfTheirRemovalWon() {
+    addAll(publisher, 1);
+    var stalled =
+        new Publisher(stallFirstPut("pointers/", () -> addAll(publisher, -1)), environment);
+
+    assertThat(addAll(stalled, -1, 2)).containsExactly(3L, 4L);
+    assertContent("a", 0, 2);
   }
 
   @Test
@@ -78,7 +111,7 @@ class AdditionTest extends StorageFixture {
               return throwTimeout();
             });
 
-    List<Addition> additions = publishBatch(new Publisher(delaying, environment), 1, 2);
+    List<PendingUpdate> additions = publishBatch(new Publisher(delaying, environment), 1, 2);
     assertThatThrownBy(additions.getLast()::awaitResult)
         .isInstanceOf(OutcomeUnknownException.class)
         .hasMessageContaining("base 1 and load id add-2");
@@ -193,15 +226,19 @@ class AdditionTest extends StorageFixture {
         .toList();
   }
 
-  private static List<Addition> publishBatch(Publisher target, int... ids) {
-    List<Addition> additions = new ArrayList<>();
+  /** A negative id stands for the removal of its absolute value. */
+  private static List<PendingUpdate> publishBatch(Publisher target, int... ids) {
+    List<PendingUpdate> additions = new ArrayList<>();
     for (int id : ids) {
-      additions.add(target.beginAddition("a", LoadOptions.DEFAULT.withLoadId("add-" + id)));
-      additions.getLast().setIds(IdSet.of(id));
+      additions.add(target.beginUpdate("a", LoadOptions.DEFAULT.withLoadId("add-" + id)));
+      additions
+          .getLast()
+          .setChange(id < 0 ? IdUpdate.of(null, IdSet.of(-id)) : IdUpdate.of(IdSet.of(id), null));
     }
-    AdditionBatch batch = target.createBatch(additions.getFirst());
-    batch.publishAdditions(
-        () -> assertThat(additions.subList(1, ids.length)).allMatch(batch::tryAdd));
+    UpdateBatch batch = target.createBatch(additions.getFirst());
+    Iterator<PendingUpdate> others = additions.listIterator(1);
+    batch.publishUpdates(
+        () -> others.forEachRemaining(update -> assertThat(batch.tryAdd(update)).isTrue()));
     return additions;
   }
 }

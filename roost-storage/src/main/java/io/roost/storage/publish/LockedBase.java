@@ -1,0 +1,100 @@
+package io.roost.storage.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.RoostException;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A segment's current version, read under its {@link TicketLock}. Not thread-safe. */
+final class LockedBase implements AutoCloseable {
+  private static final int MAX_RECORD_POLL_COUNT = 6;
+
+  private final SegmentPublisher publisher;
+  private final TicketLock.Lease lease;
+
+  /** Runs beside the lock's requests, and is current unless the lock was contended. */
+  private final CompletableFuture<VerifiedPointer> earlyRead;
+
+  private @Nullable VerifiedPointer verified;
+  private @Nullable SegmentObject prefetched;
+
+  /** Waits for the lock. */
+  LockedBase(SegmentPublisher publisher) {
+    this.publisher = publisher;
+    this.earlyRead =
+        CompletableFuture.supplyAsync(publisher::readPointer, publisher.environment.executor());
+    this.lease = publisher.lock.acquireLease();
+  }
+
+  /** Verifies the pointer. With {@code needsObject}, it downloads the version meanwhile. */
+  void readBase(boolean needsObject) {
+    publisher.environment.runInParallel(
+        this::verifyPointer, needsObject ? this::prefetchObject : () -> {});
+  }
+
+  /** Reads the pointer again if it is older than {@code version}. */
+  void requireVersion(long version) {
+    if (getPointer().getVersion() < version) {
+      verified = publisher.readPointer();
+    }
+  }
+
+  Pointer getPointer() {
+    return requireNonNull(verified).getPointer();
+  }
+
+  Load createLoad(LoadOptions options, @Nullable VersionRecord committed) {
+    Load load = publisher.createLoad(requireNonNull(verified), options, committed);
+    if (prefetched != null && Objects.equals(load.getBaseData(), lease.getPointer().getData())) {
+      load.setBase(prefetched);
+    }
+    prefetched = null;
+    return load;
+  }
+
+  void recordResult(VersionRecord record) {
+    lease.recordResult(record);
+  }
+
+  @Override
+  public void close() {
+    lease.close();
+  }
+
+  private void verifyPointer() {
+    StorageEnvironment.joinFuture(earlyRead);
+    verified = earlyRead.join();
+    long version = lease.getPointer().getVersion();
+    // The previous holder is about to write this record. Without it, verification lists the
+    // segment's objects and the load writes the whole short history again.
+    for (int pollCount = 0;
+        getPointer().getVersion() < version && pollCount < MAX_RECORD_POLL_COUNT;
+        pollCount++) {
+      if (publisher.metadata.findArchivedRecord(publisher.segment, version).isPresent()) {
+        break;
+      }
+    }
+    requireVersion(version);
+  }
+
+  private void prefetchObject() {
+    SegmentVersion data = lease.getPointer().getData();
+    try {
+      prefetched =
+          data == null
+              ? null
+              : new ObjectLoader(publisher.store, publisher.environment).loadObject(data);
+    } catch (RoostException _) {
+      // The lease's pointer is not verified. The load reads its own base and reports that failure.
+    }
+  }
+}
