@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
@@ -72,6 +73,10 @@ public final class UnsubscribeBenchmark {
   private final List<ManagedProcess> writers;
   private final List<RoostClient> readers;
   private final List<HttpClient> producers;
+
+  /** By producer index. As in the Python client, a producer keeps its writer until that fails. */
+  private final Map<Integer, Integer> writerIndexes = new ConcurrentHashMap<>();
+
   private final Queue<Acknowledgement> additions = new ConcurrentLinkedQueue<>();
   private final Queue<Acknowledgement> removals = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> retryCounts = new ConcurrentSkipListMap<>();
@@ -231,9 +236,9 @@ public final class UnsubscribeBenchmark {
     String path = "/v1/segments/%s?mode=%s&load_id=%s".formatted(SEGMENT, mode, UUID.randomUUID());
     int producerIndex = index % producers.size();
     for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
+      int writerIndex = writerIndexes.getOrDefault(producerIndex, producerIndex) % writers.size();
       HttpRequest request =
-          HttpRequest.newBuilder(
-                  writers.get((producerIndex + attempt) % writers.size()).getUri().resolve(path))
+          HttpRequest.newBuilder(writers.get(writerIndex).getUri().resolve(path))
               .timeout(REQUEST_TIMEOUT)
               .PUT(HttpRequest.BodyPublishers.ofString(computeId(settings, index) + "\n"))
               .build();
@@ -253,6 +258,7 @@ public final class UnsubscribeBenchmark {
       } catch (IOException _) {
         // The writer was killed, and the load id makes the retry safe.
       }
+      writerIndexes.put(producerIndex, writerIndex + 1);
       retryCounts.merge(mode + " " + code, 1L, Long::sum);
       Thread.sleep((attempt + 1) % writers.size() == 0 ? RETRY_INTERVAL : Duration.ZERO);
     }

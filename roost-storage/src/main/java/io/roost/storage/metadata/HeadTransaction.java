@@ -2,10 +2,13 @@ package io.roost.storage.metadata;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One read of the guard and the head, and their compare-and-swaps. Not thread-safe. */
@@ -23,8 +26,19 @@ public final class HeadTransaction {
 
   /** Reads the head. One that its guard does not accept is {@code corrupt_data}. */
   public Optional<CatalogHead> readHead() {
+    return verifyHead(() -> {});
+  }
+
+  /** As {@link #readHead}, in one round trip: the guard may be read before or after the head. */
+  public Optional<CatalogHead> readHeadAndGuard(Executor executor) {
+    CompletableFuture<Void> guardRead = CompletableFuture.runAsync(this::readGuard, executor);
+    return verifyHead(() -> StorageEnvironment.joinFuture(guardRead));
+  }
+
+  private Optional<CatalogHead> verifyHead(Runnable awaitGuard) {
     return metadata.readVerified(() -> {
       Optional<StoredObject> object = store.get(CatalogHead.KEY);
+      awaitGuard.run();
       headCondition = getWriteCondition(object);
       Optional<CatalogHead> head = object.map(StoredObject::content).map(CatalogHead::decode);
       // A later guard may have overtaken the head, and an earlier one may lack a whole rebuild. So

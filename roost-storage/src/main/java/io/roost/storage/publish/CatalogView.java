@@ -10,6 +10,7 @@ import io.roost.storage.metadata.MetadataReader;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +39,14 @@ final class CatalogView {
   }
 
   private final MetadataReader metadata;
+  private final Executor executor;
   private final SingleFlight refresh = new SingleFlight();
 
   /** Null while the catalog is missing, corrupt or being rebuilt. */
   private volatile @Nullable Table table;
 
-  CatalogView(MetadataReader metadata) {
+  CatalogView(MetadataReader metadata, Executor executor) {
+    this.executor = executor;
     this.metadata = metadata;
   }
 
@@ -70,7 +73,8 @@ final class CatalogView {
   private Optional<Table> readTable(String segment) {
     try {
       return metadata
-          .readHead()
+          .beginHeadTransaction()
+          .readHeadAndGuard(executor)
           .filter(head -> !head.isRebuilding())
           .map(head -> advanceTable(head, segment));
     } catch (RoostException failure) {

@@ -56,7 +56,7 @@ public final class Publisher implements AutoCloseable {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.loader = new ObjectLoader(store, environment);
     this.announcer = new Announcer(this.store, environment);
-    this.catalog = new CatalogView(metadata);
+    this.catalog = new CatalogView(metadata, environment.executor());
   }
 
   /**

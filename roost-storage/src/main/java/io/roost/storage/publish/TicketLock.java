@@ -40,14 +40,20 @@ final class TicketLock {
   /** A waiter's timeout grows with its queue position up to this factor, so one expires first. */
   private static final int MAX_TIMEOUT_FACTOR = 4;
 
+  /**
+   * A version that this process published under the lock.
+   *
+   * @param durationMillis the time from the acquisition to the compare-and-swap at {@code nanoTime}
+   */
+  private record Commit(long version, long nanoTime, long durationMillis) {}
+
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final String segment;
   private final String key;
 
-  /** The time from this process's last acquisition to its compare-and-swap, or 0. */
-  private volatile long lastDurationMillis;
+  private volatile @Nullable Commit lastCommit;
 
   TicketLock(ObjectStore store, StorageEnvironment environment, String segment) {
     this.store = store;
@@ -92,7 +98,13 @@ final class TicketLock {
     void recordResult(VersionRecord record) {
       if (record.version() >= ticket.version()) {
         etag = null;
-        lastDurationMillis = Math.max(1, record.publishedAt().toEpochMilli() - startMillis);
+        long swapMillis = record.publishedAt().toEpochMilli();
+        long ageMillis = Math.max(0, environment.time().currentTimeMillis() - swapMillis);
+        lastCommit =
+            new Commit(
+                record.version(),
+                environment.time().nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis),
+                swapMillis - startMillis);
       }
     }
 
@@ -138,7 +150,14 @@ final class TicketLock {
     }
 
     private void awaitPredecessors(Ticket previous) {
-      long progressNanos = environment.time().nanoTime();
+      Commit last = lastCommit;
+      // The predecessor started at this process's commit, unless the segment has been idle since.
+      boolean isHandover =
+          last != null
+              && last.version() == pointer.getVersion()
+              && getMillisSince(last.nanoTime()) < previous.timeoutMillis() * 2L / 3;
+      long progressNanos =
+          last != null && isHandover ? last.nanoTime() : environment.time().nanoTime();
       while (pointer.getVersion() < ticket.version() - 1) {
         long version = pointer.getVersion();
         long factor = Math.min(ticket.version() - 1 - version, MAX_TIMEOUT_FACTOR);
@@ -158,9 +177,10 @@ final class TicketLock {
 
     private void writeTicket(long version, WriteCondition condition) {
       SegmentVersion base = pointer.getData();
+      Commit last = lastCommit;
       long timeoutMillis =
-          lastDurationMillis > 0
-              ? 2 * lastDurationMillis
+          last != null
+              ? 2 * last.durationMillis()
               : INITIAL_TIMEOUT_MILLIS
                   + (base == null ? 0L : base.object().length() / INITIAL_BYTES_PER_MILLI);
       ticket =

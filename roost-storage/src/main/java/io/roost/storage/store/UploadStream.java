@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import io.roost.storage.SingleFlight;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,11 +37,12 @@ public final class UploadStream extends OutputStream {
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
   private final SortedMap<Integer, String> partEtags = new ConcurrentSkipListMap<>();
   private final AtomicReference<@Nullable RuntimeException> partFailure = new AtomicReference<>();
+  private final SingleFlight creation = new SingleFlight();
   private byte[] buffer = new byte[0];
   private int bufferedLength;
   private long totalLength;
   private int partCount;
-  private @Nullable String uploadId;
+  private volatile @Nullable String uploadId;
   private boolean isOpen = true;
 
   /** Creates a stream whose buffers take at most an eighth of the heap, and at most 125 MiB. */
@@ -95,8 +97,7 @@ public final class UploadStream extends OutputStream {
   public void complete() {
     checkOpen();
     isOpen = false;
-    String id = uploadId;
-    if (id == null) {
+    if (partCount == 0) {
       byte[] content = Arrays.copyOf(buffer, bufferedLength);
       retrier.call(() -> store.put(key, content, WriteCondition.NONE));
       return;
@@ -108,6 +109,7 @@ public final class UploadStream extends OutputStream {
       throw new IllegalStateException(
           "only " + partEtags.size() + " of " + partCount + " parts of " + key + " were uploaded");
     }
+    String id = getOrCreateUpload();
     List<String> etags = new ArrayList<>(partEtags.values());
     try {
       retrier.run(() -> store.completeUpload(key, id, etags));
@@ -123,10 +125,10 @@ public final class UploadStream extends OutputStream {
   @Override
   public void close() {
     isOpen = false;
+    awaitParts();
     String id = uploadId;
     uploadId = null;
     if (id != null) {
-      awaitParts();
       try {
         store.abortUpload(key, id);
       } catch (StoreException failure) {
@@ -143,10 +145,6 @@ public final class UploadStream extends OutputStream {
 
   private void sendPart() {
     throwPartFailure();
-    if (uploadId == null) {
-      uploadId = retrier.call(() -> store.createUpload(key));
-    }
-    String id = uploadId;
     byte[] content = buffer;
     int length = bufferedLength;
     int partNumber = ++partCount;
@@ -158,6 +156,7 @@ public final class UploadStream extends OutputStream {
         .name("roost-upload")
         .start(() -> {
           try {
+            String id = getOrCreateUpload();
             partEtags.put(
                 partNumber,
                 retrier.call(() -> store.uploadPart(key, id, partNumber, content, length)));
@@ -168,6 +167,17 @@ public final class UploadStream extends OutputStream {
             partPermits.release();
           }
         });
+  }
+
+  /** Runs on the threads of the parts, so that the caller keeps writing meanwhile. */
+  private String getOrCreateUpload() {
+    creation.runOrJoin(() -> {
+      if (uploadId == null) {
+        throwPartFailure();
+        uploadId = retrier.call(() -> store.createUpload(key));
+      }
+    });
+    return Objects.requireNonNull(uploadId);
   }
 
   private void awaitParts() {
