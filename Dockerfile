@@ -6,6 +6,7 @@ RUN mkdir /opt/roost && tar -xzf /roost.tar.gz -C /opt/roost --strip-components=
 FROM eclipse-temurin:25-jre
 COPY --from=unpack /opt/roost /opt/roost
 ENV PATH=/opt/roost/bin:$PATH XDG_CACHE_HOME=/tmp
+RUN roost create-aot-cache
 USER 65532:65532
 # The writer buffers large request bodies here.
 VOLUME /tmp

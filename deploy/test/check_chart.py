@@ -258,6 +258,8 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
         ["tar", "-xzf", tarball, "-C", directory / "roost", "--strip-components=1"], check=True
     )
     launcher = directory / "roost/bin/roost"
+    # As the Dockerfile does.
+    subprocess.run([launcher, "create-aot-cache"], check=True)
     endpoint = start_store(launcher, directory, stack)
     release = Release(create_pods(render_chart(f"endpoint={endpoint}"), directory))
     identity = create_identity(directory / "old")

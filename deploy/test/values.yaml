@@ -10,7 +10,7 @@ reader:
   zones: [a, b, c]
   replicas: 1
   memoryLimit: 512Mi
-  disk: {limit: ""}
+  disk: {limit: 256Mi}
 writer:
   tokenSecret: publish
   replicas: 1
