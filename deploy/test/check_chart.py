@@ -86,6 +86,7 @@ class Release:
         self.readers = [pod for pod in pods if pod.container["name"] == "reader"]
         (self.writer,) = [pod for pod in pods if pod.container["name"] == "writer"]
         self.secrets_directory = self.writer.secrets_directory
+        self.client_log_file = self.writer.log_file.with_name("client.log")
         self.round_count = 0
 
     def write_secret(self, name: str, *lines: str) -> None:
@@ -140,10 +141,13 @@ def rotate_credentials(
 
     def update_secret(name: str, pods: list[Pod], *lines: str) -> None:
         message = f"Reloaded [{release.secrets_directory / name}]"
-        counts = {pod: pod.log_file.read_text().count(message) for pod in pods}
+        log_files = [pod.log_file for pod in pods]
+        if name != "publish/tokens":
+            log_files.append(release.client_log_file)
+        counts = {file: file.read_text().count(message) for file in log_files}
         release.write_secret(name, *lines)
         wait_until(
-            lambda: all(pod.log_file.read_text().count(message) > counts[pod] for pod in pods),
+            lambda: all(file.read_text().count(message) > counts[file] for file in log_files),
             f"{name} is reloaded",
         )
         wait_for_load()
@@ -180,6 +184,7 @@ def check_rotation(release: Release, directory: Path, java_options: str, stack: 
         ],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
+        stderr=stack.enter_context(release.client_log_file.open("w")),
         text=True,
     )
     stack.enter_context(client)
