@@ -55,6 +55,7 @@ final class CacheController {
   final DirectoryLoader directoryLoader;
   final VersionLifecycle versions;
   final PageImporter importer;
+  final DerivedPages derivedPages;
   private final PinWindow readAheadWindow;
   private final VersionSweeper sweeper;
   private final CacheSettings settings;
@@ -70,6 +71,7 @@ final class CacheController {
     directoryLoader = directories;
     index = new VersionIndex(() -> settings.metadataBytes() - directories.getHeapBytes());
     queue = new EvictionQueue(store);
+    derivedPages = new DerivedPages(store, probes, clock);
     popularity = new Popularity(settings, clock, weights);
     ranker = new PageRanker(settings, clock, index, popularity, queue);
     pageLoader = new PageLoader(pageSource, cacheThread, clock, ranker);
@@ -99,6 +101,17 @@ final class CacheController {
   }
 
   void answerMiss(SegmentVersion version, int id, CompletableFuture<Boolean> result) {
+    CachedVersion replaced = index.findVersion(version);
+    if (replaced != null && replaced.successor != null) {
+      // The probe may have run while the page was being replaced.
+      byte answer = derivedPages.probe(replaced, id);
+      if (answer != PageStore.NOT_CACHED) {
+        result.complete(answer == PageStore.PRESENT);
+        return;
+      }
+      // A pinned version that has outlived its successor needs pages of its own again.
+      replaced.isDerivable &= !replaced.isRetired;
+    }
     openVersion(
         version,
         id >>> 16,

@@ -45,8 +45,8 @@ public final class SegmentCache {
   private final LongAdder missCount = new LongAdder();
   private final LongAdder backgroundLoadCount = new LongAdder();
   private final PageStore store;
-  private final Executor cacheThread;
-  private final CacheController controller;
+  final Executor cacheThread;
+  final CacheController controller;
   private final FleetUpdates fleetUpdates;
   private final VersionIndex index;
   private final ProbeBuffer probes;
@@ -96,15 +96,24 @@ public final class SegmentCache {
     CachedPage page = cached == null ? null : cached.table.findPage(id >>> 16);
     if (page == null) {
       if (cached == null || !isOutsideObject(version, id)) {
-        return NOT_CACHED;
+        return probeSuccessors(cached, id);
       }
       hitCount.increment();
       return ABSENT;
     }
     byte result = page.cardinality == 0 ? ABSENT : store.probe(page, id);
+    if (result == NOT_CACHED) {
+      return probeSuccessors(cached, id);
+    }
+    hitCount.increment();
+    probes.recordProbe(page, id);
+    return result;
+  }
+
+  private byte probeSuccessors(@Nullable CachedVersion cached, int id) {
+    byte result = cached == null ? NOT_CACHED : controller.derivedPages.probe(cached, id);
     if (result != NOT_CACHED) {
       hitCount.increment();
-      probes.recordProbe(page, id);
     }
     return result;
   }
@@ -145,7 +154,11 @@ public final class SegmentCache {
     store.probeAll(pages, ids, count, results);
     int answeredCount = 0;
     for (int i = 0; i < count; i++) {
-      answeredCount += results[i] == NOT_CACHED ? 0 : 1;
+      if (results[i] == NOT_CACHED) {
+        results[i] = probeSuccessors(index.findVersion(versions[i]), ids[i]);
+      } else {
+        answeredCount++;
+      }
     }
     hitCount.add(answeredCount);
   }
@@ -222,14 +235,17 @@ public final class SegmentCache {
 
   /** Returns whether the page whose first chunk key is {@code firstKey} is cached. */
   public boolean hasPage(SegmentVersion version, int firstKey) {
-    CachedPage page = index.findPage(version, firstKey);
-    return page != null && page.isCached();
+    CachedVersion cached = index.findVersion(version);
+    return DerivedPages.isCached(index.findPage(version, firstKey))
+        || (cached != null && controller.derivedPages.hasPage(cached, firstKey));
   }
 
   /** Writes a cached page in its stored form, without counting a hit. False if not cached. */
   public boolean copyPage(SegmentVersion version, int firstKey, MemorySegment destination) {
     CachedPage page = index.findPage(version, firstKey);
-    return page != null && store.copyPage(page, destination);
+    CachedVersion cached = index.findVersion(version);
+    return (page != null && store.copyPage(page, destination))
+        || (cached != null && controller.derivedPages.copyPage(cached, firstKey, destination));
   }
 
   /** Offers a page that a scan has verified. Scans together displace at most 1% of the cache. */

@@ -44,6 +44,7 @@ public final class Main {
           "bench",
           "bench-cache",
           "bench-catalog",
+          "bench-changes",
           "bench-scan",
           "bench-overload",
           "bench-unsubscribe",

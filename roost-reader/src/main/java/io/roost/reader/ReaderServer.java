@@ -3,6 +3,7 @@ package io.roost.reader;
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
+import io.roost.cache.VersionDeriver;
 import io.roost.cache.disk.DiskSettings;
 import io.roost.cache.disk.FillEnvironment;
 import io.roost.cache.load.StorePageSource;
@@ -39,6 +40,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -142,6 +144,12 @@ public final class ReaderServer implements AutoCloseable {
                 memory.cacheBytes() - disk.getOffHeapBytes(), memory.getCacheMetadataBytes()),
             disk.wrapSource(fills.getPageSource()));
     scheduleMaintenance(cache, fills);
+    ExecutorService deriverThread =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("roost-deriver").daemon().factory());
+    closeActions.push(deriverThread::shutdownNow);
+    var deriver =
+        new VersionDeriver(cache, new ChangeSetReader(pointerStore)::readChangeSet, deriverThread);
     var resolver =
         new VersionResolver(
             openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT),
@@ -150,13 +158,13 @@ public final class ReaderServer implements AutoCloseable {
               if (entry.data() == null) {
                 cache.onDelete(entry.segment());
               } else {
-                cache.onNewVersion(entry.data());
                 disk.onNewVersion(entry.data());
+                deriver.onNewVersion(entry.data());
               }
             });
     closeActions.push(resolver::close);
     resolver.deferSwitches(fleet::isHot);
-    fills.start(cache, resolver, cache::onNewVersion);
+    fills.start(cache, resolver, deriver::onNewVersion);
     var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
     var checks =
         new CheckEngine(resolver, cache, peers.createCheckRouter(), memory.getCheckHeapBytes());
@@ -185,6 +193,7 @@ public final class ReaderServer implements AutoCloseable {
                     fetcher.getStatistics(),
                     fills.getStatistics(),
                     disk.getStatistics(),
+                    deriver.getDerivedBytes(),
                     scans.getStatistics(),
                     listener.getConnectionCount()));
     resolver.start();

@@ -44,7 +44,7 @@ final class FleetMonitor {
   }
 
   /** Returns the value of one sample from Prometheus text. {@code name} includes any labels. */
-  private static double parseSample(String text, String name) {
+  static double parseSample(String text, String name) {
     String prefix = "\n" + name + " ";
     int start = text.indexOf(prefix);
     if (start < 0) {

@@ -35,8 +35,13 @@ public final class CachedVersion {
   /** Whether a prefetch of the directory is in flight. */
   public boolean isOpening;
 
-  /** Whether a change set has passed its pages to the next version, which then answers for it. */
+  /** Whether it is receiving pages through a change set, or has passed them to its successor. */
   public boolean isDerivable;
+
+  /** Whether its change set has been requested. */
+  public boolean isDerivationStarted;
+
+  public volatile @Nullable Successor successor;
 
   /** Whether a newer version exists. */
   public boolean isReplaced;
@@ -109,6 +114,7 @@ public final class CachedVersion {
   }
 
   int getHeapBytes() {
-    return FIXED_HEAP_BYTES + table.getHeapBytes();
+    Successor next = successor;
+    return FIXED_HEAP_BYTES + table.getHeapBytes() + (next == null ? 0 : next.getHeapBytes());
   }
 }

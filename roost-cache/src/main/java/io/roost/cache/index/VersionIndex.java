@@ -110,6 +110,7 @@ public final class VersionIndex {
   /** Removes a version that has no cached page. */
   public void removeVersion(CachedVersion cached) {
     cached.isRemoved = true;
+    cached.successor = null;
     // Queued jobs may still refer to the version, and must not keep its table alive.
     cached.table = new PageTable(cached);
     updateHeapBytes(cached);

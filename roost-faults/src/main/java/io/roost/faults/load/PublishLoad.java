@@ -3,6 +3,7 @@ package io.roost.faults.load;
 import io.roost.faults.model.Formula;
 import io.roost.faults.model.Operand;
 import io.roost.faults.model.Query;
+import io.roost.faults.model.SeededContent;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Outcome;
@@ -256,6 +257,9 @@ public final class PublishLoad {
         kind == Event.LoadKind.ROLLBACK
             ? Math.max(1, baseVersion - random.nextInt(1, 12))
             : random.nextLong();
+    if ((kind == Event.LoadKind.ADD || kind == Event.LoadKind.REMOVE) && random.nextInt(4) > 0) {
+      argument = SeededContent.createSparseSeed(argument);
+    }
     return new Event.Load(segment.index(), createLoadId(), baseVersion, kind, argument, null);
   }
 

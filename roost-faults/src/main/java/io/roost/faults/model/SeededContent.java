@@ -12,6 +12,14 @@ import org.roaringbitmap.RoaringBitmap;
 public record SeededContent(Segment segment, long seed) implements Content {
   private static final int WORDS_PER_CHUNK = 1024;
 
+  /** A seed with this low byte gives about one id in each chunk. */
+  private static final int SPARSE_SEED_BYTE = 0xC5;
+
+  /** Returns a seed with so few ids that adding or removing them writes a change set. */
+  public static long createSparseSeed(long randomBits) {
+    return (randomBits << Byte.SIZE) | SPARSE_SEED_BYTE;
+  }
+
   @Override
   public boolean coversChunk(int key) {
     return segment.coversChunk(key);
@@ -25,6 +33,9 @@ public record SeededContent(Segment segment, long seed) implements Content {
     }
     long chunkHash = Oracle.updateDigest(seed, key);
     long wordHash = Oracle.updateDigest(chunkHash, wordIndex);
+    if ((seed & 0xFF) == SPARSE_SEED_BYTE) {
+      return wordHash >>> 54 == 0 ? 1L << wordHash : 0;
+    }
     // The cases give empty, full, nearly empty, array, run and bitmap chunks.
     return switch ((int) (chunkHash & 15)) {
       case 0 -> 0;

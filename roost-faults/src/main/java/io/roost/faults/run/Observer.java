@@ -6,6 +6,7 @@ import io.roost.faults.load.TaskGroup;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.protocol.RoostException;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.CombinedLoads;
@@ -66,9 +67,11 @@ final class Observer {
     try {
       Map<String, Set<Long>> versionsBySegment = new HashMap<>();
       for (ObjectSummary object : testbed.bucket.list("data/")) {
-        List<String> parts = List.of(object.key().split("/", -1));
-        long version = Long.parseLong(parts.get(3).substring(0, parts.get(3).indexOf('-')));
-        versionsBySegment.computeIfAbsent(parts.get(2), _ -> new HashSet<>()).add(version);
+        ObjectKey.parse(object.key())
+            .ifPresent(key ->
+                versionsBySegment
+                    .computeIfAbsent(key.segment(), _ -> new HashSet<>())
+                    .add(key.version()));
       }
       testbed.trace.writeEvent(
           new Event.Listing(startMicros, testbed.trace.getTimeMicros(), versionsBySegment));

@@ -9,6 +9,7 @@ import io.roost.faults.load.TaskGroup;
 import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
@@ -51,6 +52,9 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
     faults.add(duration -> failPublishStep("announcements", Fault.OUTAGE, "catalog/", duration));
     faults.add(this::killStore);
     faults.add(this::damageObject);
+    faults.add(
+        testbed.nameFault(
+            "change-sets-damaged", new ChangeSetFaults(testbed, random)::damageChangeSets));
     faults.add(testbed.nameFault("store-rate-and-bandwidth-limit", this::limitStore));
     faults.add(
         testbed.nameFault(
@@ -172,7 +176,8 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
     String name = Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.HUGE_INDEX)).name();
     String key =
         testbed.bucket.list("data/").stream()
-            .filter(object -> object.key().contains("/" + name + "/"))
+            .filter(object ->
+                ObjectKey.parse(object.key()).map(ObjectKey::segment).equals(Optional.of(name)))
             .max(Comparator.comparing(ObjectSummary::lastModified))
             .map(ObjectSummary::key)
             .orElseThrow(() -> new IOException("The store has no object of segment " + name));

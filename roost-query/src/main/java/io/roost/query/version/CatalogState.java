@@ -6,9 +6,11 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogEntry;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *       segment's version, or has no room for it in the table (see {@link KnownVersions});
  *   <li>a {@link Deferral}: the last poll that lacked a hot segment's new version. The old version
  *       is served for a while longer, so that every reader has warmed the new one before the first
- *       reply reveals it and clients demand it everywhere. Further versions do not extend it.
+ *       reply reveals it and clients demand it everywhere. Further versions do not extend it, but
+ *       queue their own deferrals, so that each has time to be warmed.
  * </ul>
  *
  * <p>Table versions only rise, and a deferral is removed before a newer version is served, so a
@@ -57,7 +60,7 @@ final class CatalogState {
 
   // Guarded by the monitor.
   private final KnownVersions known;
-  private final Map<String, Deferral> deferrals = new HashMap<>();
+  private final Map<String, Queue<Deferral>> deferrals = new HashMap<>();
   private long reloadCount;
 
   // Written under the monitor.
@@ -132,8 +135,8 @@ final class CatalogState {
   synchronized void confirmCatalog(Timestamp sentAt) {
     confirmedAt = confirmedAt.selectLater(sentAt);
     Timestamp now = Timestamp.read(time);
-    if (deferrals.values().removeIf(deferral -> hasExpired(deferral, now))) {
-      generation.incrementAndGet();
+    for (String segment : List.copyOf(deferrals.keySet())) {
+      var _ = advanceDeferrals(segment, 0, now);
     }
   }
 
@@ -183,7 +186,7 @@ final class CatalogState {
       }
       versions[i] = version;
       isProvenByPolls &= known.isProvenByPolls(version.segment());
-      Deferral deferral = deferrals.get(version.segment());
+      Deferral deferral = advanceDeferrals(version.segment(), 0, now);
       if (deferral != null && (deferredSince == null || deferral.since.isBefore(deferredSince))) {
         deferredSince = deferral.since;
       }
@@ -226,15 +229,8 @@ final class CatalogState {
     if (latest.version() < constraint.version()) {
       return null;
     }
-    Deferral deferral = deferrals.get(segment);
-    if (deferral != null) {
-      if (deferral.previous.version() >= constraint.version() && !hasExpired(deferral, now)) {
-        return deferral.previous;
-      }
-      deferrals.remove(segment);
-      generation.incrementAndGet();
-    }
-    return requireData(latest);
+    Deferral deferral = advanceDeferrals(segment, constraint.version(), now);
+    return deferral != null ? deferral.previous : requireData(latest);
   }
 
   /** Returns the newest known entry, without regard to freshness or deferrals. */
@@ -337,7 +333,9 @@ final class CatalogState {
       if (entry.data() == null || !known.isCoveredByCatalog(segment)) {
         deferrals.remove(segment);
       } else if (isHot.test(segment) && deferrals.size() < MAX_DEFERRAL_COUNT) {
-        deferrals.putIfAbsent(segment, new Deferral(previousData, confirmedAt));
+        deferrals
+            .computeIfAbsent(segment, _ -> new ArrayDeque<>())
+            .add(new Deferral(previousData, confirmedAt));
       }
     }
     return previousData != null;
@@ -352,6 +350,21 @@ final class CatalogState {
   private void invalidateResolutions() {
     generation.incrementAndGet();
     identityGeneration.incrementAndGet();
+  }
+
+  /** Ends the deferrals that have expired or are below {@code minVersion}, and returns the next. */
+  private @Nullable Deferral advanceDeferrals(String segment, long minVersion, Timestamp now) {
+    Queue<Deferral> queue = deferrals.get(segment);
+    while (queue != null && !queue.isEmpty()) {
+      Deferral oldest = queue.element();
+      if (oldest.previous.version() >= minVersion && !hasExpired(oldest, now)) {
+        return oldest;
+      }
+      queue.remove();
+      generation.incrementAndGet();
+    }
+    deferrals.remove(segment);
+    return null;
   }
 
   private static boolean hasExpired(Deferral deferral, Timestamp now) {

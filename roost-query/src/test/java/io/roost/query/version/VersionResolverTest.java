@@ -104,7 +104,12 @@ class VersionResolverTest {
     assertThat(resolveVersion("vip")).isEqualTo(1);
     assertThat(announcedVersions).containsExactly(2L, 3L);
 
+    // Version 2 is served until 1,700 ms after the poll that showed it and lacked version 3.
     fixture.advanceMillis(100);
+    assertThat(resolveVersion("vip")).isEqualTo(2);
+    fixture.advanceMillis(399);
+    assertThat(resolveVersion("vip")).isEqualTo(2);
+    fixture.advanceMillis(1);
     assertThat(resolveVersion("vip")).isEqualTo(3);
   }
 

@@ -12,6 +12,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Request;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +28,9 @@ import java.util.stream.Stream;
  */
 final class FillTransport implements PeerTransport, AutoCloseable {
   /** Above a slow store read, and short enough for another before a new version must be served. */
-  private static final int LOAD_TIMEOUT_MILLIS = 600;
+  private static final Duration LOAD_TIMEOUT = Duration.ofMillis(600);
 
-  private static final int CACHE_TIMEOUT_MILLIS = 250;
+  private static final Duration CACHE_TIMEOUT = Duration.ofMillis(250);
 
   private final EventLoopGroup eventLoop = Transports.createEventLoopGroup("roost-fill-io", 1);
   private final ConnectionPool checkConnections;
@@ -53,17 +54,10 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   public CompletableFuture<Integer> readPrefix(
       Member member, RangeRequest request, boolean mayLoad, MemorySegment destination) {
     var call = new FillCall(new FillRequest(request, mayLoad), destination);
-    CompletableFuture<Integer> reply =
-        (request.priority() == Priority.CHECK ? urgentConnections : bulkConnections)
-            .getEndpoint(member)
-            .send(call);
-    return reply
-        .copy()
-        .orTimeout(mayLoad ? LOAD_TIMEOUT_MILLIS : CACHE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> {
-          call.detachDestination();
-          reply.cancel(false);
-        });
+    return (request.priority() == Priority.CHECK ? urgentConnections : bulkConnections)
+        .getEndpoint(member)
+        .sendWhileResponsive(call, mayLoad ? LOAD_TIMEOUT : CACHE_TIMEOUT)
+        .whenComplete((_, _) -> call.detachDestination());
   }
 
   /** Closes the connections to every other reader. */

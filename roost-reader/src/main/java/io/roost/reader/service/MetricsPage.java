@@ -44,6 +44,8 @@ final class MetricsPage {
         cache.backgroundLoadCount());
     addCounter("roost_cache_evictions", "Pages evicted", cache.evictionCount());
     addCounter("roost_cache_prefetched_bytes", "Bytes prefetched", cache.prefetchedBytes());
+    addCounter(
+        "roost_cache_derived_bytes", "Bytes supplied by change sets", statistics.derivedBytes());
     addGauge("roost_cache_used_bytes", "Cached data", cache.cachedBytes());
     addGauge("roost_cache_capacity_bytes", "Memory for cached data", cache.capacityBytes());
     addGauge("roost_cache_metadata_bytes", "Heap of the cache's index", cache.metadataBytes());

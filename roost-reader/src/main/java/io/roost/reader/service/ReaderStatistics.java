@@ -17,5 +17,6 @@ public record ReaderStatistics(
     FetchStatistics fetches,
     FillStatistics fills,
     @Nullable DiskStatistics disk,
+    long derivedBytes,
     ScanStatistics scans,
     int connectionCount) {}

@@ -23,6 +23,7 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
     DELETE_EXPIRED_VERSION,
     DELETE_LOSING_UPLOAD,
     DELETE_FENCED_UPLOAD,
+    DELETE_CHANGE_SET,
     DELETE_SNAPSHOT,
     DELETE_HINT,
     DELETE_MARK

@@ -24,6 +24,7 @@ import io.roost.storage.store.PendingUpload;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 
 /**
  * Deletes what no reader can need, and repairs the catalog. Run it about once a minute, and keep
@@ -152,6 +154,7 @@ public final class GarbageCollector {
                     }
                   }));
       runStep("announcements", this::announcePointers);
+      runStep("change sets", this::deleteChangeSets);
       runStep("multipart uploads", this::abortUploads);
       runStep("snapshots", () -> collectSnapshots(head));
       runStep("announcement hints", this::deleteHints);
@@ -163,6 +166,26 @@ public final class GarbageCollector {
                     new CollectorAction(Kind.REBUILD_CATALOG, CatalogHead.KEY),
                     catalogWriter::rebuildCatalog));
       }
+    }
+
+    /** Release f3adcc0 deletes only the object, and an upload may end after its change set's. */
+    private void deleteChangeSets() {
+      Set<String> deletedKeys =
+          actions.stream()
+              .filter(action -> action.freedBytes() > 0)
+              .map(CollectorAction::key)
+              .collect(Collectors.toSet());
+      List<CollectorAction> plan = new ArrayList<>();
+      inventory
+          .getChangeSets()
+          .forEach((key, changeSet) -> {
+            if (deletedKeys.contains(key.format())
+                || (!inventory.getSegment(key.segment()).objects().containsKey(key)
+                    && inventory.hasReachedAge(changeSet.lastModified(), options.gracePeriod()))) {
+              plan.add(new CollectorAction(Kind.DELETE_CHANGE_SET, changeSet));
+            }
+          });
+      environment.forEachInParallel(plan, PARALLELISM, this::deleteObject);
     }
 
     private void deleteHints() {

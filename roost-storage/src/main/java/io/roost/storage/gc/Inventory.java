@@ -2,6 +2,7 @@ package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
 import io.roost.storage.metadata.AnnouncementHint;
+import io.roost.storage.metadata.ChangeSet;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
@@ -38,6 +39,7 @@ final class Inventory {
   private final Map<String, SegmentObjects> segments = new HashMap<>();
   private final List<ObjectSummary> snapshots = new ArrayList<>();
   private final List<ObjectSummary> hints = new ArrayList<>();
+  private final Map<ObjectKey, ObjectSummary> changeSets = new LinkedHashMap<>();
 
   Inventory(ObjectStore store, StoreRetrier retrier) {
     storeTime = retrier.call(store::getStoreTime);
@@ -75,9 +77,15 @@ final class Inventory {
     return hints;
   }
 
+  /** Returns the change sets by their objects, which need not exist. */
+  Map<ObjectKey, ObjectSummary> getChangeSets() {
+    return changeSets;
+  }
+
   private void addObject(ObjectSummary object) {
     ObjectKey.parse(object.key())
         .ifPresent(key -> addSegment(key.segment()).objects().put(key, object));
+    ChangeSet.parseKey(object.key()).ifPresent(key -> changeSets.put(key, object));
   }
 
   private void addMark(ObjectSummary object) {

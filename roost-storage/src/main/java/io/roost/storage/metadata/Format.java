@@ -17,6 +17,7 @@ enum Format {
   TICKET("RTKT"),
   LOAD_INDEX_MARKER("RLIM"),
   LOAD_INDEX_BLOCK("RLIB"),
+  CHANGE_SET("RCHG"),
   SNAPSHOT_BLOCK("RSNP");
 
   static final int VERSION = 1;

@@ -15,6 +15,7 @@ import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.ChangeSet;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -29,6 +30,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,9 @@ import org.slf4j.LoggerFactory;
 final class PointerTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(PointerTransaction.class);
   private static final int MAX_UPLOAD_COUNT = 4;
+
+  /** How long the upload of a change set may outlast that of its object. */
+  private static final int CHANGE_SET_TIMEOUT_MILLIS = 200;
 
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
@@ -337,14 +342,33 @@ final class PointerTransaction {
     ObjectKey key =
         new ObjectKey(
             segment, baseVersion + 1, getPointer().epoch(), environment.random().nextLong());
+    CompletableFuture<Void> changeSetUpload = startChangeSetUpload(key, ids);
     try {
       upload = ObjectUploader.uploadObject(store, retrier, key, ids);
+      changeSetUpload
+          .completeOnTimeout(null, CHANGE_SET_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
     } catch (StoreException failure) {
       if (failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
       }
       refreshPointer();
     }
+  }
+
+  /** A change set is only a hint, so it gets one attempt, whose failure is ignored. */
+  private CompletableFuture<Void> startChangeSetUpload(ObjectKey key, IdSet ids) {
+    if (baseData == null
+        || !(ids instanceof UpdatedSet updated)
+        || !ChangeSet.isWrittenFor(
+            baseData, updated.getDiff().addedCount() + updated.getDiff().removedCount())) {
+      return CompletableFuture.allOf();
+    }
+    byte[] content = new ChangeSet(baseData, updated.listInvertedIds()).encode(key.nonce());
+    return CompletableFuture.runAsync(
+            () -> store.put(ChangeSet.getKey(key.format()), content, WriteCondition.NONE),
+            environment.executor())
+        .exceptionally(_ -> null);
   }
 
   private void swapPointer(Map<String, String> notes) {

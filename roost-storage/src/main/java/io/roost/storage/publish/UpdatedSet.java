@@ -3,11 +3,13 @@ package io.roost.storage.publish;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSet;
+import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.SegmentObject;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** A view of a base version with an update applied. Only the update's chunks are recomputed. */
 public final class UpdatedSet implements IdSet {
@@ -40,12 +42,23 @@ public final class UpdatedSet implements IdSet {
     return base;
   }
 
-  public IdUpdate getUpdate() {
-    return update;
-  }
-
   SetDiff getDiff() {
     return diff;
+  }
+
+  /** Returns the ids whose membership differs from the base's. {@link #getDiff} counts them. */
+  InvertedIds listInvertedIds() {
+    IntStream.Builder ids = IntStream.builder();
+    long[] words = new long[Chunks.WORD_COUNT];
+    long[] baseWords = new long[Chunks.WORD_COUNT];
+    for (int key : changedKeys.stream().toArray()) {
+      computeChunk(key, words, baseWords);
+      decodeOrClear(base, key, baseWords);
+      BitSet values = BitSet.valueOf(words);
+      values.xor(BitSet.valueOf(baseWords));
+      values.stream().forEach(value -> ids.add((key << 16) | value));
+    }
+    return InvertedIds.of(ids.build());
   }
 
   @Override

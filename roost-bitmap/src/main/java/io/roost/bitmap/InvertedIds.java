@@ -1,0 +1,48 @@
+package io.roost.bitmap;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The ids whose membership differs between two sets. It converts either to the other. Immutable.
+ */
+public final class InvertedIds {
+  public static final InvertedIds NONE = new InvertedIds(new int[0]);
+
+  /** With the sign bit flipped, so that signed order is the ids' unsigned order. */
+  private final int[] biasedIds;
+
+  private InvertedIds(int[] biasedIds) {
+    this.biasedIds = biasedIds;
+  }
+
+  /** Takes unsigned ids in any order. Two occurrences of an id cancel each other. */
+  public static InvertedIds of(IntStream ids) {
+    int[] sorted = ids.map(id -> id ^ Integer.MIN_VALUE).sorted().toArray();
+    int count = 0;
+    for (int id : sorted) {
+      if (count > 0 && sorted[count - 1] == id) {
+        count--;
+      } else {
+        sorted[count++] = id;
+      }
+    }
+    return new InvertedIds(Arrays.copyOf(sorted, count));
+  }
+
+  public int getCount() {
+    return biasedIds.length;
+  }
+
+  public boolean contains(int id) {
+    return Arrays.binarySearch(biasedIds, id ^ Integer.MIN_VALUE) >= 0;
+  }
+
+  /** Returns the ids of the chunks {@code firstKey..lastKey} in ascending unsigned order. */
+  public IntStream streamIds(int firstKey, int lastKey) {
+    int first = Arrays.binarySearch(biasedIds, (firstKey << 16) ^ Integer.MIN_VALUE);
+    int last = Arrays.binarySearch(biasedIds, ((lastKey << 16) | 0xFFFF) ^ Integer.MIN_VALUE);
+    return Arrays.stream(biasedIds, first < 0 ? ~first : first, last < 0 ? ~last : last + 1)
+        .map(id -> id ^ Integer.MIN_VALUE);
+  }
+}

@@ -1,0 +1,193 @@
+package io.roost.cache;
+
+import io.roost.bitmap.PageDirectory;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
+import io.roost.cache.index.Successor;
+import io.roost.cache.load.PageEntry;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeSet;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Converts the cached pages of a version into those of the next, if that has a change set.
+ * Thread-safe; no method blocks.
+ *
+ * <p>Each verified page takes over the memory of the pages that it was derived from, so the cache
+ * never holds both versions, and the old one is answered through its {@link Successor}. The new
+ * version is not prefetched until its derivation has ended, however that ends. The derivations of
+ * one segment run in the order of their versions.
+ */
+public final class VersionDeriver {
+  /** Bounds both the versions that wait for their turn and those that polls have skipped. */
+  private static final int MAX_VERSION_GAP = 16;
+
+  private final SegmentCache cache;
+  private final CacheController controller;
+  private final Executor cacheThread;
+  private final Function<SegmentVersion, CompletableFuture<Optional<ChangeSet>>> changeSets;
+  private final Executor worker;
+  private final LongAdder derivedBytes = new LongAdder();
+
+  /** The derivations in progress, oldest first. Confined to the cache thread. */
+  private final Map<String, Deque<CompletableFuture<?>>> derivationsBySegment = new HashMap<>();
+
+  /**
+   * Creates a deriver.
+   *
+   * @param changeSets reads a version's change set, and fails after a short timeout
+   * @param worker encodes pages, on a thread that is no event loop
+   */
+  public VersionDeriver(
+      SegmentCache cache,
+      Function<SegmentVersion, CompletableFuture<Optional<ChangeSet>>> changeSets,
+      Executor worker) {
+    this.cache = cache;
+    this.changeSets = changeSets;
+    this.worker = worker;
+    controller = cache.controller;
+    cacheThread = cache.cacheThread;
+  }
+
+  /** Derives what it can, and then acts like {@link SegmentCache#onNewVersion}. */
+  public void onNewVersion(SegmentVersion version) {
+    if (controller.index.findNewest(version.segment()) != null) {
+      cacheThread.execute(() -> queueDerivation(version));
+    }
+  }
+
+  /** Returns the stored size of all pages that were derived or passed on unchanged. */
+  public long getDerivedBytes() {
+    return derivedBytes.sum();
+  }
+
+  private void queueDerivation(SegmentVersion version) {
+    CachedVersion known = controller.index.findVersion(version);
+    if (known != null && known.isDerivationStarted) {
+      return;
+    }
+    var queue = derivationsBySegment.getOrDefault(version.segment(), new ArrayDeque<>());
+    if (!ChangeSet.isWrittenFor(version, 0)
+        || queue.size() == MAX_VERSION_GAP
+        || !hasCachedPredecessor(version)) {
+      controller.loadNewVersion(version);
+      return;
+    }
+    CompletableFuture<?> derivation =
+        deriveVersion(version, queue.isEmpty() ? CompletableFuture.allOf() : queue.getLast());
+    queue.add(derivation);
+    derivationsBySegment.put(version.segment(), queue);
+    var _ =
+        derivation.thenRun(() -> {
+          var _ = queue.removeFirst();
+          if (queue.isEmpty()) {
+            derivationsBySegment.remove(version.segment());
+          }
+          controller.loadNewVersion(version);
+        });
+  }
+
+  /** Returns a future that completes normally, on the cache thread and after {@code previous}. */
+  private CompletableFuture<?> deriveVersion(
+      SegmentVersion version, CompletableFuture<?> previous) {
+    CachedVersion next = controller.versions.getOrAddVersion(version);
+    next.isDerivationStarted = true;
+    next.isDerivable = true;
+    CompletableFuture<Optional<ChangeSet>> read = changeSets.apply(version);
+    CompletableFuture<PageDirectory> directory = cache.getDirectory(version);
+    return previous
+        .thenCompose(_ -> read)
+        .thenComposeAsync(
+            changeSet ->
+                changeSet
+                    .map(found -> applyChangeSet(found, next, directory))
+                    .orElseGet(CompletableFuture::allOf),
+            cacheThread)
+        .handleAsync(
+            (_, _) -> {
+              next.isDerivable = false;
+              return next;
+            },
+            cacheThread);
+  }
+
+  private CompletableFuture<Void> applyChangeSet(
+      ChangeSet changeSet, CachedVersion next, CompletableFuture<PageDirectory> directory) {
+    CachedVersion known = controller.index.findVersion(changeSet.base());
+    boolean isBaseSkipped =
+        (known == null || !known.isDerivationStarted) && hasCachedPredecessor(changeSet.base());
+    return CompletableFuture.allOf(
+            directory,
+            isBaseSkipped ? deriveVersion(changeSet.base(), CompletableFuture.allOf()) : directory)
+        .thenComposeAsync(
+            _ -> {
+              CachedVersion base = controller.index.findVersion(changeSet.base());
+              if (base == null || next.isRemoved) {
+                return CompletableFuture.allOf();
+              }
+              var successor = new Successor(next, changeSet.ids());
+              base.successor = successor;
+              controller.index.updateHeapBytes(base);
+              return directory.thenAcceptAsync(
+                  pages -> replacePages(base, successor, pages), worker);
+            },
+            cacheThread);
+  }
+
+  /** Runs on the worker. */
+  private void replacePages(CachedVersion base, Successor successor, PageDirectory directory) {
+    List<PageEntry> pages = PageEntry.listEntries(directory, 0, directory.getPageCount());
+    for (int i = 0; i < pages.size(); i++) {
+      PageEntry page = pages.get(i);
+      boolean isUnchanged =
+          successor.ids.streamIds(page.firstKey(), page.lastKey()).findAny().isEmpty()
+              && hasEqualPage(base.table, page);
+      MemorySegment bytes =
+          isUnchanged ? null : controller.derivedPages.derivePage(base.table, successor.ids, page);
+      if (isUnchanged || bytes != null) {
+        successor.addVerifiedKeys(page.firstKey(), page.lastKey());
+        cache.replacePage(base.version, successor.version.version, directory, i, bytes);
+        derivedBytes.add(page.length());
+      }
+    }
+  }
+
+  /**
+   * A cached page has been verified against its entry, so it also verifies against an equal one.
+   */
+  private static boolean hasEqualPage(PageTable table, PageEntry page) {
+    int entry = table.findEntry(page.firstKey());
+    return DerivedPages.isCached(table.getPage(entry))
+        && table.getFirstKey(entry) == page.firstKey()
+        && table.getLastKey(entry) == page.lastKey()
+        && table.getLength(entry) == page.length()
+        && table.getChecksum(entry) == page.checksum();
+  }
+
+  private boolean hasCachedPredecessor(SegmentVersion version) {
+    for (CachedVersion cached = controller.index.findNewest(version.segment());
+        cached != null;
+        cached = cached.older) {
+      long gap = version.version() - cached.version.version();
+      PageTable table = cached.table;
+      if (gap > 0
+          && gap <= MAX_VERSION_GAP
+          && IntStream.range(0, table.getEntryCount())
+              .anyMatch(entry -> DerivedPages.isCached(table.getPage(entry)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

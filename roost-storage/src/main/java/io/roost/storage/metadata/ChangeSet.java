@@ -1,0 +1,75 @@
+package io.roost.storage.metadata;
+
+import io.roost.bitmap.InvertedIds;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * How an object differs from its base. It is only a hint: readers verify what they derive from it,
+ * so it may be missing, damaged or deleted at any time. See docs/format.md.
+ */
+public record ChangeSet(SegmentVersion base, InvertedIds ids) {
+  private static final String KEY_SUFFIX = ".changes";
+  private static final int MAX_ID_COUNT = 1 << 16;
+
+  /** Every reader of the segment reads the whole change set, so it must be a small fraction. */
+  private static final int MIN_OBJECT_BYTES_PER_ID = 1024;
+
+  /** Readers fetch a smaller object with one request anyway. */
+  private static final int MIN_OBJECT_LENGTH = 128 << 10;
+
+  /** Returns whether a change of {@code idCount} ids to {@code base} gets a change set. */
+  public static boolean isWrittenFor(SegmentVersion base, long idCount) {
+    int length = base.object().length();
+    return length > MIN_OBJECT_LENGTH
+        && idCount <= Math.min(MAX_ID_COUNT, length / MIN_OBJECT_BYTES_PER_ID);
+  }
+
+  public static String getKey(String objectKey) {
+    return objectKey + KEY_SUFFIX;
+  }
+
+  /** Returns the object whose change set has {@code key}, or empty for any other key. */
+  public static Optional<ObjectKey> parseKey(String key) {
+    return key.endsWith(KEY_SUFFIX)
+        ? ObjectKey.parse(key.substring(0, key.length() - KEY_SUFFIX.length()))
+        : Optional.empty();
+  }
+
+  /** Encodes this as the change set of the object with {@code nonce}. */
+  public byte[] encode(long nonce) {
+    var encoder = new RecordEncoder(Format.CHANGE_SET);
+    encoder.writeLong(nonce);
+    SegmentVersionCodec.write(encoder, base);
+    encoder.writeVarint(ids.getCount());
+    int previousId = 0;
+    for (int id : ids.streamIds(0, Character.MAX_VALUE).toArray()) {
+      encoder.writeVarint(Integer.toUnsignedLong(id - previousId));
+      previousId = id;
+    }
+    return encoder.finish();
+  }
+
+  /** Decodes the change set of {@code version}, or throws {@code corrupt_data}. */
+  public static ChangeSet decode(SegmentVersion version, byte[] bytes) {
+    return RecordDecoder.decode(
+        Format.CHANGE_SET,
+        getKey(version.getObjectKey()),
+        bytes,
+        decoder -> {
+          RecordDecoder.checkField("nonce", decoder.readLong(), version.nonce());
+          SegmentVersion base =
+              SegmentVersionCodec.read(decoder, version.segment(), version.version() - 1);
+          if (base == null) {
+            throw new IllegalArgumentException("the base is a tombstone");
+          }
+          int[] ids = new int[decoder.readVarint(MAX_ID_COUNT)];
+          for (int i = 0; i < ids.length; i++) {
+            ids[i] = (i == 0 ? 0 : ids[i - 1]) + (int) decoder.readVarint();
+          }
+          return new ChangeSet(base, InvertedIds.of(Arrays.stream(ids)));
+        });
+  }
+}
