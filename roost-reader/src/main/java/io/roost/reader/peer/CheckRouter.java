@@ -2,6 +2,7 @@ package io.roost.reader.peer;
 
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall.Fallback;
+import io.roost.client.rpc.ReplicaSelector;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
@@ -24,10 +25,11 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
   @Override
   public @Nullable Peer findPeer(SegmentVersion version, int id) {
     SegmentPlacement segment = locateSegment(version);
-    if (peers.getSelector(segment.getTopology()).isActingReplica(segment, id)) {
+    ReplicaSelector selector = peers.getSelector(segment.getTopology());
+    if (selector.isActingReplica(segment, id)) {
       return null;
     }
-    Endpoint endpoint = findEndpoint(segment, id, Scope.ALL, failedEndpoints);
+    Endpoint endpoint = findEndpoint(selector, segment, id, Scope.ALL, failedEndpoints);
     return endpoint == null ? null : new RemoteReader(this, endpoint);
   }
 
@@ -47,12 +49,15 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
 
   /** Selects by the partition and not by {@code id}, so that a batch needs few requests. */
   private @Nullable Endpoint findEndpoint(
-      SegmentPlacement segment, int id, Scope scope, List<Endpoint> excluded) {
+      ReplicaSelector selector,
+      SegmentPlacement segment,
+      int id,
+      Scope scope,
+      List<Endpoint> excluded) {
     SegmentPlacement[] operands = {segment};
     int partitionId = segment.getLastKey(id >>> 16) << 16;
-    return peers
-        .getSelector(segment.getTopology())
-        .selectEndpoint(operands, partitionId, scope, excluded, peers.context.getNowNanos());
+    return selector.selectEndpoint(
+        operands, partitionId, scope, excluded, peers.context.getNowNanos());
   }
 
   private List<Endpoint> addFailedEndpoints(List<Endpoint> endpoints) {
@@ -68,6 +73,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
       int[] ids,
       Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
     SegmentPlacement segment = locateSegment(version);
+    ReplicaSelector selector = peers.getSelector(segment.getTopology());
     int lastKey = segment.getLastKey(ids[0] >>> 16);
     boolean isOnePartition =
         ids.length == 1
@@ -82,7 +88,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return isOnePartition
-                ? findEndpoint(segment, ids[0], scope, addFailedEndpoints(excluded))
+                ? findEndpoint(selector, segment, ids[0], scope, addFailedEndpoints(excluded))
                 : null;
           }
         };
