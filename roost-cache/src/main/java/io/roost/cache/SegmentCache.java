@@ -188,7 +188,7 @@ public final class SegmentCache {
       SegmentVersion version, int[] sortedIds, int maxReadCount) {
     missCount.add(sortedIds.length);
     return submit(result ->
-        new BatchLoad(controller, version, sortedIds, maxReadCount, Priority.CHECK, result)
+        new BatchLoad(controller, version, sortedIds, maxReadCount, Priority.BATCH, result)
             .startRequests());
   }
 

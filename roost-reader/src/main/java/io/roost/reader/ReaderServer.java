@@ -13,6 +13,7 @@ import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.memory.MemoryPlan;
@@ -91,7 +92,7 @@ public final class ReaderServer implements AutoCloseable {
       services = startServices(settings, diskSettings, stores, eventLoops, listener);
       httpApi = new HttpApi(services);
       listener.startAccepting(
-          () -> new ProtocolSelector(services, httpApi), this::reportSaturation);
+          () -> new ProtocolSelector(services, httpApi), services.admission()::reportSaturation);
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -166,13 +167,19 @@ public final class ReaderServer implements AutoCloseable {
     resolver.deferSwitches(fleet::isHot);
     fills.start(cache, resolver, deriver::onNewVersion);
     var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
-    var checks =
-        new CheckEngine(resolver, cache, peers.createCheckRouter(), memory.getCheckHeapBytes());
+    // Prepared expressions get the other half.
+    long checkBytes = memory.getCheckHeapBytes() / 2;
+    var admission =
+        new AdmissionController(
+            new AdmissionController.Limits(
+                checkBytes, memory.getScanHeapBytes(), fetcher.getScanBudgetBytes()),
+            System::nanoTime);
+    var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(
-            new ScanSettings(
-                scanThreadCount, fetcher.getScanBudgetBytes(), memory.getScanHeapBytes()),
+            new ScanSettings(scanThreadCount, memory.getScanHeapBytes()),
+            admission,
             cache,
             disk.wrapScanFetcher(fills.wrapScanFetcher(fetcher)),
             peers.createScanFleet());
@@ -205,18 +212,14 @@ public final class ReaderServer implements AutoCloseable {
     return new ReaderServices(
         resolver,
         checks,
-        new ScanRunner(resolver, scans),
+        new ScanRunner(resolver, scans, admission.getScanBudgets().pending()),
+        admission,
         fills,
         fleet,
         settings.createToken(),
         requestMetrics,
         monitor,
         startBackgroundThread());
-  }
-
-  private void reportSaturation() {
-    services.checks().reportSaturation();
-    services.scans().reportSaturation();
   }
 
   private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {
@@ -292,9 +295,7 @@ public final class ReaderServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     boolean isBusy = true;
     while (isBusy && System.nanoTime() - deadlineNanos < 0) {
-      isBusy =
-          services.scans().hasPendingScans()
-              || services.checks().getStatistics().pendingBytes() > 0;
+      isBusy = services.admission().getRootBudget().getUsedBytes() > 0;
       // Sleeping after the last test gives the final replies time to be written.
       Thread.sleep(MAINTENANCE_INTERVAL_MILLIS);
     }

@@ -87,7 +87,7 @@ class PeerCallTest {
 
   @Test
   void retriesThePartOfACount() {
-    var query = new ScanQuery(Expression.parse("a"), List.of(VERSION));
+    var query = new ScanQuery(Expression.parse("a"), List.of(VERSION), this);
     var retried = CompletableFuture.completedFuture(new long[] {5});
     var part =
         peers

@@ -99,10 +99,11 @@ public final class PageLoader {
     return startFetch(version, firstEntry, lastEntry, priority).completion;
   }
 
-  /** Cancels the delayed reads whose requests have all ended. */
+  /** Cancels the reads of batches, and other delayed reads, whose requests have all ended. */
   public void cancelAbandonedReads() {
     for (Fetch fetch : demandFetches) {
-      if (isDelayed(fetch) && fetch.waiters.stream().allMatch(waiter -> waiter.request.isDone())) {
+      if ((fetch.request.priority() == Priority.BATCH || isDelayed(fetch))
+          && fetch.waiters.stream().allMatch(waiter -> waiter.request.isDone())) {
         fetch.read.cancel(false);
       }
     }

@@ -12,6 +12,7 @@ public interface RangeFetcher {
   /** Request classes, most urgent first. */
   enum Priority {
     CHECK,
+    BATCH,
     PREFETCH,
     SCAN
   }

@@ -3,20 +3,21 @@ package io.roost.query.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.cache.SegmentCache;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.Budget.Reservation;
+import io.roost.query.admission.Cancellation;
+import io.roost.query.admission.Price;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Answers membership checks. Thread-safe; no method blocks.
  *
  * <p>Event loops use a {@link Checker}, which answers local hits without allocating. The futures of
- * this class complete on any thread and fail with a {@link RoostException}. Cancelling one does not
- * affect the fetches that it shares with other checks.
+ * this class complete on any thread and fail with a {@link RoostException}. Cancelling one cancels
+ * its peer requests and the store reads that no other check waits for.
  */
 public final class CheckEngine {
   /** Larger checks are evaluated off the calling thread, which may be an event loop. */
@@ -33,41 +34,38 @@ public final class CheckEngine {
 
   private static final int RESOLUTION_BYTES_PER_SEGMENT = 300;
 
-  /** About 60 misses, so that the cache of a saturated reader still adapts. */
-  private static final long SATURATED_MISS_BUDGET_BYTES = 64 << 10;
-
-  private static final long SATURATION_NANOS = 1_000_000_000;
-
   final VersionResolver resolver;
   final SegmentCache cache;
+  final AdmissionController admission;
   final ForwardedCounts forwardedCounts = new ForwardedCounts();
   final LongAdder forwardedCheckCount = new LongAdder();
   final LongAdder peerRequestCount = new LongAdder();
 
   /** Platform threads, so that large batches cannot starve the virtual threads of store reads. */
   final Executor batchExecutor =
-      new ForkJoinPool(Math.min(Runtime.getRuntime().availableProcessors(), 4));
+      Executors.newFixedThreadPool(
+          Math.min(Runtime.getRuntime().availableProcessors(), 4),
+          Thread.ofPlatform().name("roost-batch-", 0).daemon().factory());
 
   private final PeerRouter peers;
   private final ExpressionCache expressions;
-  private final long maxPendingBytes;
-  private final AtomicLong pendingBytes = new AtomicLong();
-  private volatile long saturationEndNanos;
 
   /**
    * Creates an engine.
    *
-   * @param heapBytes the heap budget: half for prepared expressions (about 450 bytes each) and half
-   *     for checks that wait (about 1 KiB each)
+   * @param expressionBytes the heap for prepared expressions, which take about 450 bytes each
    */
   public CheckEngine(
-      VersionResolver resolver, SegmentCache cache, PeerRouter peers, long heapBytes) {
+      VersionResolver resolver,
+      SegmentCache cache,
+      PeerRouter peers,
+      AdmissionController admission,
+      long expressionBytes) {
     this.resolver = resolver;
     this.cache = cache;
     this.peers = peers;
-    this.expressions = new ExpressionCache(heapBytes / 2);
-    this.maxPendingBytes = heapBytes / 2;
-    this.saturationEndNanos = resolver.getTimeSource().nanoTime();
+    this.expressions = new ExpressionCache(expressionBytes);
+    this.admission = admission;
   }
 
   /** Returns the expression with the given UTF-8 bytes, or throws {@code invalid_argument}. */
@@ -87,35 +85,38 @@ public final class CheckEngine {
   }
 
   /** Checks {@code ids} against the current versions. The caller must not modify {@code ids}. */
-  public CompletableFuture<CheckResult> check(PreparedExpression prepared, int... ids) {
-    return check(prepared, RequestedVersions.NONE, ids, true);
+  public CompletableFuture<CheckResult> check(
+      Object client, PreparedExpression prepared, int... ids) {
+    return check(client, prepared, RequestedVersions.NONE, ids, true);
   }
 
   /**
    * Checks {@code ids}, which the caller must not modify afterwards.
    *
+   * @param client the identity of the caller, for fair shares
    * @param mayForward false for a request that was forwarded, which this reader answers alone
    */
   public CompletableFuture<CheckResult> check(
-      PreparedExpression prepared, RequestedVersions requested, int[] ids, boolean mayForward) {
-    return resolveVersions(prepared, requested, ids.length)
-        .thenCompose(versions ->
-            startCheck(getRouter(mayForward), prepared.getExpression(), versions, ids, null));
+      Object client,
+      PreparedExpression prepared,
+      RequestedVersions requested,
+      int[] ids,
+      boolean mayForward) {
+    PeerRouter router = getRouter(mayForward);
+    Expression expression = prepared.getExpression();
+    return Cancellation.composeStages(
+        resolveVersions(client, prepared, requested, ids.length),
+        versions ->
+            startCheck(
+                new CheckRequest(client, !mayForward, router, expression, versions, ids), null));
   }
 
   /** Checks one id against every segment of the expression, without short-circuiting. */
   public CompletableFuture<Explanation> explain(
-      PreparedExpression prepared, RequestedVersions requested, int id) {
-    return resolveVersions(prepared, requested, 1)
-        .thenCompose(versions -> explainVersions(prepared.getExpression(), versions, id));
-  }
-
-  /**
-   * Reports that the reader has just refused cache hits for lack of CPU time. For the next second
-   * most misses are refused, because one costs as much as hundreds of hits.
-   */
-  public void reportSaturation() {
-    saturationEndNanos = resolver.getTimeSource().nanoTime() + SATURATION_NANOS;
+      Object client, PreparedExpression prepared, RequestedVersions requested, int id) {
+    return Cancellation.composeStages(
+        resolveVersions(client, prepared, requested, 1),
+        versions -> explainVersions(client, prepared.getExpression(), versions, id));
   }
 
   public CheckStatistics getStatistics() {
@@ -123,7 +124,7 @@ public final class CheckEngine {
         forwardedCheckCount.sum(),
         peerRequestCount.sum(),
         peers.getFailureCount(),
-        pendingBytes.get());
+        admission.getCheckBudget().getUsedBytes());
   }
 
   /**
@@ -139,105 +140,86 @@ public final class CheckEngine {
 
   /** Checks {@code ids} against the only segment of {@code versions}. */
   CompletableFuture<boolean[]> checkSegment(
-      PeerRouter router, ResolvedVersions versions, int[] ids) {
+      Object client, PeerRouter router, ResolvedVersions versions, int[] ids) {
     Expression expression = prepare(versions.getVersion(0).segment()).getExpression();
-    return startCheck(router, expression, versions, ids, null).thenApply(CheckResult::members);
+    CompletableFuture<CheckResult> check =
+        startCheck(new CheckRequest(client, true, router, expression, versions, ids), null);
+    return Cancellation.linkSource(check.thenApply(CheckResult::members), check);
   }
 
   /**
-   * Starts or refuses a check that may wait. {@code knownValues} holds its cells so far, if any.
+   * Admits or refuses a check that may wait. It then owns {@code knownValues}, its cells so far.
    */
-  CompletableFuture<CheckResult> startCheck(
-      PeerRouter router,
-      Expression expression,
-      ResolvedVersions versions,
-      int[] ids,
-      byte @Nullable [] knownValues) {
-    if (!tryReserveBytes(PendingCheck.estimateBytes(expression, ids.length))) {
-      return CompletableFuture.failedFuture(createOverloadError());
+  CompletableFuture<CheckResult> startCheck(CheckRequest request, byte @Nullable [] knownValues) {
+    long byteCount = PendingCheck.estimateBytes(request.expression(), request.ids().length);
+    if (request.isBatch()) {
+      long waitingBytes =
+          estimateRequestBytes(request.expression(), request.ids().length)
+              + (knownValues == null ? 0 : knownValues.length);
+      var price =
+          new Price(byteCount, waitingBytes, request.getCellCount(), request.isContinuation());
+      return Cancellation.composeStages(
+          admission.admitBatch(request.client(), price),
+          heap -> new PendingCheck(this, request, heap, knownValues).start());
     }
-    byte[] values = new byte[ids.length * expression.getSegmentCount()];
-    if (knownValues == null) {
-      Arrays.fill(values, Expression.UNKNOWN);
-    } else {
-      System.arraycopy(knownValues, 0, values, 0, values.length);
+    try {
+      Reservation heap = admission.admitSingleCheck(request.client(), byteCount);
+      return new PendingCheck(this, request, heap, knownValues).start();
+    } catch (RoostException refusal) {
+      return CompletableFuture.failedFuture(refusal);
     }
-    return new PendingCheck(this, router, expression, versions, ids, values).start();
   }
 
-  void releaseBytes(long byteCount) {
-    pendingBytes.addAndGet(-byteCount);
-  }
-
-  /** Returns the reason why a check must not read from the store now, or null. */
-  @Nullable RoostException findMissRefusal(long reservedBytes) {
-    // Misses leave a quarter of the budget to checks that peers can answer from their caches.
-    if (pendingBytes.get() - reservedBytes >= maxPendingBytes * 3 / 4) {
-      return createOverloadError();
-    }
-    if (pendingBytes.get() - reservedBytes >= SATURATED_MISS_BUDGET_BYTES
-        && resolver.getTimeSource().nanoTime() - saturationEndNanos < 0) {
-      return new RoostException(ErrorCode.OVERLOADED, "a saturated reader limits cache misses");
-    }
-    return null;
-  }
-
-  private RoostException createOverloadError() {
-    return new RoostException(
-        ErrorCode.OVERLOADED,
-        "checks that wait for the store or a peer exhaust their budget of "
-            + maxPendingBytes
-            + " bytes");
-  }
-
-  private boolean tryReserveBytes(long byteCount) {
-    if (pendingBytes.addAndGet(byteCount) <= maxPendingBytes) {
-      return true;
-    }
-    releaseBytes(byteCount);
-    return false;
+  private static long estimateRequestBytes(Expression expression, int idCount) {
+    return PendingCheck.estimateBytes(expression, 0) + (long) Integer.BYTES * idCount;
   }
 
   private CompletableFuture<ResolvedVersions> resolveVersions(
-      PreparedExpression prepared, RequestedVersions requested, int idCount) {
+      Object client, PreparedExpression prepared, RequestedVersions requested, int idCount) {
     try {
       ResolvedVersions versions = resolver.tryResolve(prepared, requested);
       if (versions != null) {
         return CompletableFuture.completedFuture(versions);
       }
+      Expression expression = prepared.getExpression();
+      long byteCount =
+          (long) RESOLUTION_BYTES_PER_SEGMENT * expression.getSegmentCount()
+              + estimateRequestBytes(expression, idCount);
+      Reservation heap = admission.admitSingleCheck(client, byteCount);
+      CompletableFuture<ResolvedVersions> resolution = resolver.resolve(expression, requested);
+      // Cancelling the copy leaves the shared pointer reads running, and the reservation with them.
+      return resolution.whenComplete((_, _) -> heap.close()).copy();
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    Expression expression = prepared.getExpression();
-    long byteCount =
-        (long) RESOLUTION_BYTES_PER_SEGMENT * expression.getSegmentCount()
-            + PendingCheck.estimateBytes(expression, 0)
-            + (long) Integer.BYTES * idCount;
-    return tryReserveBytes(byteCount)
-        ? resolver.resolve(expression, requested).whenComplete((_, _) -> releaseBytes(byteCount))
-        : CompletableFuture.failedFuture(createOverloadError());
   }
 
   private CompletableFuture<Explanation> explainVersions(
-      Expression expression, ResolvedVersions versions, int id) {
+      Object client, Expression expression, ResolvedVersions versions, int id) {
     int[] ids = {id};
     List<CompletableFuture<CheckResult>> checks =
         versions.toList().stream()
             .map(version ->
                 check(
+                    client,
                     prepare(version.segment()),
                     RequestedVersions.exactly(version.version()),
                     ids,
                     true))
             .toList();
-    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
-          List<Boolean> members = checks.stream().map(check -> check.join().members()[0]).toList();
-          byte[] values = new byte[members.size()];
-          for (int i = 0; i < values.length; i++) {
-            values[i] = PendingCheck.toValue(members.get(i));
-          }
-          return new Explanation(versions, expression.evaluate(values) == Expression.TRUE, members);
-        });
+    CompletableFuture<Explanation> explanation =
+        CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> {
+              List<Boolean> members =
+                  checks.stream().map(check -> check.join().members()[0]).toList();
+              byte[] values = new byte[members.size()];
+              for (int i = 0; i < values.length; i++) {
+                values[i] = PendingCheck.toValue(members.get(i));
+              }
+              return new Explanation(
+                  versions, expression.evaluate(values) == Expression.TRUE, members);
+            });
+    Cancellation.onCancel(explanation, () -> checks.forEach(check -> check.cancel(false)));
+    return explanation;
   }
 }

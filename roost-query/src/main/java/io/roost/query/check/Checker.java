@@ -49,11 +49,13 @@ public final class Checker {
   /**
    * Checks the first {@code idCount} of {@code ids}. No argument is retained.
    *
+   * @param client the identity of the caller, for fair shares
    * @param mayForward false for a request that was forwarded, which this reader answers alone
    * @return null if the local cache decided every id; {@link #getMembers} and {@link #getVersions}
    *     then hold the answer until the next call. Otherwise, the future answer or refusal.
    */
   public @Nullable CompletableFuture<CheckResult> check(
+      Object client,
       PreparedExpression prepared,
       RequestedVersions requested,
       int[] ids,
@@ -66,7 +68,7 @@ public final class Checker {
       return CompletableFuture.failedFuture(refusal);
     }
     if (versions == null || (long) idCount * versions.getSegmentCount() > values.length) {
-      return engine.check(prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
+      return engine.check(client, prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
     }
     Expression expression = prepared.getExpression();
     PeerRouter router = engine.getRouter(mayForward);
@@ -79,7 +81,10 @@ public final class Checker {
     lastVersions = versions;
     return isDecided
         ? null
-        : engine.startCheck(router, expression, versions, Arrays.copyOf(ids, idCount), values);
+        : engine.startCheck(
+            new CheckRequest(
+                client, !mayForward, router, expression, versions, Arrays.copyOf(ids, idCount)),
+            Arrays.copyOf(values, idCount * versions.getSegmentCount()));
   }
 
   /** Returns the answers of the last synchronous check by id index. The array may be longer. */

@@ -4,15 +4,20 @@ import static io.roost.protocol.Expression.UNKNOWN;
 
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Budget.Reservation;
+import io.roost.query.admission.Cancellation;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * unknown cell that can still affect its row is requested from a replica or loaded, in parallel
  * within a window. The check completes as soon as every row is decided, even with requests in
  * flight, and fails only if a failed request leaves a row undecided. Its memory reservation lasts
- * until the last request has ended, because requests retain it.
+ * until the last request has ended, because requests retain it. A batch is admitted for all its
+ * store reads before it sends any request, so a refusal wastes none.
  *
  * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
  * thread delivered an event. No thread waits for another, and futures that are already complete do
@@ -38,9 +44,6 @@ final class PendingCheck {
 
   /** Bounds the id arrays of peer requests: no further segment is routed beyond this. */
   private static final int MAX_ROUTED_ID_COUNT = 32_768;
-
-  /** A local look-up of more rows than this is one batch load, not one load per row. */
-  private static final int MAX_SINGLE_LOAD_COUNT = 16;
 
   /** A batch load takes one request of the window per this many stored bytes, up to half of it. */
   private static final int BATCH_BYTES_PER_REQUEST = 32 << 10;
@@ -58,7 +61,6 @@ final class PendingCheck {
     final @Nullable Peer peer;
     int[] rows = new int[1];
     int rowCount;
-    int nextRowIndex;
 
     Lookup(int segmentIndex, @Nullable Peer peer) {
       this.segmentIndex = segmentIndex;
@@ -74,6 +76,8 @@ final class PendingCheck {
   }
 
   private final CheckEngine engine;
+  private final CheckRequest request;
+  private final Reservation heap;
   private final PeerRouter router;
   private final Expression expression;
   private final ResolvedVersions versions;
@@ -89,35 +93,43 @@ final class PendingCheck {
   private final BitSet relevantCells;
   private final int[] unknownCellCounts;
   private final Queue<Lookup> lookups = new ArrayDeque<>(2);
+  private final Set<CompletableFuture<?>> pendingReplies =
+      Collections.newSetFromMap(new IdentityHashMap<>(2));
+
+  /** A batch's estimated store reads on this reader, by segment index. */
+  private final int[] readCounts;
+
+  private @Nullable Reservation reads;
+  private int probedRowCount;
   private int undecidedCount;
   private int nextSegmentIndex;
   private int routedIdCount;
   private int requestsInFlight;
-  private long reservedBytes;
+
   private boolean isForwarded;
   private @Nullable RoostException failure;
 
-  /** Creates a check that owns {@code ids} and {@code values}, the cells known so far. */
+  /** Creates a check that owns {@code heap} and {@code knownValues}, the cells known so far. */
   PendingCheck(
-      CheckEngine engine,
-      PeerRouter router,
-      Expression expression,
-      ResolvedVersions versions,
-      int[] ids,
-      byte[] values) {
+      CheckEngine engine, CheckRequest request, Reservation heap, byte @Nullable [] knownValues) {
     this.engine = engine;
-    this.router = router;
-    this.expression = expression;
-    this.versions = versions;
-    this.ids = ids;
-    this.values = values;
+    this.request = request;
+    this.heap = heap;
+    this.router = request.router();
+    this.expression = request.expression();
+    this.versions = request.versions();
+    this.ids = request.ids();
+    this.values = knownValues != null ? knownValues : new byte[request.getCellCount()];
+    if (knownValues == null) {
+      Arrays.fill(values, UNKNOWN);
+    }
     this.segmentCount = versions.getSegmentCount();
     this.members = new boolean[ids.length];
     this.isDecided = new boolean[ids.length];
     this.relevantCells = new BitSet(values.length);
     this.unknownCellCounts = new int[ids.length];
     this.undecidedCount = ids.length;
-    this.reservedBytes = estimateBytes(expression, ids.length);
+    this.readCounts = new int[segmentCount];
   }
 
   /** Returns an upper estimate of the heap that a check retains while it waits. */
@@ -137,6 +149,7 @@ final class PendingCheck {
 
   CompletableFuture<CheckResult> start() {
     runSerially(this::probeCache);
+    Cancellation.onCancel(result, () -> runSerially(this::cancelRequests));
     return result;
   }
 
@@ -146,34 +159,55 @@ final class PendingCheck {
       return;
     }
     if (values.length > CheckEngine.MAX_INLINE_PROBE_COUNT) {
-      engine.batchExecutor.execute(this::runTasks);
-    } else {
-      runTasks();
+      engine.batchExecutor.execute(this::runTimeSlice);
+      return;
     }
-  }
-
-  private void runTasks() {
     do {
-      Runnable task = tasks.remove();
-      try {
-        task.run();
-        if (!result.isDone()) {
-          advance();
-        }
-      } catch (RuntimeException | OutOfMemoryError unexpected) {
-        result.completeExceptionally(unexpected);
-      }
-      if (requestsInFlight == 0) {
-        engine.releaseBytes(reservedBytes);
-        reservedBytes = 0;
-      }
+      runNextTask();
     } while (taskCount.decrementAndGet() != 0);
   }
 
+  /** Runs one task, so that other batches and the event loops wait for no more than that. */
+  @SuppressWarnings("ThreadPriorityCheck") // Affects latency only, never correctness.
+  private void runTimeSlice() {
+    runNextTask();
+    if (taskCount.decrementAndGet() != 0) {
+      Thread.yield();
+      engine.batchExecutor.execute(this::runTimeSlice);
+    }
+  }
+
+  private void runNextTask() {
+    try {
+      tasks.remove().run();
+      if (!result.isDone() && probedRowCount == ids.length) {
+        advance();
+      }
+    } catch (RuntimeException | OutOfMemoryError unexpected) {
+      result.completeExceptionally(unexpected);
+    }
+    if (result.isDone() && requestsInFlight == 0) {
+      heap.close();
+      if (reads != null) {
+        reads.close();
+      }
+    }
+  }
+
+  private void cancelRequests() {
+    pendingReplies.forEach(reply -> reply.cancel(false));
+  }
+
+  /** Probes the next rows, up to {@link CheckEngine#MAX_INLINE_PROBE_COUNT} cells. */
   private void probeCache() {
+    if (result.isDone()) {
+      return;
+    }
+    int endRow =
+        Math.min(ids.length, probedRowCount + CheckEngine.MAX_INLINE_PROBE_COUNT / segmentCount);
     byte[] rowValues = new byte[segmentCount];
     boolean[] isRelevant = new boolean[segmentCount];
-    for (int row = 0; row < ids.length; row++) {
+    for (int row = probedRowCount; row < endRow; row++) {
       int offset = row * segmentCount;
       for (int i = 0; i < segmentCount; i++) {
         if (values[offset + i] == UNKNOWN) {
@@ -187,11 +221,42 @@ final class PendingCheck {
         for (int i = 0; i < segmentCount; i++) {
           relevantCells.set(offset + i, isRelevant[i]);
           unknownCellCounts[row] += isRelevant[i] ? 1 : 0;
+          readCounts[i] += isRelevant[i] && request.isBatch() && addsStoreRead(row, i) ? 1 : 0;
         }
       }
     }
-    if (values.length > MAX_ROUTED_ID_COUNT) {
-      routeFirstCells();
+    probedRowCount = endRow;
+    if (endRow < ids.length) {
+      runSerially(this::probeCache);
+    } else if (undecidedCount > 0 && request.isBatch()) {
+      requestReadAdmission();
+      if (values.length > MAX_ROUTED_ID_COUNT) {
+        routeFirstCells();
+      }
+    }
+  }
+
+  /** Estimates whether a missing cell needs a read that the preceding rows do not. */
+  private boolean addsStoreRead(int row, int segmentIndex) {
+    SegmentVersion version = versions.getVersion(segmentIndex);
+    return readCounts[segmentIndex] <= version.object().length() / BATCH_BYTES_PER_REQUEST
+        && (readCounts[segmentIndex] == 0 || ids[row] >>> 16 != ids[row - 1] >>> 16)
+        && router.findPeer(version, ids[row]) == null;
+  }
+
+  /** The wait for admission takes the whole window, so that no request starts before it ends. */
+  private void requestReadAdmission() {
+    int readCount = Arrays.stream(readCounts).sum();
+    if (readCount > 0) {
+      registerReplyCallback(
+          MAX_REQUESTS_IN_FLIGHT,
+          engine.admission.admitBatchReads(
+              request.client(),
+              readCount,
+              estimateBytes(expression, ids.length),
+              request.isContinuation()),
+          reservation -> reads = reservation,
+          error -> failure = error);
     }
   }
 
@@ -221,12 +286,11 @@ final class PendingCheck {
         routeCells(nextSegmentIndex++, ids.length);
       } else if (lookup.peer != null) {
         askPeer(lookup.peer, lookups.remove());
-      } else if (lookup.rowCount > MAX_SINGLE_LOAD_COUNT) {
+      } else if (request.isBatch()) {
         loadRows(lookups.remove());
-      } else if (lookup.nextRowIndex < lookup.rowCount) {
-        loadCell(lookup.rows[lookup.nextRowIndex++], lookup.segmentIndex);
       } else {
-        routedIdCount -= lookups.remove().rowCount;
+        routedIdCount--;
+        loadCell(0, lookups.remove().segmentIndex);
       }
     }
     if (undecidedCount == 0) {
@@ -276,7 +340,10 @@ final class PendingCheck {
             peerIds,
             nextRouter ->
                 engine.checkSegment(
-                    nextRouter, versions.selectSegment(lookup.segmentIndex), peerIds)),
+                    request.client(),
+                    nextRouter,
+                    versions.selectSegment(lookup.segmentIndex),
+                    peerIds)),
         answers -> {
           routedIdCount -= lookup.rowCount;
           for (int i = 0; i < lookup.rowCount; i++) {
@@ -305,9 +372,6 @@ final class PendingCheck {
     for (int i = 0; i < lookup.rowCount; i++) {
       int row = lookup.rows[i];
       if (needsLoad(row, lookup.segmentIndex)) {
-        if (!admitMiss()) {
-          return;
-        }
         idRowPairs[missCount++] = Integer.toUnsignedLong(ids[row]) * ids.length + row;
       }
     }
@@ -354,7 +418,8 @@ final class PendingCheck {
    * is filled, so that the other operands can decide the check whatever their order.
    */
   private boolean admitMiss() {
-    RoostException refusal = engine.findMissRefusal(reservedBytes);
+    RoostException refusal =
+        engine.admission.findMissRefusal(estimateBytes(expression, ids.length));
     if (refusal != null) {
       registerReplyCallback(
           1, CompletableFuture.failedFuture(refusal), _ -> {}, error -> failure = error);
@@ -362,16 +427,19 @@ final class PendingCheck {
     return refusal == null;
   }
 
+  @SuppressWarnings("UndefinedEquals") // pendingReplies compares by identity.
   private <T> void registerReplyCallback(
       int requestCount,
       CompletableFuture<T> reply,
       Consumer<T> onSuccess,
       Consumer<RoostException> onFailure) {
     requestsInFlight += requestCount;
+    pendingReplies.add(reply);
     var _ =
         reply.handle((value, error) -> {
           runSerially(() -> {
             requestsInFlight -= requestCount;
+            pendingReplies.remove(reply);
             if (error == null) {
               onSuccess.accept(value);
             } else {

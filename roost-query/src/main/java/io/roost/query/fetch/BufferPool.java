@@ -39,7 +39,7 @@ final class BufferPool {
     int firstUnit =
         switch (priority) {
           case CHECK -> findHighestRange(count, unitCount);
-          case PREFETCH -> findHighestRange(count, sharedUnitCount);
+          case BATCH, PREFETCH -> findHighestRange(count, sharedUnitCount);
           case SCAN ->
               length < MIN_LONG_READ_LENGTH
                   ? findHighestRange(count, sharedUnitCount)

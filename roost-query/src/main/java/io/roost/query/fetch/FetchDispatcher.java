@@ -33,6 +33,9 @@ final class FetchDispatcher {
   private final FetchQueue checks =
       new FetchQueue(
           Priority.CHECK, checkLimit, 2048, Duration.ofSeconds(1), Duration.ofSeconds(3));
+  private final FetchQueue batches =
+      new FetchQueue(
+          Priority.BATCH, checkLimit, 4096, Duration.ofSeconds(3), Duration.ofSeconds(3));
   private final FetchQueue prefetches =
       new FetchQueue(
           Priority.PREFETCH, backgroundLimit, 1024, Duration.ofSeconds(3), Duration.ofSeconds(5));
@@ -57,6 +60,7 @@ final class FetchDispatcher {
   FetchQueue getQueue(Priority priority) {
     return switch (priority) {
       case CHECK -> checks;
+      case BATCH -> batches;
       case PREFETCH -> prefetches;
       case SCAN -> scans;
     };
@@ -90,6 +94,7 @@ final class FetchDispatcher {
   void dispatchWaiting() {
     long now = System.nanoTime();
     dispatchQueue(checks, Integer.MAX_VALUE, now);
+    dispatchQueue(batches, getMaxBatchRequestCount(), now);
     if (getScanWaitNanos(now) > SCAN_STARVATION_NANOS) {
       dispatchQueue(scans, Integer.MAX_VALUE, now);
       dispatchQueue(prefetches, 1, now);
@@ -130,7 +135,7 @@ final class FetchDispatcher {
     Map<Priority, Map<Counter, Long>> counts = new EnumMap<>(Priority.class);
     int inFlightCount = 0;
     int queuedCount = 0;
-    for (FetchQueue queue : List.of(checks, prefetches, scans)) {
+    for (FetchQueue queue : List.of(checks, batches, prefetches, scans)) {
       counts.put(queue.priority, new EnumMap<>(queue.counts));
       inFlightCount += queue.inFlightCount;
       queuedCount += queue.waiting.size();
@@ -142,6 +147,15 @@ final class FetchDispatcher {
         pool.getUsedBytes(),
         checkLimit.getLimit(),
         backgroundLimit.getLimit());
+  }
+
+  /**
+   * Batches leave a fifth of the connections to single checks. While a scan waits for a buffer they
+   * use only a quarter, because their reads could fill the pool.
+   */
+  private int getMaxBatchRequestCount() {
+    boolean isScanWaitingForBuffer = !scans.waiting.isEmpty() && backgroundLimit.hasCapacity();
+    return isScanWaitingForBuffer ? checkLimit.getLimit() / 4 : checkLimit.getLimit() * 4 / 5;
   }
 
   private long getScanWaitNanos(long now) {

@@ -10,12 +10,18 @@ import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.AdmissionController.ScanBudgets;
+import io.roost.query.admission.AdmissionQueue;
+import io.roost.query.admission.Budget;
+import io.roost.query.admission.Cancellation;
+import io.roost.query.admission.Price;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.CountPartitioner.Readers;
-import io.roost.query.scan.execution.ByteBudget;
 import io.roost.query.scan.execution.PageCache;
 import io.roost.query.scan.execution.ScanExecutor;
 import io.roost.query.scan.execution.ScanSettings;
+import io.roost.query.scan.execution.SmallSetCounter;
 import io.roost.query.scan.plan.ResultEstimate;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportFormat;
@@ -48,46 +54,51 @@ public final class ScanService implements AutoCloseable {
   public static final int MAX_PART_COUNT = 10_000;
   public static final int MAX_RANGE_COUNT = Chunks.KEY_COUNT;
 
-  /** The heap charged for any request, which bounds the number of waiting requests. */
-  private static final long REQUEST_BYTES = 96 << 10;
-
   /** The heap charged for each range of a count: the range, its copy in a part, and counts. */
   private static final long RANGE_BYTES = 96;
+
+  /** The part of {@link #RANGE_BYTES} that a count retains while it is queued. */
+  private static final long WAITING_RANGE_BYTES = 32;
 
   /** The number of chunks whose cardinalities are counted at once, which bounds their heap. */
   private static final int CHUNK_BATCH_SIZE = 16_384;
 
   private final ScanFleet fleet;
   private final ScanExecutor executor;
-  private final ByteBudget requestBudget;
-
-  /** Separate, because clients that read slowly hold it for long and must not block counts. */
-  private final ByteBudget exportBudget;
+  private final SmallSetCounter smallSets;
+  private final ScanBudgets budgets;
 
   private final SharedCounts fleetCounts = new SharedCounts();
   private final SharedCounts localCounts = new SharedCounts();
   private final LongAdder hedgeCount = new LongAdder();
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Allocates 2 MiB off the heap in addition to the budgets in {@code settings}. */
+  /** Allocates 2 MiB off the heap in addition to the budgets of {@code admission}. */
   public ScanService(
-      ScanSettings settings, SegmentCache cache, ScanFetcher fetcher, ScanFleet fleet) {
-    this(settings, PageCache.of(cache), fetcher, fleet);
+      ScanSettings settings,
+      AdmissionController admission,
+      SegmentCache cache,
+      ScanFetcher fetcher,
+      ScanFleet fleet) {
+    this(settings, admission, PageCache.of(cache), fetcher, fleet);
   }
 
-  ScanService(ScanSettings settings, PageCache cache, ScanFetcher fetcher, ScanFleet fleet) {
+  ScanService(
+      ScanSettings settings,
+      AdmissionController admission,
+      PageCache cache,
+      ScanFetcher fetcher,
+      ScanFleet fleet) {
     this.fleet = fleet;
-    this.requestBudget = new ByteBudget("waiting requests", settings.heapBytes() / 4);
-    this.exportBudget = new ByteBudget("open exports", settings.heapBytes() / 4);
-    this.executor = new ScanExecutor(settings, settings.heapBytes() / 2, cache, fetcher);
+    this.budgets = admission.getScanBudgets();
+    this.executor = new ScanExecutor(settings, admission, cache, fetcher);
+    this.smallSets = new SmallSetCounter(executor, settings.smallSetBytes());
   }
 
   /** Counts the result ids in {@code range}, on several readers if that is faster. */
   public CompletableFuture<Long> count(ScanQuery query, IdRange range) {
     CompletableFuture<long[]> counts = countRanges(query, List.of(range), true);
-    CompletableFuture<Long> count = counts.thenApply(values -> values[0]);
-    var _ = count.whenComplete((_, _) -> counts.cancel(true));
-    return count;
+    return Cancellation.linkSource(counts.thenApply(values -> values[0]), counts);
   }
 
   /**
@@ -103,37 +114,50 @@ public final class ScanService implements AutoCloseable {
         return CompletableFuture.completedFuture(new long[] {object.cardinality()});
       }
     }
-    Supplier<CompletableFuture<long[]>> start =
-        () ->
-            startRequest(
-                REQUEST_BYTES + RANGE_BYTES * ranges.size(),
-                () -> {
-                  checkRanges(ranges);
-                  return forward ? countOnFleet(query, ranges) : countLocally(query, ranges);
-                });
-    return (forward ? fleetCounts : localCounts).joinCount(query, ranges, start);
+    try {
+      checkRanges(ranges);
+      long[] counts = smallSets.tryCountInline(query, ranges);
+      if (counts != null) {
+        return CompletableFuture.completedFuture(counts);
+      }
+      Budget.Reservation heap =
+          budgets
+              .pending()
+              .reserveBytes(
+                  query.client(),
+                  Math.min(
+                      WAITING_RANGE_BYTES * ranges.size(), budgets.pending().getLimitBytes() / 4));
+      CompletableFuture<long[]> result =
+          forward ? joinFleetCount(query, ranges) : joinLocalCount(query, ranges);
+      var _ = result.whenComplete((_, _) -> heap.close());
+      return result;
+    } catch (RoostException error) {
+      return CompletableFuture.failedFuture(error);
+    }
   }
 
   /** Returns the first result ids in {@code range}, as many as both limits allow. */
   public CompletableFuture<ResultPage> readPage(
       ScanQuery query, IdRange range, int maxIds, int maxBytes) {
-    return startRequest(
-        REQUEST_BYTES,
+    return collectPage(
+        query,
+        range,
         () -> {
           Arguments.checkRange("maxIds", maxIds, 1, Integer.MAX_VALUE);
           Arguments.checkRange(
               "maxBytes", maxBytes, ResultPage.MAX_CHUNK_LENGTH, ResultPage.MAX_REQUEST_BYTES);
-          return collectPage(query, range, new PageCollector(maxIds, maxBytes));
+          return new PageCollector(maxIds, maxBytes);
         });
   }
 
   /** Returns the first {@code limit} result ids in {@code range}, or all if there are fewer. */
   public CompletableFuture<ResultPage> readMembers(ScanQuery query, IdRange range, int limit) {
-    return startRequest(
-        REQUEST_BYTES,
+    return collectPage(
+        query,
+        range,
         () -> {
           Arguments.checkRange("limit", limit, 1, MAX_MEMBERS_LIMIT);
-          return collectPage(query, range, new PageCollector(limit, Integer.MAX_VALUE));
+          return new PageCollector(limit, Integer.MAX_VALUE);
         });
   }
 
@@ -142,12 +166,16 @@ public final class ScanService implements AutoCloseable {
    * most one. A result with fewer ids than that has one part an id, and an empty result one part.
    */
   public CompletableFuture<List<ResultPart>> split(ScanQuery query, IdRange range, int partCount) {
-    return startRequest(
+    return admitRequest(
+        budgets.requests(),
+        query,
+        countKeys(List.of(range)),
         Exporter.HEAP_BYTES,
         () -> {
           Arguments.checkRange("parts", partCount, 1, MAX_PART_COUNT);
           var splitter = new ResultSplitter(range, countChunks(query, range), partCount);
-          return executor.runScan(query, 2 * RANGE_BYTES * partCount, splitter::findParts);
+          return executor.runScan(
+              query, partCount, 2 * RANGE_BYTES * partCount, splitter::findParts);
         });
   }
 
@@ -158,8 +186,10 @@ public final class ScanService implements AutoCloseable {
   public CompletableFuture<Void> export(
       ScanQuery query, IdRange range, ExportFormat format, ExportSink sink) {
     CompletableFuture<ExportFormat> export =
-        startRequest(
-            exportBudget,
+        admitRequest(
+            budgets.exports(),
+            query,
+            countKeys(List.of(range)),
             Exporter.HEAP_BYTES,
             () -> {
               var exporter = new Exporter(executor, query, range, sink);
@@ -169,27 +199,17 @@ public final class ScanService implements AutoCloseable {
               }
               return format;
             });
-    CompletableFuture<Void> completion = CompletableFuture.allOf(export);
-    var _ = completion.whenComplete((_, _) -> export.cancel(true));
-    return completion;
-  }
-
-  /**
-   * Reports that the reader has just refused cache hits for lack of CPU time. For the next second
-   * scans run at a twentieth of their speed, because they evict the checks' data from CPU caches.
-   */
-  public void reportSaturation() {
-    executor.reportSaturation();
+    return Cancellation.linkSource(CompletableFuture.allOf(export), export);
   }
 
   public ScanStatistics getStatistics() {
-    List<ByteBudget> budgets =
-        List.of(requestBudget, exportBudget, executor.heapBudget, executor.windowBudget);
     return new ScanStatistics(
         executor.getActiveCount(),
-        executor.heapBudget.getWaiterCount(),
-        budgets.stream().mapToLong(ByteBudget::getReservedBytes).sum(),
-        budgets.stream().mapToLong(ByteBudget::getRefusedCount).sum(),
+        budgets.requests().getWaiterCount()
+            + budgets.exports().getWaiterCount()
+            + budgets.running().getWaiterCount(),
+        budgets.all().getUsedBytes(),
+        budgets.all().streamTree().mapToLong(Budget::getRefusedCount).sum(),
         hedgeCount.sum());
   }
 
@@ -200,9 +220,30 @@ public final class ScanService implements AutoCloseable {
     executor.close();
   }
 
+  private CompletableFuture<long[]> joinFleetCount(ScanQuery query, List<IdRange> ranges) {
+    Callable<long[]> body =
+        () ->
+            SmallSetCounter.hasSmallOperands(query)
+                ? countLocally(query, ranges)
+                : countOnFleet(query, ranges);
+    long heapBytes = RANGE_BYTES * ranges.size();
+    return fleetCounts.joinCount(
+        query,
+        ranges,
+        () -> admitRequest(budgets.requests(), query, countKeys(ranges), heapBytes, body));
+  }
+
+  /** Starts a part of a count that its coordinator has admitted. */
+  private CompletableFuture<long[]> joinLocalCount(ScanQuery query, List<IdRange> ranges) {
+    return localCounts.joinCount(
+        query, ranges, () -> startRequest(() -> countLocally(query, ranges)));
+  }
+
   private long[] countLocally(ScanQuery query, List<IdRange> ranges)
       throws InterruptedException, ExecutionException {
-    return executor.runScan(query, 0, scan -> scan.countRanges(ranges));
+    return SmallSetCounter.hasSmallOperands(query)
+        ? smallSets.countRanges(query, ranges)
+        : executor.runScan(query, countKeys(ranges), 0, scan -> scan.countRanges(ranges));
   }
 
   private long[] countOnFleet(ScanQuery query, List<IdRange> ranges) throws InterruptedException {
@@ -210,14 +251,13 @@ public final class ScanService implements AutoCloseable {
         new DistributedCount.Runner() {
           @Override
           public CompletableFuture<long[]> startLocalCount(List<IdRange> partRanges) {
-            return localCounts.joinCount(
-                query, partRanges, () -> startRequest(0, () -> countLocally(query, partRanges)));
+            return joinLocalCount(query, partRanges);
           }
 
           @Override
           public CompletableFuture<long[]> startCount(DistributedCount count) {
             hedgeCount.increment();
-            return startRequest(0, count::countRanges);
+            return startRequest(count::countRanges);
           }
         };
     return new DistributedCount(fleet, runner, query, ranges, Readers.of(fleet)).countRanges();
@@ -231,10 +271,14 @@ public final class ScanService implements AutoCloseable {
       return cardinalityByKey;
     }
     int batchSize =
-        (int) Math.min(CHUNK_BATCH_SIZE, requestBudget.getCapacityBytes() / 2 / RANGE_BYTES);
+        (int)
+            Math.min(
+                CHUNK_BATCH_SIZE,
+                budgets.chunkCounts().getBudget().getLimitBytes() * 2 / 5 / RANGE_BYTES);
     for (int firstKey = span.getFirstKey(); firstKey <= span.getLastKey(); firstKey += batchSize) {
       int endKey = Math.min(firstKey + batchSize, span.getLastKey() + 1);
-      try (var _ = requestBudget.awaitReservation(RANGE_BYTES * (endKey - firstKey))) {
+      var price = new Price(RANGE_BYTES * (endKey - firstKey), 0, endKey - firstKey, true);
+      try (var _ = budgets.chunkCounts().awaitAdmission(query.client(), price)) {
         List<IdRange> chunks =
             IntStream.range(firstKey, endKey).mapToObj(key -> span.clipToKeys(key, key)).toList();
         long[] counts = countOnFleet(query, chunks);
@@ -246,14 +290,32 @@ public final class ScanService implements AutoCloseable {
     return cardinalityByKey;
   }
 
-  private ResultPage collectPage(ScanQuery query, IdRange range, PageCollector collector)
-      throws InterruptedException, ExecutionException {
+  private CompletableFuture<ResultPage> collectPage(
+      ScanQuery query, IdRange range, Supplier<PageCollector> collectorFactory) {
+    PageCollector collector;
+    try {
+      collector = collectorFactory.get();
+    } catch (RoostException invalidArgument) {
+      return CompletableFuture.failedFuture(invalidArgument);
+    }
     ResultEstimate estimate = ResultEstimate.of(query);
     IdRange span = estimate.clipRange(range);
-    return span == null
-        ? new ResultPage(ByteBuffer.allocate(0), ResultPage.NO_NEXT_ID)
-        : executor.runScan(
-            query, collector.getMaxBytes(), scan -> collector.collectPage(scan, span, estimate));
+    if (span == null) {
+      return CompletableFuture.completedFuture(
+          new ResultPage(ByteBuffer.allocate(0), ResultPage.NO_NEXT_ID));
+    }
+    long keyCount = Math.min(collector.estimateKeyCount(estimate), countKeys(List.of(span)));
+    ScanExecutor.Task<ResultPage> task = scan -> collector.collectPage(scan, span, estimate);
+    return admitRequest(
+        budgets.requests(),
+        query,
+        keyCount,
+        0,
+        () -> executor.runScan(query, keyCount, collector.getMaxBytes(), task));
+  }
+
+  private static long countKeys(List<IdRange> ranges) {
+    return ranges.stream().mapToLong(range -> range.getLastKey() + 1L - range.getFirstKey()).sum();
   }
 
   private static void checkRanges(List<IdRange> ranges) {
@@ -267,17 +329,26 @@ public final class ScanService implements AutoCloseable {
     }
   }
 
-  private <T> CompletableFuture<T> startRequest(long heapBytes, Callable<T> body) {
-    return startRequest(requestBudget, heapBytes, body);
+  /** Runs {@code body}, which scans about {@code keyCount} keys, once {@code queue} admits it. */
+  private <T> CompletableFuture<T> admitRequest(
+      AdmissionQueue queue, ScanQuery query, long keyCount, long heapBytes, Callable<T> body) {
+    long readBytes = query.estimateReadBytes(keyCount);
+    long runningBytes =
+        Math.max(heapBytes, ScanExecutor.getMinimumReservation(budgets.requests(), readBytes));
+    return Cancellation.composeStages(
+        queue.requestAdmission(query.client(), new Price(runningBytes, 0, readBytes, false)),
+        heap -> {
+          CompletableFuture<T> result = startRequest(body);
+          var _ = result.whenComplete((_, _) -> heap.close());
+          return result;
+        });
   }
 
   /** Runs {@code body} on a virtual thread, which cancelling the future interrupts. */
-  private <T> CompletableFuture<T> startRequest(
-      ByteBudget budget, long heapBytes, Callable<T> body) {
+  private <T> CompletableFuture<T> startRequest(Callable<T> body) {
     var result = new CompletableFuture<T>();
     try {
-      ByteBudget.Reservation heap =
-          budget.reserveNow(Math.min(heapBytes, budget.getCapacityBytes()));
+
       Future<?> thread =
           requestThreads.submit(() -> {
             try {
@@ -288,13 +359,7 @@ public final class ScanService implements AutoCloseable {
               result.completeExceptionally(RoostException.from(failure));
             }
           });
-      var _ =
-          result.whenComplete((_, _) -> {
-            thread.cancel(result.isCancelled());
-            heap.close();
-          });
-    } catch (RoostException refusal) {
-      result.completeExceptionally(refusal);
+      var _ = result.whenComplete((_, _) -> thread.cancel(result.isCancelled()));
     } catch (RejectedExecutionException _) {
       result.completeExceptionally(createShutdownError());
     }

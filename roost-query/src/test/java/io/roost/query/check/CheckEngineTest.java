@@ -11,6 +11,7 @@ import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
@@ -66,7 +67,12 @@ class CheckEngineTest {
   private final TestFleet fleet = new TestFleet();
   private final SegmentCache cache =
       new SegmentCache(CacheSettings.of(16 << 20, 8 << 20), new StorePageSource(fetcher));
-  private final CheckEngine engine = new CheckEngine(fixture.resolver, cache, fleet, 8 << 20);
+  private final AdmissionController admission =
+      new AdmissionController(
+          new AdmissionController.Limits(4 << 20, 0, 0),
+          fixture.resolver.getTimeSource()::nanoTime);
+  private final CheckEngine engine =
+      new CheckEngine(fixture.resolver, cache, fleet, admission, 4 << 20);
   private final Checker checker = engine.createChecker();
 
   @BeforeEach
@@ -155,7 +161,7 @@ class CheckEngineTest {
     int[] ids = IntStream.range(0, 10_000).toArray();
     assertThat(
             engine
-                .check(engine.prepare(String.join(" OR ", segments)), ids)
+                .check(this, engine.prepare(String.join(" OR ", segments)), ids)
                 .thenApply(CheckResult::members))
         .succeedsWithin(Duration.ofMinutes(1))
         .isEqualTo(testIds(RoaringBitmap.bitmapOf(1), ids));
@@ -167,7 +173,7 @@ class CheckEngineTest {
     PreparedExpression prepared = engine.prepare("a EXCLUDING b");
     RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1);
     int[] ids = {1, 2};
-    assertThat(checker.check(prepared, lastSeen, ids, 2, true)).isNull();
+    assertThat(checker.check(this, prepared, lastSeen, ids, 2, true)).isNull();
     assertThat(checker.getMembers()).startsWith(true, false);
     assertThat(checker.getVersions().toMap()).isEqualTo(Map.of("a", 1L, "b", 1L));
 
@@ -175,7 +181,7 @@ class CheckEngineTest {
     long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
     int checkCount = 100_000;
     for (int i = 0; i < checkCount; i++) {
-      var _ = checker.check(prepared, lastSeen, ids, 2, true);
+      var _ = checker.check(this, prepared, lastSeen, ids, 2, true);
     }
     assertThat((threads.getCurrentThreadAllocatedBytes() - allocatedBefore) / checkCount)
         .as("bytes per check; an object takes at least 8")
@@ -247,21 +253,21 @@ class CheckEngineTest {
   @Test
   void admitsFewMissesForOneSecondAfterSaturation() {
     storeAvailability = new CompletableFuture<>();
-    engine.reportSaturation();
-    assertThat(engine.check(engine.prepare("a"), 1)).isNotDone();
+    admission.reportSaturation();
+    assertThat(engine.check(this, engine.prepare("a"), 1)).isNotDone();
     for (int i = 0; i < 100; i++) {
-      var _ = engine.check(engine.prepare("a"), 1);
+      var _ = engine.check(this, engine.prepare("a"), 1);
     }
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     fixture.advanceMillis(1000);
-    assertThat(engine.check(engine.prepare("a"), 1)).isNotDone();
+    assertThat(engine.check(this, engine.prepare("a"), 1)).isNotDone();
   }
 
   @Test
   void shedsMissesBeforeChecksThatAPeerCanAnswer() {
     storeAvailability = new CompletableFuture<>();
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(engine.prepare("a"), 1);
+      var _ = engine.check(this, engine.prepare("a"), 1);
     }
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
@@ -273,7 +279,7 @@ class CheckEngineTest {
   void answersFromAPeerInAnyOperandOrderWhileMissesAreRefused(String text) {
     storeAvailability = new CompletableFuture<>();
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(engine.prepare("a"), 1);
+      var _ = engine.check(this, engine.prepare("a"), 1);
     }
     assignOwner(
         "b",
@@ -295,7 +301,7 @@ class CheckEngineTest {
   void retriesAnOperandOnTheSameVersion() {
     var ownerFailure = new CompletableFuture<Boolean>();
     assignOwner("a", (_, _, retry) -> ownerFailure.thenCompose(_ -> retry.apply(PeerRouter.LOCAL)));
-    CompletableFuture<CheckResult> check = engine.check(engine.prepare("a"), 1);
+    CompletableFuture<CheckResult> check = engine.check(this, engine.prepare("a"), 1);
     fixture.publishIds("a", 9);
     fixture.resolver.pollCatalog();
     ownerFailure.complete(true);
@@ -321,8 +327,8 @@ class CheckEngineTest {
   @Test
   void cancellingTheFirstWaiterOfASharedFetchLeavesTheOthers() {
     storeAvailability = new CompletableFuture<>();
-    CompletableFuture<CheckResult> first = engine.check(engine.prepare("a"), 1);
-    CompletableFuture<CheckResult> second = engine.check(engine.prepare("a"), 2);
+    CompletableFuture<CheckResult> first = engine.check(this, engine.prepare("a"), 1);
+    CompletableFuture<CheckResult> second = engine.check(this, engine.prepare("a"), 2);
     first.cancel(true);
     storeAvailability.complete(true);
     assertThat(second.join().members()).containsExactly(true);
@@ -334,7 +340,7 @@ class CheckEngineTest {
     CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
     assignOwner("b", (_, _, _) -> ownerReply);
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(engine.prepare("b"), 1);
+      var _ = engine.check(this, engine.prepare("b"), 1);
     }
     assertThat(assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("b", 1)).getRetryAfterMillis())
         .isPositive();
@@ -356,14 +362,14 @@ class CheckEngineTest {
   @Test
   void explainsEveryOperandEvenIfTheFirstDecides() {
     Explanation explanation =
-        engine.explain(engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
+        engine.explain(this, engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
     assertThat(explanation.member()).isFalse();
     assertThat(explanation.segmentMembers()).containsExactly(false, true);
   }
 
   private boolean[] checkIds(String text, int... ids) {
     var pending =
-        checker.check(engine.prepare(text), RequestedVersions.NONE, ids, ids.length, true);
+        checker.check(this, engine.prepare(text), RequestedVersions.NONE, ids, ids.length, true);
     return pending == null
         ? Arrays.copyOf(checker.getMembers(), ids.length)
         : pending.orTimeout(2, TimeUnit.MINUTES).join().members();

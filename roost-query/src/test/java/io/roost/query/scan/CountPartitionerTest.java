@@ -90,7 +90,8 @@ class CountPartitionerTest {
     var query =
         new ScanQuery(
             Expression.parse("a AND b"),
-            List.of(createVersion("a", hotBytes), createVersion("b", coldBytes)));
+            List.of(createVersion("a", hotBytes), createVersion("b", coldBytes)),
+            new Object());
     var readers =
         new CountPartitioner.Readers(
             new Placement(topology, Map.of("a", hotRule)), 0, available, 0);

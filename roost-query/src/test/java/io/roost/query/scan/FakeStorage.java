@@ -77,7 +77,8 @@ final class FakeStorage implements ScanFetcher, PageCache {
         expression,
         IntStream.range(0, expression.getSegmentCount())
             .mapToObj(i -> versions.get(expression.getSegment(i)))
-            .toList());
+            .toList(),
+        this);
   }
 
   @Override

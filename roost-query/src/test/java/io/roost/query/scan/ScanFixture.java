@@ -11,6 +11,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.scan.execution.ScanSettings;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportSink;
@@ -76,9 +77,17 @@ abstract class ScanFixture {
                     .toList(),
                 256 << 20)
             .serving();
-    var settings = new ScanSettings(2, windowBytes, 16 << 20, getDirectoryBytes());
+    var settings = new ScanSettings(2, getDirectoryBytes(), 2 << 20);
+    var limits = new AdmissionController.Limits(0, 16 << 20, windowBytes);
     for (Member member : placement.topology().getMembers()) {
-      services.put(member.id(), new ScanService(settings, storage, storage, createFleet(member)));
+      services.put(
+          member.id(),
+          new ScanService(
+              settings,
+              new AdmissionController(limits, System::nanoTime),
+              storage,
+              storage,
+              createFleet(member)));
     }
     return services.get("r0");
   }

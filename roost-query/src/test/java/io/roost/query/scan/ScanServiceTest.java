@@ -152,9 +152,10 @@ class ScanServiceTest extends ScanFixture {
     ScanQuery query = storage.createQuery("a AND b");
     storage.gate = new CompletableFuture<>();
     var counts =
-        IntStream.range(0, 200)
+        IntStream.range(0, 30)
             .mapToObj(i -> service.count(query, new IdRange(i, Ids.MAX_ID)))
             .toList();
+    assertFailure(counts.getLast(), ErrorCode.OVERLOADED);
     storage.gate.complete(null);
 
     int answerCount = 0;
@@ -167,7 +168,7 @@ class ScanServiceTest extends ScanFixture {
             .isPositive();
       }
     }
-    assertThat(answerCount).isBetween(1, 64);
+    assertThat(answerCount).isEqualTo(7);
     assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
   }
 

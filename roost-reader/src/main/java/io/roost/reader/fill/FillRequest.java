@@ -33,7 +33,7 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
     ObjectDescriptor object = version.object();
     output.writeByte(
         (mayLoad ? LOAD_FLAG : 0)
-            | (range.priority() == Priority.CHECK ? URGENT_FLAG : 0)
+            | (range.priority().compareTo(Priority.BATCH) <= 0 ? URGENT_FLAG : 0)
             | (range.getOffset() == 0 ? WHOLE_OBJECT_FLAG : 0));
     output.writeShortLE(version.segment().length()).writeCharSequence(version.segment(), UTF_8);
     output.writeLongLE(version.version()).writeLongLE(version.epoch()).writeLongLE(version.nonce());

@@ -142,7 +142,7 @@ public final class HttpApi {
     int id = Ids.parseId("id", parameters.getRequired("id"));
     exchange.sendJson(
         Operation.CHECK,
-        services.checks().check(prepared, id),
+        services.checks().check(exchange, prepared, id),
         (result, json) -> {
           json.writeBooleanProperty("member", result.members()[0]);
           writeVersions(json, result.versions().toMap());
@@ -153,7 +153,7 @@ public final class HttpApi {
     PreparedExpression prepared = services.checks().prepare(body.expression());
     exchange.sendJson(
         Operation.CHECK,
-        services.checks().check(prepared, body.ids()),
+        services.checks().check(exchange, prepared, body.ids()),
         (result, json) -> {
           json.writeArrayPropertyStart("members");
           for (boolean member : result.members()) {
@@ -168,7 +168,7 @@ public final class HttpApi {
     PreparedExpression prepared = services.checks().prepare(expression);
     exchange.sendJson(
         Operation.OTHER,
-        services.checks().explain(prepared, RequestedVersions.NONE, id),
+        services.checks().explain(exchange, prepared, RequestedVersions.NONE, id),
         (result, json) -> {
           json.writeBooleanProperty("member", result.member());
           json.writeObjectPropertyStart("operands");

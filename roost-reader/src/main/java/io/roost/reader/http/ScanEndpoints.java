@@ -6,12 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.ResultPart;
-import io.roost.protocol.RoostException;
+import io.roost.query.admission.Budget;
 import io.roost.query.scan.result.ExportFormat;
 import io.roost.query.scan.result.ResultCursor;
 import io.roost.query.version.RequestedVersions;
@@ -20,7 +19,6 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 
 /** The HTTP endpoints that evaluate an expression over an id range. */
 final class ScanEndpoints {
@@ -28,17 +26,17 @@ final class ScanEndpoints {
   private static final int MAX_PAGE_SIZE = 1_000_000;
 
   /** A page stays on the heap, at up to about two bytes an id, until its client has read it. */
-  private static final int MAX_BUFFERED_ID_COUNT = 3 * MAX_PAGE_SIZE;
+  private static final long PAGE_BYTES_PER_ID = 2;
 
   private final ReaderServices services;
-  private final Semaphore bufferedIds = new Semaphore(MAX_BUFFERED_ID_COUNT);
 
   ScanEndpoints(ReaderServices services) {
     this.services = services;
   }
 
   void countMembers(QueryParameters parameters, Exchange exchange) {
-    var count = services.scans().countMembers(getExpression(parameters), getRange(parameters));
+    var count =
+        services.scans().countMembers(exchange, getExpression(parameters), getRange(parameters));
     exchange.sendJson(
         Operation.SCAN,
         count,
@@ -57,6 +55,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
+                exchange,
                 getExpression(parameters),
                 RequestedVersions.NONE,
                 (scans, query) -> scans.split(query, range, partCount));
@@ -90,16 +89,18 @@ final class ScanEndpoints {
             : RequestedVersions.exactly(
                 cursor.versions().stream().mapToLong(Long::longValue).toArray());
     HttpResponse head = exchange.createStreamHead(HttpHeaderValues.APPLICATION_JSON);
-    if (!bufferedIds.tryAcquire(limit)) {
-      throw new RoostException(
-          ErrorCode.OVERLOADED,
-          "Pages in flight would exceed " + MAX_BUFFERED_ID_COUNT + " ids with limit=" + limit);
-    }
-    exchange.addCleanup(() -> bufferedIds.release(limit));
+    Budget.Reservation heap =
+        services
+            .admission()
+            .getScanBudgets()
+            .unsentPages()
+            .reserveBytes(exchange, PAGE_BYTES_PER_ID * limit);
+    exchange.addCleanup(heap::close);
     var page =
         services
             .scans()
             .runScan(
+                exchange,
                 expression,
                 versions,
                 (scans, query) -> {
@@ -142,6 +143,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
+                exchange,
                 getExpression(parameters),
                 RequestedVersions.NONE,
                 (scans, query) -> {

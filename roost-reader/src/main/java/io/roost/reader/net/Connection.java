@@ -255,7 +255,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
         (input != null && input.isReadable(LARGE_REQUEST_BYTES))
             || (session != null && session.isSkippingRequest());
     RoostException overload =
-        refusal != null || isRequestInProgress
+        refusal != null
+                || isRequestInProgress
+                || (session != null && session.carriesControlMessages())
             ? null
             : shared.shedder().checkRead(received.readableBytes());
     if (input == null) {

@@ -38,6 +38,11 @@ public interface Session {
   /** Answers what {@link #decode} has held back to answer with other connections' requests. */
   default void writeDeferredReplies() {}
 
+  /** Returns whether the fleet depends on this connection, so that its backlog is never shed. */
+  default boolean carriesControlMessages() {
+    return false;
+  }
+
   /** Returns whether decoding must wait for a request in flight. */
   boolean isBlocked();
 

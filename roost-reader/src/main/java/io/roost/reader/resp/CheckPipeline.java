@@ -128,7 +128,7 @@ final class CheckPipeline {
       if (results[index] == Expression.UNKNOWN) {
         replies.addPendingReply(
             Operation.CHECK,
-            engine.check(expressions[index], ids[index]),
+            engine.check(replies, expressions[index], ids[index]),
             result -> RespEncoding.encodeInteger(result.members()[0] ? 1 : 0));
       } else {
         replies.addMember(results[index] == Expression.TRUE);

@@ -37,11 +37,13 @@ final class QueryCommands {
       case "GETBIT", "SISMEMBER" -> command.checkArgumentCount(2, 2);
       case "SMISMEMBER" ->
           replies.addPendingReply(
-              Operation.CHECK, checkIds(command), result -> encodeMembers(result.members()));
+              Operation.CHECK,
+              checkIds(command, replies),
+              result -> encodeMembers(result.members()));
       case "ROOST.CONTAINS" ->
           replies.addPendingReply(
               Operation.CHECK,
-              checkIds(command),
+              checkIds(command, replies),
               result ->
                   appendVersions(
                       encodeMembers(result.members()), result.versions(), protocolVersion));
@@ -57,20 +59,24 @@ final class QueryCommands {
     switch (command.getKeyword(0)) {
       case "SCARD" ->
           replies.addPendingReply(
-              Operation.SCAN, countMembers(command, 1), count -> encodeInteger(count.value()));
+              Operation.SCAN,
+              countMembers(command, replies, 1),
+              count -> encodeInteger(count.value()));
       case "BITCOUNT" ->
           replies.addPendingReply(
-              Operation.SCAN, countMembers(command, 4), count -> encodeInteger(count.value()));
+              Operation.SCAN,
+              countMembers(command, replies, 4),
+              count -> encodeInteger(count.value()));
       case "ROOST.COUNT" ->
           replies.addPendingReply(
               Operation.SCAN,
-              countMembers(command, 1),
+              countMembers(command, replies, 1),
               count ->
                   appendVersions(encodeInteger(count.value()), count.versions(), protocolVersion));
       case "SINTERCARD" -> startIntersection(command, replies);
       case "EXISTS" ->
           replies.addPendingReply(
-              Operation.OTHER, countExistingKeys(command), RespEncoding::encodeInteger);
+              Operation.OTHER, countExistingKeys(command, replies), RespEncoding::encodeInteger);
       default -> {
         return false;
       }
@@ -84,18 +90,18 @@ final class QueryCommands {
         .prepare(command.getBytes(), command.getOffset(index), command.getLength(index));
   }
 
-  private CompletableFuture<CheckResult> checkIds(RespCommand command) {
+  private CompletableFuture<CheckResult> checkIds(RespCommand command, ReplyQueue replies) {
     command.checkArgumentCount(2, 1 + Ids.MAX_BATCH_SIZE);
     int[] ids = new int[command.getArgumentCount() - 2];
     Arrays.setAll(ids, index -> CheckPipeline.parseId(command, index + 2));
-    return services.checks().check(prepareKey(command, 1), ids);
+    return services.checks().check(replies, prepareKey(command, 1), ids);
   }
 
   private CompletableFuture<ScanRunner.Result<Long>> countMembers(
-      RespCommand command, int maxArgumentCount) {
+      RespCommand command, ReplyQueue replies, int maxArgumentCount) {
     command.checkArgumentCount(1, maxArgumentCount);
     IdRange range = command.getArgumentCount() == 2 ? IdRange.ALL : parseBitRange(command);
-    return services.scans().countMembers(prepareKey(command, 1).getExpression(), range);
+    return services.scans().countMembers(replies, prepareKey(command, 1).getExpression(), range);
   }
 
   /** Parses {@code start end [BYTE|BIT]}. A set has no length, so the only negative index is -1. */
@@ -143,19 +149,19 @@ final class QueryCommands {
     }
     replies.addPendingReply(
         Operation.SCAN,
-        services.scans().countMembers(Expression.parse(text.toString()), IdRange.ALL),
+        services.scans().countMembers(replies, Expression.parse(text.toString()), IdRange.ALL),
         count -> encodeInteger(limit == 0 ? count.value() : Math.min(limit, count.value())));
   }
 
   /** A key exists if all its segments do. A check of no ids resolves them without reading data. */
-  private CompletableFuture<Long> countExistingKeys(RespCommand command) {
+  private CompletableFuture<Long> countExistingKeys(RespCommand command, ReplyQueue replies) {
     command.checkArgumentCount(1, Expression.MAX_OPERANDS);
     CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
     for (int index = 1; index < command.getArgumentCount(); index++) {
       CompletableFuture<Long> existing =
           services
               .checks()
-              .check(prepareKey(command, index))
+              .check(replies, prepareKey(command, index))
               .handle((_, failure) -> {
                 if (failure != null
                     && RoostException.from(failure).getCode() != ErrorCode.SEGMENT_NOT_FOUND) {

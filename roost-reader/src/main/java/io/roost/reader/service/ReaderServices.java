@@ -1,5 +1,6 @@
 package io.roost.reader.service;
 
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
@@ -17,6 +18,7 @@ public record ReaderServices(
     VersionResolver resolver,
     CheckEngine checks,
     ScanRunner scans,
+    AdmissionController admission,
     PeerFills fills,
     Fleet fleet,
     AccessToken token,

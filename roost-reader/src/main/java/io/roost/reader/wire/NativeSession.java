@@ -43,12 +43,13 @@ final class NativeSession implements Session {
   private final Connection connection;
   private final ReaderServices services;
   private final ReplyWriter replies;
-  private final Map<Integer, Future<?>> scansByRequestId = new HashMap<>();
+  private final Map<Integer, Future<?>> workByRequestId = new HashMap<>();
   private AccessToken.@Nullable Grant grant;
   private @Nullable FillSession fillSession;
   private long decodeStartNanos;
   private int hitCount;
   private int pendingReplyCount;
+  private boolean isPeer;
 
   /** The rest of a frame that was refused before it was complete. */
   private int remainingSkipBytes;
@@ -138,22 +139,26 @@ final class NativeSession implements Session {
       case PAGE -> readPage(frame, frontEnd.prepareExpression(input));
       case SPLIT -> splitRange(frame, frontEnd.prepareExpression(input));
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
-      case CANCEL -> cancelScan(requestId);
+      case CANCEL -> cancelRequest(requestId);
       case MEMBER_LIST ->
           replies.writeAssignment(
               connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
       case STATUS ->
-          replyLater(
+          registerReply(
               requestId,
               Operation.OTHER,
               CompletableFuture.supplyAsync(services.monitor()::getStatus, services.background()),
-              (output, status) -> replies.writeStatus(output, requestId, status));
-      case PEER_MESSAGE ->
-          replyLater(
-              requestId,
-              Operation.OTHER,
-              services.fleet().handlePeerMessage(frame.copyPeerMessage()),
-              (output, message) -> replies.writePeerMessage(output, requestId, message));
+              (output, status) -> replies.writeStatus(output, requestId, status),
+              0);
+      case PEER_MESSAGE -> {
+        isPeer = true;
+        registerReply(
+            requestId,
+            Operation.OTHER,
+            services.fleet().handlePeerMessage(frame.copyPeerMessage()),
+            (output, message) -> replies.writePeerMessage(output, requestId, message),
+            0);
+      }
       case FILL -> getFillSession().handleRequest(requestId, frame.sliceBody());
       case HELLO, REPLY, ERROR ->
           throw Arguments.createError("frame type " + frame.getType() + " is not a request");
@@ -183,6 +188,7 @@ final class NativeSession implements Session {
     Checker checker = frontEnd.checker;
     CompletableFuture<CheckResult> pending =
         checker.check(
+            this,
             prepared,
             frontEnd.readVersions(prepared),
             ids,
@@ -219,7 +225,7 @@ final class NativeSession implements Session {
     replyLater(
         requestId,
         Operation.OTHER,
-        services.checks().explain(prepared, frontEnd.readVersions(prepared), frame.getId(0)),
+        services.checks().explain(this, prepared, frontEnd.readVersions(prepared), frame.getId(0)),
         (output, result) ->
             writer.writeExplain(
                 output, requestId, result.versions(), result.member(), result.segmentMembers()));
@@ -270,19 +276,17 @@ final class NativeSession implements Session {
       BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan,
       BiConsumer<ByteBuf, ScanRunner.Result<T>> replyWriter) {
     var work =
-        services.scans().runScan(prepared.getExpression(), frontEnd.readVersions(prepared), scan);
-    scansByRequestId.put(requestId, work);
-    connection.whenComplete(
-        work,
-        _ -> scansByRequestId.remove(requestId, work),
-        _ -> scansByRequestId.remove(requestId, work));
+        services
+            .scans()
+            .runScan(this, prepared.getExpression(), frontEnd.readVersions(prepared), scan);
+
     replyLater(requestId, Operation.SCAN, work, replyWriter);
   }
 
-  private void cancelScan(int requestId) {
-    Future<?> scan = scansByRequestId.get(requestId);
-    if (scan != null) {
-      scan.cancel(false);
+  private void cancelRequest(int requestId) {
+    Future<?> work = workByRequestId.get(requestId);
+    if (work != null) {
+      work.cancel(false);
     }
   }
 
@@ -292,22 +296,35 @@ final class NativeSession implements Session {
       CompletableFuture<T> work,
       BiConsumer<ByteBuf, T> replyWriter) {
     if (!frontEnd.pendingReplies.tryAcquire()) {
-      cancelScan(requestId);
+      work.cancel(false);
       throw new RoostException(
           ErrorCode.OVERLOADED,
           "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
-    pendingReplyCount++;
+    registerReply(requestId, operation, work, replyWriter, 1);
+  }
+
+  /** A control message holds no permit, so that query load cannot get it refused. */
+  private <T> void registerReply(
+      int requestId,
+      Operation operation,
+      CompletableFuture<T> work,
+      BiConsumer<ByteBuf, T> replyWriter,
+      int permitCount) {
+    pendingReplyCount += permitCount;
+    workByRequestId.put(requestId, work);
     long startNanos = decodeStartNanos;
     connection.whenComplete(
         work,
         result -> {
-          releasePendingReplies(1);
+          workByRequestId.remove(requestId, work);
+          releasePendingReplies(permitCount);
           services.requestMetrics().recordLatency(operation, startNanos, 1);
           replyWriter.accept(connection.getOutput(), result);
         },
         error -> {
-          releasePendingReplies(1);
+          workByRequestId.remove(requestId, work);
+          releasePendingReplies(permitCount);
           if (!work.isCancelled()) {
             writeError(requestId, error);
           }
@@ -322,6 +339,11 @@ final class NativeSession implements Session {
   private void writeError(int requestId, RoostException error) {
     services.requestMetrics().recordError(error);
     replies.writeError(connection.getOutput(), requestId, error);
+  }
+
+  @Override
+  public boolean carriesControlMessages() {
+    return isPeer;
   }
 
   @Override
@@ -342,6 +364,6 @@ final class NativeSession implements Session {
   @Override
   public void close() {
     releasePendingReplies(pendingReplyCount);
-    scansByRequestId.values().forEach(scan -> scan.cancel(false));
+    workByRequestId.values().forEach(work -> work.cancel(false));
   }
 }

@@ -3,6 +3,7 @@ package io.roost.query.scan.execution;
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.query.scan.execution.ReadWindow.ReadAhead;
 import io.roost.query.scan.plan.KeyPlan;
 import io.roost.query.scan.plan.Occupancy;
 import io.roost.query.scan.plan.ScanOperand;
@@ -38,13 +39,12 @@ public final class LocalScan {
   private final ScanQuery query;
   private final ResultChunk chunk;
   private List<PageDirectory> directories = List.of();
-  private int maxWindowBytes;
+  private ReadAhead readAhead = ReadAhead.WINDOW;
 
   LocalScan(ScanExecutor executor, CpuLease cpu, ScanQuery query) {
     this.executor = executor;
     this.cpu = cpu;
     this.query = query;
-    maxWindowBytes = executor.windowBudget.getCapacityBytes();
     chunk = new ResultChunk(query.expression());
   }
 
@@ -52,9 +52,9 @@ public final class LocalScan {
     return query.versions().stream().mapToLong(version -> version.object().length()).sum();
   }
 
-  /** Limits the fetch buffers that read-ahead may take. */
-  public void limitReadAhead(int byteCount) {
-    maxWindowBytes = byteCount;
+  /** Lets read-ahead grow only as the visitor consumes it. */
+  public void limitReadAhead() {
+    readAhead = ReadAhead.GRADUAL;
   }
 
   /** Lets other scans use the CPU. A visitor calls this before it blocks. */
@@ -65,7 +65,7 @@ public final class LocalScan {
   /** Returns the number of result ids in each of the ascending, disjoint {@code ranges}. */
   public long[] countRanges(List<IdRange> ranges)
       throws InterruptedException, ExecutionException, IOException {
-    maxWindowBytes = ReadWindow.UNLIMITED;
+    readAhead = ReadAhead.UNLIMITED;
     var counter = new RangeCounter(ranges);
     for (BitSet keys = collectKeys(ranges); !keys.isEmpty(); ) {
       countKeys(loadDirectories(keys), ranges, counter);
@@ -114,13 +114,17 @@ public final class LocalScan {
   private boolean executePlan(KeyPlan plan, ChunkVisitor visitor)
       throws InterruptedException, ExecutionException, IOException {
     BitSet keys = plan.getResultKeys();
-    try (var stream = new OperandStream(executor, cpu, listOperands(plan), maxWindowBytes)) {
-      for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
+    try (var stream = new OperandStream(executor, cpu, listOperands(plan), readAhead)) {
+      for (int key = keys.nextSetBit(0); key >= 0; ) {
         stream.seekKey(key);
         chunk.bindOperands(key, plan, stream);
         if (!visitor.visitChunk(chunk)) {
           return false;
         }
+        // A sparse page spans many keys at which it has no chunk.
+        key =
+            keys.nextSetBit(
+                Math.max(key + 1, stream.findNextKeyBound(query.expression().getRoot())));
       }
     }
     return true;
@@ -170,7 +174,7 @@ public final class LocalScan {
 
   private void readExactKeys(List<ScanOperand> operands, List<Occupancy> occupancies, BitSet keys)
       throws InterruptedException, ExecutionException {
-    try (var stream = new OperandStream(executor, cpu, operands, maxWindowBytes)) {
+    try (var stream = new OperandStream(executor, cpu, operands, readAhead)) {
       for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
         stream.seekKey(key);
         for (int i = 0; i < operands.size(); i++) {

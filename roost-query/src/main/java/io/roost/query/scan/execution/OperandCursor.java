@@ -25,6 +25,9 @@ final class OperandCursor {
   private int chunkIndex;
   private boolean hasChunk;
 
+  /** The operand has no chunk between the last key that it read and this one. */
+  private int nextChunkKey;
+
   /** A needed page that none of {@code reads} covers is copied from the cache to pageBuffer. */
   OperandCursor(
       ScanOperand operand,
@@ -57,7 +60,14 @@ final class OperandCursor {
       chunkIndex++;
     }
     hasChunk = chunkKey == key;
+    nextChunkKey =
+        hasChunk && key < pageLastKey ? Page.getKey(memory, pageOffset, chunkIndex + 1) : chunkKey;
     return true;
+  }
+
+  /** Returns a lower bound of the operand's next chunk key after the current key. */
+  int getNextKeyBound() {
+    return nextChunkKey;
   }
 
   /** Returns the current chunk's cardinality, or 0 if it is empty or not needed. */

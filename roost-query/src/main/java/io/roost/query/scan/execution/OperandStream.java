@@ -2,7 +2,9 @@ package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.query.scan.execution.ReadWindow.ReadAhead;
 import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ public final class OperandStream implements AutoCloseable {
   private final ScanExecutor executor;
   private final CpuLease cpu;
   private final List<ScanOperand> operands;
-  private final int maxWindowBytes;
+  private final ReadAhead readAhead;
   private final OperandCursor[] cursors;
   private final Map<Integer, MemorySegment> pageBuffersByOperand = new HashMap<>();
   private @Nullable ReadWindow window;
@@ -46,11 +48,11 @@ public final class OperandStream implements AutoCloseable {
   private int refusedReadCount;
 
   OperandStream(
-      ScanExecutor executor, CpuLease cpu, List<ScanOperand> operands, int maxWindowBytes) {
+      ScanExecutor executor, CpuLease cpu, List<ScanOperand> operands, ReadAhead readAhead) {
     this.executor = executor;
     this.cpu = cpu;
     this.operands = operands;
-    this.maxWindowBytes = maxWindowBytes;
+    this.readAhead = readAhead;
     this.cursors = new OperandCursor[operands.size()];
   }
 
@@ -61,6 +63,25 @@ public final class OperandStream implements AutoCloseable {
       close();
       window = planReads(key);
     }
+  }
+
+  /** Returns a lower bound of the next key at which {@code node} has ids. */
+  int findNextKeyBound(Expression.Node node) {
+    return switch (node) {
+      case Expression.Operand(int index) -> cursors[index].getNextKeyBound();
+      case Expression.Operation(var operator, var nodes) -> {
+        int bound = findNextKeyBound(nodes.getFirst());
+        for (int i = 1; i < nodes.size(); i++) {
+          bound =
+              switch (operator) {
+                case AND -> Math.max(bound, findNextKeyBound(nodes.get(i)));
+                case OR, XOR -> Math.min(bound, findNextKeyBound(nodes.get(i)));
+                case EXCLUDING -> bound;
+              };
+        }
+        yield bound;
+      }
+    };
   }
 
   OperandCursor getCursor(int operandIndex) {
@@ -114,7 +135,7 @@ public final class OperandStream implements AutoCloseable {
     Arrays.setAll(weights, i -> Math.sqrt((double) operands.get(i).sumPageLengths(pages.get(i))));
     double bytesPerWeight =
         STEP_FRACTION
-            * executor.windowBudget.getCapacityBytes()
+            * executor.windows.getBudget().getLimitBytes()
             / Math.max(1, Arrays.stream(weights).sum());
     var readsByOperand = new ArrayList<List<PageRead>>();
     for (int i = 0; i < operands.size(); i++) {
@@ -125,7 +146,7 @@ public final class OperandStream implements AutoCloseable {
           new OperandCursor(operands.get(i), executor.cache, reads, pageBuffersByOperand.get(i));
     }
     cpu.close();
-    return new ReadWindow(executor, readsByOperand, maxWindowBytes);
+    return new ReadWindow(executor, readsByOperand, readAhead);
   }
 
   /** Removes the cached pages from {@code pages} if the operand gets a buffer to copy them to. */

@@ -1,5 +1,7 @@
 package io.roost.query.scan.execution;
 
+import io.roost.query.admission.Budget.Reservation;
+import io.roost.query.admission.Price;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,27 +18,37 @@ import java.util.List;
  * wait for the first byte takes no memory.
  */
 final class ReadWindow implements AutoCloseable {
-  /** The {@code maximumBytes} of a pass that will use all its reads. */
-  static final int UNLIMITED = Integer.MAX_VALUE;
+  /** How far a pass reads ahead. */
+  enum ReadAhead {
+    /** In proportion to the bytes already consumed, for a consumer that may be slow. */
+    GRADUAL,
+    /** As far as the window allows. */
+    WINDOW,
+    /** Also sends the GETs that follow the window, for a pass that will use all its reads. */
+    UNLIMITED
+  }
 
   /** Limits read-ahead when reads are small, so that one scan cannot fill the fetcher's queue. */
   private static final int MAX_READ_AHEAD_COUNT = 96;
 
+  private static final int GRADUAL_GROWTH_FACTOR = 3;
+
   private final ScanExecutor executor;
   private final List<PageRead> reads = new ArrayList<>();
-  private final ByteBudget.Reservation reservation;
+  private final Reservation reservation;
   private final int minimumBytes;
-  private final int maximumBytes;
+  private final ReadAhead readAhead;
+  private long consumedBytes;
   private int heldBytes;
   private int dueCount;
   private int bufferedCount;
   private int startedCount;
 
-  /** Waits for the minimum reservation. {@code maximumBytes} limits only read-ahead. */
-  ReadWindow(ScanExecutor executor, List<List<PageRead>> readsByOperand, int maximumBytes)
+  /** Waits for the minimum reservation. */
+  ReadWindow(ScanExecutor executor, List<List<PageRead>> readsByOperand, ReadAhead readAhead)
       throws InterruptedException {
     this.executor = executor;
-    this.maximumBytes = maximumBytes;
+    this.readAhead = readAhead;
     int requiredBytes = 0;
     for (List<PageRead> operandReads : readsByOperand) {
       reads.addAll(operandReads);
@@ -44,8 +56,10 @@ final class ReadWindow implements AutoCloseable {
     }
     reads.sort(Comparator.comparingInt(read -> read.firstKey));
     minimumBytes = requiredBytes;
-    ByteBudget budget = executor.windowBudget;
-    reservation = reads.isEmpty() ? budget.reserveNow(0) : budget.awaitReservation(minimumBytes);
+    reservation =
+        reads.isEmpty()
+            ? executor.windows.getBudget().reserveBytes(this, 0)
+            : executor.windows.awaitAdmission(this, new Price(minimumBytes, 0, minimumBytes, true));
   }
 
   /** Starts the reads that {@code key} needs. All reads that end before it must be released. */
@@ -53,15 +67,18 @@ final class ReadWindow implements AutoCloseable {
     while (dueCount < reads.size() && reads.get(dueCount).firstKey <= key) {
       dueCount++;
     }
-    int shareBytes =
-        Math.min(
-            maximumBytes, executor.windowBudget.getCapacityBytes() / executor.getActiveCount());
+    long shareBytes = executor.windows.getBudget().getLimitBytes() / executor.getActiveCount();
+    if (readAhead == ReadAhead.GRADUAL) {
+      shareBytes = Math.min(shareBytes, minimumBytes + GRADUAL_GROWTH_FACTOR * consumedBytes);
+    }
     int endIndex = Math.min(reads.size(), dueCount + MAX_READ_AHEAD_COUNT);
     while (bufferedCount < endIndex) {
       PageRead read = reads.get(bufferedCount);
       int newHeldBytes = heldBytes + read.getBufferBytes();
       if (newHeldBytes > minimumBytes
-          && (newHeldBytes > shareBytes || !reservation.tryResize(newHeldBytes))) {
+          && (newHeldBytes > shareBytes
+              || executor.windows.getWaiterCount() > 0
+              || !reservation.tryResize(newHeldBytes))) {
         break;
       }
       heldBytes = newHeldBytes;
@@ -69,7 +86,7 @@ final class ReadWindow implements AutoCloseable {
       read.requestBuffer(executor.fetcher);
     }
     startedCount = Math.max(startedCount, bufferedCount);
-    while (maximumBytes == UNLIMITED && startedCount < endIndex) {
+    while (readAhead == ReadAhead.UNLIMITED && startedCount < endIndex) {
       reads.get(startedCount++).startDeferredFetch(executor.fetcher);
     }
   }
@@ -77,6 +94,7 @@ final class ReadWindow implements AutoCloseable {
   void releaseRead(PageRead read) {
     read.releaseBuffer();
     heldBytes -= read.getBufferBytes();
+    consumedBytes += read.getBufferBytes();
     reservation.tryResize(Math.max(heldBytes, minimumBytes));
   }
 

@@ -1,6 +1,10 @@
 package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
+import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.AdmissionQueue;
+import io.roost.query.admission.Budget.Reservation;
+import io.roost.query.admission.Price;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
@@ -23,7 +27,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  * because long computations on virtual threads would delay the store requests of checks.
  */
 public final class ScanExecutor implements AutoCloseable {
-  static final int MAX_ACTIVE_SCANS = 8;
+  /** Seven large scans, and small ones beside them. */
+  private static final int THREAD_COUNT = 12;
+
+  /** A scan of more stored bytes than this is large. */
+  private static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
+
+  /**
+   * A large scan reserves at least this fraction of a budget, so that seven fit below its headroom.
+   */
+  private static final int LARGE_SCAN_DIVISOR = 9;
+
+  private static final int SMALL_SCAN_DIVISOR = 24;
 
   /** Off-heap buffers that receive copies of cached pages: 2 MiB in all. */
   static final int PAGE_BUFFER_COUNT = 63;
@@ -31,33 +46,38 @@ public final class ScanExecutor implements AutoCloseable {
   /** The key sets of one operand in a plan. */
   private static final long PLAN_BYTES_PER_OPERAND = 24 << 10;
 
-  private static final long SATURATION_NANOS = 1_000_000_000;
-
   /** The body of a scan. Interruption cancels it. */
   public interface Task<T> {
     T run(LocalScan scan) throws InterruptedException, ExecutionException, IOException;
   }
 
-  public final PageCache cache;
+  /** A task that needs no plan. */
+  interface LeasedTask<T> {
+    T run(CpuLease cpu) throws InterruptedException, ExecutionException, IOException;
+  }
+
+  final PageCache cache;
   final ScanFetcher fetcher;
   final long maxDirectoryBytes;
-  public final ByteBudget heapBudget;
-  public final ByteBudget windowBudget;
+  final AdmissionQueue windows;
   final Queue<MemorySegment> pageBuffers = new ConcurrentLinkedQueue<>();
 
   private final Semaphore cpuPermits;
-  private volatile long saturationEndNanos = System.nanoTime();
+  private final AdmissionController admission;
+  private final AdmissionQueue runningScans;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
-          MAX_ACTIVE_SCANS, Thread.ofPlatform().name("roost-scan-", 0).daemon().factory());
+          THREAD_COUNT, Thread.ofPlatform().name("roost-scan-", 0).daemon().factory());
 
-  public ScanExecutor(ScanSettings settings, long heapBytes, PageCache cache, ScanFetcher fetcher) {
+  public ScanExecutor(
+      ScanSettings settings, AdmissionController admission, PageCache cache, ScanFetcher fetcher) {
     this.cache = cache;
     this.fetcher = fetcher;
     this.maxDirectoryBytes = settings.directoryBytes();
-    this.heapBudget = new ByteBudget("running scans", heapBytes);
-    this.windowBudget = new ByteBudget("store reads", settings.windowBytes());
+    this.admission = admission;
+    this.runningScans = admission.getScanBudgets().running();
+    this.windows = admission.getScanBudgets().windows();
     this.cpuPermits = new Semaphore(settings.threadCount(), true);
     MemorySegment memory = Arena.ofAuto().allocate((long) PAGE_BUFFER_COUNT * Page.MAX_LENGTH, 64);
     for (long i = 0; i < PAGE_BUFFER_COUNT; i++) {
@@ -65,21 +85,40 @@ public final class ScanExecutor implements AutoCloseable {
     }
   }
 
+  /** Returns the least reservation from {@code queue} of a scan that reads {@code readBytes}. */
+  public static long getMinimumReservation(AdmissionQueue queue, long readBytes) {
+    return queue.getBudget().getLimitBytes()
+        / (readBytes > MAX_SMALL_SCAN_BYTES ? LARGE_SCAN_DIVISOR : SMALL_SCAN_DIVISOR);
+  }
+
   /**
    * Waits for admission and for the result of {@code task}. Interrupting the caller cancels it.
    *
+   * @param keyCount the number of chunk keys that {@code task} is expected to visit
    * @param outputBytes the heap memory that {@code task} allocates for its result
    */
-  public <T> T runScan(ScanQuery query, long outputBytes, Task<T> task)
+  public <T> T runScan(ScanQuery query, long keyCount, long outputBytes, Task<T> task)
+      throws InterruptedException, ExecutionException {
+    return runTask(
+        query,
+        keyCount,
+        estimateHeapBytes(query) + outputBytes,
+        cpu -> task.run(new LocalScan(this, cpu, query)));
+  }
+
+  /** As {@link #runScan}, for a task that allocates {@code heapBytes} in all. */
+  <T> T runTask(ScanQuery query, long keyCount, long heapBytes, LeasedTask<T> task)
       throws InterruptedException, ExecutionException {
     var result =
         new FutureTask<T>(() -> {
-          try (var cpu = new CpuLease(cpuPermits, this::isSaturated)) {
-            return task.run(new LocalScan(this, cpu, query));
+          try (var cpu = new CpuLease(cpuPermits, admission::isSaturated)) {
+            return task.run(cpu);
           }
         });
-    ByteBudget.Reservation heap =
-        heapBudget.awaitReservation(estimateHeapBytes(query, outputBytes));
+    long readBytes = query.estimateReadBytes(keyCount);
+    long runningBytes = Math.max(heapBytes, getMinimumReservation(runningScans, readBytes));
+    Reservation heap =
+        runningScans.awaitAdmission(query.client(), new Price(runningBytes, 0, readBytes, true));
     threads.execute(() -> {
       try (heap) {
         activeCount.incrementAndGet();
@@ -94,21 +133,13 @@ public final class ScanExecutor implements AutoCloseable {
     }
   }
 
-  public void reportSaturation() {
-    saturationEndNanos = System.nanoTime() + SATURATION_NANOS;
-  }
-
-  private boolean isSaturated() {
-    return System.nanoTime() - saturationEndNanos < 0;
-  }
-
   public int getActiveCount() {
     return activeCount.get();
   }
 
   /** Returns whether another scan waits for memory. */
   public boolean hasWaiters() {
-    return heapBudget.getWaiterCount() + windowBudget.getWaiterCount() > 0;
+    return runningScans.getWaiterCount() + windows.getWaiterCount() > 0;
   }
 
   @Override
@@ -116,15 +147,11 @@ public final class ScanExecutor implements AutoCloseable {
     threads.shutdown();
   }
 
-  /** A scan whose worst-case plan exceeds the budget runs alone. */
-  private long estimateHeapBytes(ScanQuery query, long outputBytes) {
-    int capacityBytes = heapBudget.getCapacityBytes();
+  private long estimateHeapBytes(ScanQuery query) {
     long directoryBytes = query.sumDirectoryLengths();
     if (directoryBytes > maxDirectoryBytes) {
       directoryBytes = 2 * maxDirectoryBytes; // Reads in flight, slices and their copies.
     }
-    long planBytes = PLAN_BYTES_PER_OPERAND * query.versions().size();
-    return Math.clamp(
-        directoryBytes + planBytes + outputBytes, capacityBytes / MAX_ACTIVE_SCANS, capacityBytes);
+    return directoryBytes + PLAN_BYTES_PER_OPERAND * query.versions().size();
   }
 }

@@ -6,19 +6,18 @@ import io.roost.protocol.Arguments;
  * The resources that all scans of a reader share.
  *
  * @param threadCount the number of scans that may use a CPU at once
- * @param windowBytes the fetch buffers that scans may hold; at least 12 MiB for 256 operands
- * @param heapBytes heap memory for waiting requests, page directories, plans and result pages
  * @param directoryBytes the size of page directories above which a scan holds only slices of them
+ * @param smallSetBytes the heap for the decoded ids of small segments
  */
-public record ScanSettings(int threadCount, long windowBytes, long heapBytes, long directoryBytes) {
+public record ScanSettings(int threadCount, long directoryBytes, long smallSetBytes) {
   public ScanSettings {
     Arguments.checkRange("threadCount", threadCount, 1, 1024);
-    Arguments.checkRange("windowBytes", windowBytes, 1 << 20, Integer.MAX_VALUE);
-    Arguments.checkRange("heapBytes", heapBytes, 4 << 20, Integer.MAX_VALUE);
-    Arguments.checkRange("directoryBytes", directoryBytes, 1, heapBytes);
+    Arguments.checkRange("directoryBytes", directoryBytes, 1, Integer.MAX_VALUE);
+    Arguments.checkRange("smallSetBytes", smallSetBytes, 0, Integer.MAX_VALUE);
   }
 
-  public ScanSettings(int threadCount, long windowBytes, long heapBytes) {
-    this(threadCount, windowBytes, heapBytes, heapBytes / 8);
+  /** Derives the sizes from the heap of all scans. */
+  public ScanSettings(int threadCount, long heapBytes) {
+    this(threadCount, heapBytes / 8, heapBytes / 8);
   }
 }

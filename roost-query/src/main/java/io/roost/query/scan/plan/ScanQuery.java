@@ -10,8 +10,9 @@ import java.util.Map;
  * An expression with its segments resolved.
  *
  * @param versions one version for each segment index of {@code expression}
+ * @param client the identity of the caller, for fair shares
  */
-public record ScanQuery(Expression expression, List<SegmentVersion> versions) {
+public record ScanQuery(Expression expression, List<SegmentVersion> versions, Object client) {
   public ScanQuery {
     versions = List.copyOf(versions);
     if (versions.size() != expression.getSegmentCount()) {
@@ -19,6 +20,16 @@ public record ScanQuery(Expression expression, List<SegmentVersion> versions) {
           "versions has %d entries, but the expression has %d segments"
               .formatted(versions.size(), expression.getSegmentCount()));
     }
+  }
+
+  /** Estimates the stored bytes that a scan of {@code keyCount} chunk keys reads. */
+  public long estimateReadBytes(long keyCount) {
+    long byteCount = 0;
+    for (SegmentVersion version : versions) {
+      int objectKeyCount = version.object().lastKey() - version.object().firstKey() + 1;
+      byteCount += version.object().length() * Math.min(keyCount, objectKeyCount) / objectKeyCount;
+    }
+    return byteCount;
   }
 
   /** Returns the version numbers by segment name, in order of first appearance. */

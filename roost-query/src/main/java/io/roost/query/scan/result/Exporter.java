@@ -79,7 +79,11 @@ public final class Exporter {
     while (nextKey <= range.getLastKey()) {
       writable.get();
       try {
-        if (executor.runScan(query, 0, scan -> writeRemainingChunks(scan, encoder))) {
+        if (executor.runScan(
+            query,
+            range.getLastKey() + 1L - nextKey,
+            0,
+            scan -> writeRemainingChunks(scan, encoder))) {
           return;
         }
       } catch (RoostException | ExecutionException failure) {
@@ -97,7 +101,7 @@ public final class Exporter {
   private boolean writeRemainingChunks(LocalScan scan, ChunkSink encoder)
       throws InterruptedException, ExecutionException, IOException {
     long startNanos = System.nanoTime();
-    scan.limitReadAhead(executor.windowBudget.getCapacityBytes() * 2 / 3);
+    scan.limitReadAhead();
     return scan.visitChunks(
         List.of(range.clipToKeys(nextKey, range.getLastKey())),
         chunk -> {

@@ -36,16 +36,21 @@ public final class PageCollector implements ChunkSink {
     return maxBytes;
   }
 
+  /** Returns the number of chunk keys that the page is expected to span. */
+  public long estimateKeyCount(ResultEstimate estimate) {
+    double idsPerChunk = estimate.density() * Chunks.MAX_CARDINALITY;
+    int chunkLength = ResultPage.getChunkLength((int) idsPerChunk);
+    return 2
+        + (long) Math.min(1.25 * remainingIdCount / idsPerChunk, (double) maxBytes / chunkLength);
+  }
+
   /**
    * Scans from the start of {@code range} until the page is full. The first pass covers only as
    * many chunks as the page is expected to need, so that a short page reads little.
    */
   public ResultPage collectPage(LocalScan scan, IdRange range, ResultEstimate estimate)
       throws InterruptedException, ExecutionException, IOException {
-    double idsPerChunk = estimate.density() * Chunks.MAX_CARDINALITY;
-    int chunkLength = ResultPage.getChunkLength((int) idsPerChunk);
-    long keyCount =
-        2 + (long) Math.min(1.25 * remainingIdCount / idsPerChunk, (double) maxBytes / chunkLength);
+    long keyCount = estimateKeyCount(estimate);
     if (scan.sumObjectLengths() <= MAX_SINGLE_PASS_BYTES) {
       keyCount = Chunks.KEY_COUNT;
     }
