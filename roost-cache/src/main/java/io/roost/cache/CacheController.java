@@ -179,9 +179,9 @@ final class CacheController {
     }
   }
 
-  void runMaintenance(boolean hadProbes) {
+  void runMaintenance(long probeCount, long missCount) {
     probes.drainPages(counter::countNewProbes);
-    clock.advanceTick(hadProbes);
+    clock.advanceTick(probeCount > 0);
     counter.drainOutdatedVersions(versions::rateVersion);
     missWindow.unpinExpiredPages();
     readAheadWindow.unpinExpiredPages();
@@ -190,7 +190,7 @@ final class CacheController {
     versions.retireVersions();
     sweeper.sweepNextVersions();
     versions.enforceMetadataBudget();
-    versions.prefetcher.startTick();
+    versions.prefetcher.startTick(probeCount, missCount);
     versions.prefetcher.startReads();
   }
 

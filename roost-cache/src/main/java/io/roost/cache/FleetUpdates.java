@@ -3,6 +3,7 @@ package io.roost.cache;
 import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.VersionIndex;
+import io.roost.cache.load.Prefetcher;
 import io.roost.cache.policy.CacheClock;
 import io.roost.cache.policy.EvictionQueue;
 import io.roost.protocol.placement.LocalAssignment;
@@ -84,10 +85,12 @@ final class FleetUpdates {
   private boolean shouldAddVersion(SegmentVersion version, SegmentRate rate, int minStandbyRank) {
     return switch (index.getRole(version)) {
       case REPLICA -> versions.hasMetadataBudget(rate.probeRate());
-      // The cached form is seldom below a quarter of the stored size.
       case STANDBY ->
           versions.hasMetadataBudget(0)
-              && EvictionQueue.getRank(4.0 * rate.probeRate() / version.object().length())
+              && EvictionQueue.getRank(
+                      (double) Prefetcher.MAX_COMPRESSION_RATIO
+                          * rate.probeRate()
+                          / version.object().length())
                   >= minStandbyRank;
       case NONE -> false;
     };

@@ -50,7 +50,8 @@ public final class SegmentCache {
   private final FleetUpdates fleetUpdates;
   private final VersionIndex index;
   private final ProbeBuffer probes;
-  private long lastProbeCount;
+  private long lastHitCount;
+  private long lastMissCount;
 
   private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
       ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
@@ -324,9 +325,11 @@ public final class SegmentCache {
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */
   public void runMaintenance() {
     cacheThread.execute(() -> {
-      long probeCount = hitCount.sum() + missCount.sum();
-      controller.runMaintenance(probeCount != lastProbeCount);
-      lastProbeCount = probeCount;
+      long newHitCount = hitCount.sum() - lastHitCount;
+      long newMissCount = missCount.sum() - lastMissCount;
+      lastHitCount += newHitCount;
+      lastMissCount += newMissCount;
+      controller.runMaintenance(newHitCount + newMissCount, newMissCount);
     });
   }
 

@@ -163,6 +163,7 @@ final class VersionLifecycle {
 
   /** Removes the replaced versions whose time is up, unless queries still name them. */
   void retireVersions() {
+    long initialBytes = queue.getCachedBytes();
     while (!retirements.isEmpty() && retirements.element().tick <= clock.getTick()) {
       CachedVersion cached = retirements.remove().version;
       cached.isRetired = true;
@@ -171,6 +172,10 @@ final class VersionLifecycle {
         removeVersion(cached);
         rateVersion(cached);
       }
+    }
+    long freedBytes = initialBytes - queue.getCachedBytes();
+    if (freedBytes > queue.getCapacityBytes() / 100) {
+      prefetcher.allowRefill(freedBytes);
     }
   }
 

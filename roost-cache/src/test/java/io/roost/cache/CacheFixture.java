@@ -42,6 +42,7 @@ final class CacheFixture implements RangeFetcher {
   boolean refusesPrefetch;
   int readCount;
   long readBytes;
+  CompletableFuture<FetchedRange> lastRead;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int openBufferCount;
 
@@ -155,6 +156,10 @@ final class CacheFixture implements RangeFetcher {
     runTasks();
   }
 
+  void runTicks(int tickCount) {
+    IntStream.range(0, tickCount).forEach(_ -> runMaintenance());
+  }
+
   void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
@@ -176,29 +181,31 @@ final class CacheFixture implements RangeFetcher {
     readCount++;
     readBytes += length;
     MemorySegment bytes = MemorySegment.ofArray(objects.get(objectKey)).asSlice(offset, length);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (readError != null) {
-            throw new RoostException(readError, "injected failure");
-          }
-          try {
-            verifier.accept(bytes);
-          } catch (CorruptDataException failure) {
-            throw new RoostException(ErrorCode.CORRUPT_DATA, objectKey, failure);
-          }
-          openBufferCount++;
-          return new FetchedRange() {
-            @Override
-            public MemorySegment getBytes() {
-              return bytes;
-            }
+    lastRead =
+        CompletableFuture.supplyAsync(
+            () -> {
+              if (readError != null) {
+                throw new RoostException(readError, "injected failure");
+              }
+              try {
+                verifier.accept(bytes);
+              } catch (CorruptDataException failure) {
+                throw new RoostException(ErrorCode.CORRUPT_DATA, objectKey, failure);
+              }
+              openBufferCount++;
+              return new FetchedRange() {
+                @Override
+                public MemorySegment getBytes() {
+                  return bytes;
+                }
 
-            @Override
-            public void close() {
-              openBufferCount--;
-            }
-          };
-        },
-        readExecutor);
+                @Override
+                public void close() {
+                  openBufferCount--;
+                }
+              };
+            },
+            readExecutor);
+    return lastRead;
   }
 }

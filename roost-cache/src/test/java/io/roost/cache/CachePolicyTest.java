@@ -18,7 +18,7 @@ class CachePolicyTest {
   private static final int ID_STRIDE = 1000;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final CacheFixture fixture = new CacheFixture(4 << 20, 1 << 20);
+  private CacheFixture fixture = new CacheFixture(4 << 20, 1 << 20);
 
   private SegmentVersion addObject(String segment, long number, int cardinality) {
     return fixture.addObject(
@@ -76,6 +76,66 @@ class CachePolicyTest {
     assertThat(runTicks(150, next)).isZero();
     assertThat(fixture.readBytes).isLessThanOrEqualTo(next.object().length());
     assertThat(fixture.cache.getStatistics().cachedBytes()).isEqualTo(versionBytes);
+  }
+
+  @Test
+  void loadsEveryVersionOfASegmentThatIsPublishedFasterThanReadersSwitch() {
+    List<SegmentVersion> versions = new ArrayList<>(List.of(addObject("a", 1, 150_000)));
+    runTicks(100, versions.getFirst());
+    for (int number = 2; number < 50; number++) {
+      versions.add(fixture.copyObject("a", number, versions.getFirst()));
+      fixture.cache.onNewVersion(versions.getLast());
+      assertThat(runTicks(4, versions.get(Math.max(0, number - 4)))).isZero();
+    }
+  }
+
+  @Test
+  void keepsAReplacedVersionThatQueriesStillName() {
+    SegmentVersion pinned = addObject("a", 1, 500_000);
+    runTicks(100, pinned);
+    fixture.cache.onNewVersion(fixture.copyObject("a", 2, pinned));
+    assertThat(runTicks(300, pinned)).isZero();
+  }
+
+  @Test
+  void keepsItsHistoryWhileNoProbesArrive() {
+    SegmentVersion popular = addObject("popular", 1, 1_000_000);
+    runTicks(100, popular);
+    runTicks(10_000);
+    var _ = fixture.applyRate(addObject("rare", 1, 4_000_000), 1);
+    runTicks(100);
+    assertThat(runTicks(100, popular)).isZero();
+  }
+
+  @Test
+  void prefetchesTheIdRangeThatIsHotInOtherSegments() {
+    fixture = new CacheFixture(16 << 20, 8 << 20);
+    SegmentVersion template = addObject("template", 1, 1_000_000);
+    List<SegmentVersion> versions =
+        IntStream.range(0, 300).mapToObj(i -> fixture.copyObject("s" + i, 1, template)).toList();
+    for (int check = 0; check < 3000; check++) {
+      int rank = check % 10 == 0 ? random.nextInt(1_000_000) : random.nextInt(490_000, 510_000);
+      assertThat(fixture.checkId(versions.get(random.nextInt(300)), rank * ID_STRIDE)).isTrue();
+      fixture.runTicks(check % 3 / 2);
+    }
+    var _ = fixture.applyRate(template, 0.03f);
+    runTicks(10);
+    assertThat(fixture.cache.probe(template, 500_000 * ID_STRIDE)).isEqualTo(SegmentCache.PRESENT);
+    assertThat(fixture.listCachedKeys(template)).hasSizeLessThan(6);
+  }
+
+  @Test
+  void holdsFortyThousandTinySegments() {
+    var large = new CacheFixture(64 << 20, 24 << 20);
+    SegmentVersion template =
+        large.addObject("template", 1, IntStream.range(0, 200).map(i -> i << 20).toArray());
+    List<SegmentVersion> versions =
+        IntStream.range(0, 40_000).mapToObj(i -> large.copyObject("s" + i, 1, template)).toList();
+    for (int i = 0; i < 2 * versions.size(); i++) {
+      assertThat(large.checkId(versions.get(i % versions.size()), 1 << 20)).isTrue();
+      large.runTicks(i % 500 == 0 ? 1 : 0);
+    }
+    assertThat(large.getMissCount()).isEqualTo(versions.size());
   }
 
   @Test

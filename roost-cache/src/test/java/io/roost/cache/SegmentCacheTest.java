@@ -10,6 +10,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -130,6 +131,24 @@ class SegmentCacheTest {
     fixture.runTasks();
     assertThat(second).isCompletedWithValue(true);
     assertThat(fixture.readCount).isEqualTo(2);
+  }
+
+  @Test
+  void dropsADelayedReadOnceAllItsWaitersAreCancelled() {
+    var fixture = new CacheFixture(8 << 20, 1 << 20);
+    SegmentVersion version = fixture.addObject("large", 1, MULTIPLES_OF_1000);
+    var _ = fixture.cache.getDirectory(version);
+    fixture.runTasks();
+    fixture.readExecutor = _ -> {};
+    List<CompletableFuture<Boolean>> answers =
+        List.of(fixture.cache.load(version, 1000), fixture.cache.load(version, 1000));
+    for (CompletableFuture<Boolean> answer : answers) {
+      fixture.runTicks(5);
+      assertThat(fixture.lastRead).isNotDone();
+      answer.cancel(false);
+    }
+    fixture.runTicks(1);
+    assertThat(fixture.lastRead).isCancelled();
   }
 
   @Test

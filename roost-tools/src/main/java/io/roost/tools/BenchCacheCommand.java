@@ -2,6 +2,7 @@ package io.roost.tools;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.roost.bench.driver.Scenario;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.simulator.CacheSimulator;
 import io.roost.bench.simulator.SimulationSettings;
@@ -11,6 +12,7 @@ import io.roost.cli.options.Sizes;
 import io.roost.protocol.Arguments;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,8 +70,10 @@ final class BenchCacheCommand implements Runnable {
   @Override
   public void run() {
     RunSettings workload = run.createSettings(1);
-    if (!run.parseScenarios(workload).isEmpty()) {
-      throw Arguments.createError("--scenario needs real readers: use 'roost bench'");
+    List<Scenario> scenarios = run.parseScenarios(workload);
+    if (scenarios.stream().anyMatch(scenario -> scenario.kind() != Scenario.Kind.SIDE_TRAFFIC)) {
+      throw Arguments.createError(
+          "--scenario needs real readers, except for side-traffic: use 'roost bench'");
     }
     Scale scale = run.data.getScale();
     int readers = requireNonNullElse(readerCount, scale.getReaderCount());
@@ -89,7 +93,8 @@ final class BenchCacheCommand implements Runnable {
             workload.warmUpSeconds(),
             workload.measuredSeconds(),
             killedReaderCount,
-            restartsFleet);
+            restartsFleet,
+            scenarios);
     System.out.print(
         new CacheSimulator(workload.createTraffic(), settings)
             .createReport(includesBaselines, includesAblations));

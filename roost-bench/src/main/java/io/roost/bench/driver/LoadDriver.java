@@ -120,6 +120,9 @@ public final class LoadDriver implements AutoCloseable {
             switch (scenario.kind()) {
               case REPUBLISH -> publishes.publishSegment(traffic.getDataset().getHighValue());
               case KILL, PAUSE, STALL, RESTART, ROLLING_RESTART -> faults.runScenario(scenario);
+              case SIDE_TRAFFIC ->
+                  progress.accept(
+                      SideTrafficDriver.sendRequests(run, countClient, traffic, scenario));
               case COLD_COUNT, COLD_COUNTS -> coldCounts.runScenario(run, counts, scenario);
             }
           });

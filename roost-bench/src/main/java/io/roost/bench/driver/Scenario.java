@@ -2,19 +2,30 @@ package io.roost.bench.driver;
 
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.RunSettings;
+import io.roost.bench.workload.SidePattern;
+import io.roost.bench.workload.SideTraffic;
+import io.roost.bench.workload.Traffic;
 import io.roost.protocol.Arguments;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disturbance that runs beside the traffic.
  *
  * @param target the affected readers, if {@link Kind#needsProcesses}
+ * @param sidePattern set for {@link Kind#SIDE_TRAFFIC} alone
  */
-public record Scenario(Kind kind, FaultTarget target, int startSecond, int durationSeconds) {
+public record Scenario(
+    Kind kind,
+    FaultTarget target,
+    int startSecond,
+    int durationSeconds,
+    @Nullable SidePattern sidePattern) {
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(?<kind>[a-z-]+)(?::(?<readers>\\d+|zone|all))?(?:@(?<start>\\d+))?(?:\\+(?<duration>\\d+))?");
+          "(?<kind>[a-z-]+)(?:=(?<pattern>[a-z-]+))?(?::(?<readers>\\d+|zone|all))?(?:@(?<start>\\d+))?(?:\\+(?<duration>\\d+))?");
   private static final int DEFAULT_DURATION_SECONDS = 30;
 
   /** What a scenario does. */
@@ -34,11 +45,13 @@ public record Scenario(Kind kind, FaultTarget target, int startSecond, int durat
     /** Runs one count over three uncached segments as large as {@code high-value}. */
     COLD_COUNT,
     /** Keeps four such counts running for the duration. */
-    COLD_COUNTS;
+    COLD_COUNTS,
+    /** Sends the requests of a {@link SidePattern} for the duration. */
+    SIDE_TRAFFIC;
 
     /** Returns whether the driver must have started the readers itself. */
     public boolean needsProcesses() {
-      return this != REPUBLISH && !needsColdSegments();
+      return this != REPUBLISH && this != SIDE_TRAFFIC && !needsColdSegments();
     }
 
     boolean needsColdSegments() {
@@ -70,6 +83,12 @@ public record Scenario(Kind kind, FaultTarget target, int startSecond, int durat
               + " takes no readers, got "
               + Arguments.quoteValue(text));
     }
+    String pattern = matcher.group("pattern");
+    if ((kind == Kind.SIDE_TRAFFIC) != (pattern != null)) {
+      throw Arguments.createError(
+          "scenario side-traffic needs =PATTERN and no other takes one, got "
+              + Arguments.quoteValue(text));
+    }
     int secondCount = settings.countSeconds();
     int defaultStart = settings.warmUpSeconds() + settings.measuredSeconds() / 3;
     return new Scenario(
@@ -78,7 +97,8 @@ public record Scenario(Kind kind, FaultTarget target, int startSecond, int durat
         parseGroup(matcher, "start", defaultStart, 0, secondCount - 1),
         isRestart
             ? parseGroup(matcher, "duration", 0, 0, secondCount)
-            : parseGroup(matcher, "duration", DEFAULT_DURATION_SECONDS, 1, secondCount));
+            : parseGroup(matcher, "duration", DEFAULT_DURATION_SECONDS, 1, secondCount),
+        pattern == null ? null : Formats.parseName("side-traffic", SidePattern.class, pattern));
   }
 
   private static int parseGroup(Matcher matcher, String name, int defaultValue, int min, int max) {
@@ -86,6 +106,14 @@ public record Scenario(Kind kind, FaultTarget target, int startSecond, int durat
     return digits == null
         ? defaultValue
         : (int) Arguments.parseDecimal("scenario " + name, digits, min, max);
+  }
+
+  public SidePattern getSidePattern() {
+    return Objects.requireNonNull(sidePattern, "sidePattern");
+  }
+
+  public SideTraffic createSideTraffic(Traffic traffic) {
+    return new SideTraffic(traffic, getSidePattern(), startSecond, durationSeconds);
   }
 
   int getEndSecond() {

@@ -99,7 +99,10 @@ public final class CacheSimulator {
                   1000 * statistics.getReadsPerCheck(),
                   statistics.getReadBytesPerCheck() / 1000));
     }
-    return report.append(formatDetails(results.getFirst())).toString();
+    return report
+        .append(formatDetails(results.getFirst()))
+        .append(results.getFirst().formatSideTraffic())
+        .toString();
   }
 
   private String formatDetails(ReplayStatistics roost) {

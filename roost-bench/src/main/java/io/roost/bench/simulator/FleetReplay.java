@@ -2,8 +2,10 @@ package io.roost.bench.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.roost.bench.driver.Scenario;
 import io.roost.bench.workload.CheckStream;
 import io.roost.bench.workload.Query;
+import io.roost.bench.workload.SideTraffic;
 import io.roost.bench.workload.Traffic;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.CacheSettings;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -29,6 +32,7 @@ import java.util.stream.IntStream;
 final class FleetReplay extends Replay {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long VERSION_SWITCH_NANOS = MILLISECONDS.toNanos(1200);
+  private static final int MAX_BATCH_READ_COUNT = 64;
 
   /** The caches of the sampled readers, which come first. */
   private final List<SegmentCache> caches = new ArrayList<>();
@@ -62,6 +66,9 @@ final class FleetReplay extends Replay {
         new SimulatedFleet(
             this, settings.zoneCount(), caches, cache.dataBytes(), latestVersions::get);
     router = new SimulatedRouter(this, fleet, settings.zoneCount());
+    for (Scenario scenario : settings.sideScenarios()) {
+      scheduleSideRequest(scenario, scenario.createSideTraffic(traffic));
+    }
     scheduleAt(0, this::runMaintenance);
     scheduleAt(
         settings.getWarmUpNanos(),
@@ -124,6 +131,42 @@ final class FleetReplay extends Replay {
           () -> cache.onNewVersion(version));
     }
     scheduleAt(nowNanos + VERSION_SWITCH_NANOS, () -> servedVersions[segmentIndex] = version);
+  }
+
+  private void scheduleSideRequest(Scenario scenario, SideTraffic requests) {
+    if (requests.hasNext()) {
+      SideTraffic.Request request = requests.next();
+      scheduleAt(
+          request.timeNanos(),
+          () -> {
+            long[] ids = request.ids();
+            int missCount =
+                ids.length > 1
+                    ? runBatch(request.query(), ids)
+                    : runCheck(request.query(), ids[0]) ? 1 : 0;
+            statistics.recordSideRequest(scenario, getWeight() * missCount / ids.length);
+            scheduleSideRequest(scenario, requests);
+          });
+    }
+  }
+
+  /** Returns the misses of a batch on one segment, whose ids go to their first live replicas. */
+  private int runBatch(Query query, long[] ids) {
+    SegmentVersion version = servedVersions[query.operands().getFirst().getIndex()];
+    SegmentPlacement placement = router.locateVersion(version);
+    Map<Integer, IntStream.Builder> missesByReader = new TreeMap<>();
+    int missCount = 0;
+    for (long id : Arrays.stream(ids).sorted().toArray()) {
+      int reader = router.chooseReader(placement, (int) id, SimulatedRouter.NO_ZONE);
+      if (!probeCache(reader, version, (int) id)) {
+        missesByReader.computeIfAbsent(reader, _ -> IntStream.builder()).accept((int) id);
+        missCount++;
+      }
+    }
+    missesByReader.forEach((reader, misses) ->
+        failOnError(
+            caches.get(reader).loadAll(version, misses.build().toArray(), MAX_BATCH_READ_COUNT)));
+    return missCount;
   }
 
   /** Ends the simulation if {@code task} fails. */

@@ -1,9 +1,13 @@
 package io.roost.bench.simulator;
 
+import io.roost.bench.driver.Scenario;
+import io.roost.bench.report.Formats;
 import io.roost.bench.workload.CheckKind;
 import io.roost.cache.CacheStatistics;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -17,6 +21,7 @@ public final class ReplayStatistics {
   private final long[] checksByWindow;
   private final double[] missesByWindow;
   private final double[] missesByKind = new double[CheckKind.values().length];
+  private final Map<Scenario, DoubleSummaryStatistics> sideMissRatios = new LinkedHashMap<>();
   private double readCount;
   private double readBytes;
   private double peerBytes;
@@ -62,6 +67,32 @@ public final class ReplayStatistics {
       loadCount++;
       twoReadLoadCount += needsTwoReads ? 1 : 0;
     }
+  }
+
+  void recordSideRequest(Scenario scenario, double missRatio) {
+    sideMissRatios.computeIfAbsent(scenario, _ -> new DoubleSummaryStatistics()).accept(missRatio);
+  }
+
+  /** Returns a line for each scenario, with its own misses and those of the checks beside it. */
+  String formatSideTraffic() {
+    var lines = new StringBuilder();
+    sideMissRatios.forEach((scenario, missRatios) -> {
+      int firstWindow = Math.max(0, getWindow(TimeUnit.SECONDS.toNanos(scenario.startSecond())));
+      long windowCount =
+          Math.ceilDiv(TimeUnit.SECONDS.toNanos(scenario.durationSeconds()), WINDOW_NANOS);
+      lines.append(
+          "Side traffic %s: %.2f%% of its ids miss, and %.3f%% of the other checks%n"
+              .formatted(
+                  Formats.formatName(scenario.getSidePattern()),
+                  100 * missRatios.getAverage(),
+                  100
+                      * Arrays.stream(getWindowMissRatios())
+                          .skip(firstWindow)
+                          .limit(windowCount)
+                          .average()
+                          .orElse(Double.NaN)));
+    });
+    return lines.toString();
   }
 
   void recordCache(long timeNanos, CacheStatistics cache) {

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
  * Chooses the readers of a check as clients and peers do when all live readers are equally fast.
  */
 final class SimulatedRouter {
+  static final int NO_ZONE = -1;
+
   private final Replay replay;
   private final SimulatedFleet fleet;
   private final int zoneCount;
@@ -63,7 +65,7 @@ final class SimulatedRouter {
     return count;
   }
 
-  private int chooseReader(SegmentPlacement placement, int id, int zone) {
+  int chooseReader(SegmentPlacement placement, int id, int zone) {
     int chosen = -1;
     int inZoneCount = 0;
     for (int rank = 0;

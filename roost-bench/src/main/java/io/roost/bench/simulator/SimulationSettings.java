@@ -1,6 +1,8 @@
 package io.roost.bench.simulator;
 
+import io.roost.bench.driver.Scenario;
 import io.roost.cache.CacheSettings;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,7 +25,8 @@ public record SimulationSettings(
     int warmUpSeconds,
     int measuredSeconds,
     int killedReaderCount,
-    boolean restartsFleet) {
+    boolean restartsFleet,
+    List<Scenario> sideScenarios) {
   long getWarmUpNanos() {
     return TimeUnit.SECONDS.toNanos(warmUpSeconds);
   }

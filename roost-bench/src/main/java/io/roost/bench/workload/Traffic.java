@@ -28,7 +28,7 @@ public final class Traffic {
   private static final int BURST_PUBLISH_COUNT = 300;
   private static final int PUBLISHES_PER_GLOBAL_PUBLISH = 10;
   private static final int CAMPAIGNS_PER_SHUFFLED_CAMPAIGN = 4;
-  private static final int AUDIENCE_CARDINALITY_RATIO = 50;
+  static final int AUDIENCE_CARDINALITY_RATIO = 50;
   private static final long MIN_CAMPAIGN_NANOS = Duration.ofSeconds(100).toNanos();
   private static final long MAX_CAMPAIGN_NANOS = Duration.ofSeconds(140).toNanos();
 

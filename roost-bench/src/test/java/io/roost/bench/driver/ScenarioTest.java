@@ -27,7 +27,7 @@ class ScenarioTest {
   void parsesKindTargetStartAndDuration(
       String text, Scenario.Kind kind, String target, int start, int duration) {
     assertThat(Scenario.parse(text, SETTINGS))
-        .isEqualTo(new Scenario(kind, FaultTarget.parse(target), start, duration));
+        .isEqualTo(new Scenario(kind, FaultTarget.parse(target), start, duration, null));
   }
 
   @ParameterizedTest

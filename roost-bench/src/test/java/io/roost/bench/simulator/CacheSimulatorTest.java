@@ -14,6 +14,7 @@ import io.roost.bench.workload.Workload;
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
 import io.roost.cache.CacheSettings;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,17 @@ class CacheSimulatorTest {
         new CacheSimulator(
             traffic,
             new SimulationSettings(
-                1, 1, 1, CacheSettings.of(512 << 10, 8 << 20), 0, 5500, 120, 120, 0, false));
+                1,
+                1,
+                1,
+                CacheSettings.of(512 << 10, 8 << 20),
+                0,
+                5500,
+                120,
+                120,
+                0,
+                false,
+                List.of()));
     double bound = simulator.computeBound();
     assertThat(bound).isGreaterThan(0.005);
     assertThat(simulator.simulateFleet(Set.of()).getMissRatio())

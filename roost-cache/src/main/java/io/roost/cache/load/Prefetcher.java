@@ -25,8 +25,8 @@ import java.util.function.Function;
  * ranges, and the directories of rated versions. This one rule fills a cold cache, loads a new
  * version, takes over partitions and reads ahead. Confined to the cache thread.
  *
- * <p>A page that a check would soon read anyway is loaded at once. The others are paced, because
- * bursts of fill traffic delay the checks that share the network.
+ * <p>A page that a check would soon read anyway is loaded at once, and so is a new version. The
+ * others are subject to the {@link PrefetchRateLimit}.
  */
 public final class Prefetcher {
   /** A prefetched page must be worth about 1.4 times its victims, so that noise causes no churn. */
@@ -40,15 +40,10 @@ public final class Prefetcher {
 
   private static final int MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_PENDING_READS = 96;
-  private static final int MIN_PACED_BYTES_PER_SECOND = 8 << 20;
-
-  /** The pace reads the cache's capacity in at most this time. */
-  private static final int MAX_FILL_SECONDS = 300;
-
   private static final int MAX_PACED_READ_BYTES = 1 << 20;
 
-  /** A request counts as this many more bytes toward the pace. */
-  private static final int REQUEST_COST_BYTES = 32 << 10;
+  /** The stored size of a page is seldom more than this multiple of its cached size. */
+  public static final int MAX_COMPRESSION_RATIO = 4;
 
   /** A job leaves the pages that are this far below its rank to a later job. */
   private static final int JOB_RANK_RANGE = 8;
@@ -67,7 +62,12 @@ public final class Prefetcher {
       this.rank = rank;
       this.nextKey = firstKey;
       this.lastKey = lastKey;
-      priority = rank - (key.role == Role.STANDBY ? STANDBY_RANK_DISCOUNT : 0);
+      CachedVersion older = key.version.older;
+      boolean precedesSwitch = older != null && !older.isRetired;
+      priority =
+          key.role == Role.STANDBY
+              ? rank - STANDBY_RANK_DISCOUNT
+              : Math.max(rank, precedesSwitch ? MIN_URGENT_RANK : 0);
     }
   }
 
@@ -87,13 +87,12 @@ public final class Prefetcher {
   private final EvictionQueue queue;
   private final PageLoader loader;
   private final Function<CachedVersion, CompletableFuture<?>> openVersion;
-  private final long pacedBytesPerTick;
+  private final PrefetchRateLimit rateLimit;
   private CompletableFuture<Void> replicaCompletion = CompletableFuture.allOf();
 
   /** The queued jobs and the reads in flight in the replica role. */
   private int replicaTaskCount;
 
-  private long remainingPacedBytes;
   private int pendingBytes;
   private int pendingReadCount;
 
@@ -116,10 +115,7 @@ public final class Prefetcher {
     this.queue = queue;
     this.loader = loader;
     this.openVersion = openVersion;
-    pacedBytesPerTick =
-        Math.max(MIN_PACED_BYTES_PER_SECOND, queue.getCapacityBytes() / MAX_FILL_SECONDS)
-            / CacheClock.TICKS_PER_SECOND;
-    remainingPacedBytes = pacedBytesPerTick;
+    rateLimit = new PrefetchRateLimit(queue);
   }
 
   public long getPrefetchedBytes() {
@@ -134,8 +130,9 @@ public final class Prefetcher {
   /** Returns the lowest rank at which a page is prefetched in {@code role}. */
   public int getMinRank(Role role) {
     // In a small cache, counting all reads in flight would exclude even the hottest pages.
-    long displacedBytes =
-        Math.min((long) pendingBytes + MAX_PACED_READ_BYTES, queue.getCapacityBytes() / 4);
+    long readBytes =
+        Math.min(MAX_PACED_READ_BYTES, Math.max(Page.MAX_LENGTH, queue.getCapacityBytes() / 200));
+    long displacedBytes = Math.min(pendingBytes + readBytes, queue.getCapacityBytes() / 4);
     int rank = queue.findAdmissionRank(displacedBytes, role == Role.STANDBY);
     if (role == Role.STANDBY && queue.getFreeBytes() < queue.getCapacityBytes() / 2) {
       rank = Math.max(rank, queue.findStandbyRetentionRank());
@@ -154,14 +151,20 @@ public final class Prefetcher {
     addJob(new Job(new JobKey(version, Role.REPLICA), EvictionQueue.MAX_RANK, firstKey, lastKey));
   }
 
-  /** Renews the budget of paced reads. */
-  public void startTick() {
+  /** Quickly reloads the pages that two versions of a segment have displaced. */
+  public void allowRefill(long freedBytes) {
+    rateLimit.allowRefill(MAX_COMPRESSION_RATIO * freedBytes);
+    index.listVersions().forEach(this::considerVersion);
+  }
+
+  /** Takes the probes and misses of the last tick. */
+  public void startTick(long probeCount, long missCount) {
     isPaused = false;
-    remainingPacedBytes = Math.min(remainingPacedBytes, 0) + pacedBytesPerTick;
+    rateLimit.startTick(probeCount, missCount);
     backoffs.values().removeIf(backoff -> backoff.endTick() <= clock.getTick());
   }
 
-  /** Starts reads until the jobs, the pace or the budget for reads in flight run out. */
+  /** Starts reads until the jobs, the rate limit or the budget for reads in flight run out. */
   public void startReads() {
     if (isStartingReads) {
       return;
@@ -172,7 +175,7 @@ public final class Prefetcher {
           && pendingBytes < MAX_PENDING_BYTES
           && pendingReadCount < MAX_PENDING_READS
           && !jobs.isEmpty()
-          && (isUrgent(jobs.element()) || remainingPacedBytes > 0)) {
+          && (isUrgent(jobs.element()) || rateLimit.allowsRead())) {
         Job job = jobs.remove();
         if (!job.key.version.isRemoved && !job.key.version.isDerivable && startNextRead(job)) {
           jobs.add(job);
@@ -296,7 +299,9 @@ public final class Prefetcher {
   private void trackRead(
       Job job, int firstKey, int lastKey, int length, CompletableFuture<?> read) {
     CachedVersion version = job.key.version;
-    remainingPacedBytes -= isUrgent(job) ? 0 : length + REQUEST_COST_BYTES;
+    if (!isUrgent(job)) {
+      rateLimit.recordRead(length);
+    }
     pendingBytes += length;
     pendingReadCount++;
     addTasks(job, 1);

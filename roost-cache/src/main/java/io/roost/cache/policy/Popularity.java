@@ -49,7 +49,7 @@ public final class Popularity {
   private static final double MAX_BYTES_PER_PROBE = 8 << 20;
 
   /** Read-ahead alone serves a campaign whose pages would take more of the cache than this. */
-  private static final double MAX_SEQUENTIAL_SHARE = 1.0 / 8;
+  private static final double MAX_SEQUENTIAL_SHARE = 0.25;
 
   private final CacheClock clock;
   private final KeyWeights weights;
@@ -132,8 +132,9 @@ public final class Popularity {
    */
   public boolean detectSurge(CachedVersion version) {
     VersionHistory history = version.history;
+    float expectedRate = Math.max(history.hitRate, getSurgeRate(history));
     if (history.surgeMissCount == 0
-        || history.hitRate * clock.getActiveSecondsSince(history.surgeStartTick)
+        || expectedRate * clock.getActiveSecondsSince(history.surgeStartTick)
             > 1 + history.surgeMissCount / 4f) {
       history.surgeMissCount = 0;
       history.surgeStartTick = clock.getActiveTick();
@@ -141,7 +142,7 @@ public final class Popularity {
     float seconds = clock.getActiveSecondsSince(history.surgeStartTick - 1);
     int missCount = ++history.surgeMissCount;
     if (!detectsChanges
-        || missCount < MIN_SIGNIFICANT_COUNT * Math.max(1, history.hitRate * seconds)) {
+        || missCount < MIN_SIGNIFICANT_COUNT * Math.max(1, expectedRate * seconds)) {
       return false;
     }
     float keptShare = seconds / Math.max(seconds, getExposure(history));
@@ -231,7 +232,9 @@ public final class Popularity {
     history.evidenceDensity = 0;
 
     boolean isReadAheadSufficient =
-        clock.getActiveTick() < history.sequentialEndTick && all.weight > maxSequentialBytes;
+        clock.getActiveTick() < history.sequentialEndTick
+            && all.length > maxSequentialBytes
+            && background.hitCount < all.hitCount / 4;
     boolean usesFleetRate = history.fleetRate > 0 && !isReadAheadSufficient;
     ObjectDescriptor object = version.version.object();
     double objectWeight =
@@ -245,8 +248,8 @@ public final class Popularity {
     } else if (!version.table.hasDirectory()) {
       raiseEstimate(version, history.hitRate, MIN_EVIDENCE_COUNT, objectWeight);
     }
-    if (clock.getActiveTick() < history.surgeEndTick && !isReadAheadSufficient) {
-      raiseEstimate(version, history.surgeRate, MIN_SIGNIFICANT_COUNT, all.weight);
+    if (!isReadAheadSufficient) {
+      raiseEstimate(version, getSurgeRate(history), MIN_SIGNIFICANT_COUNT, all.weight);
     }
     if (all.hitCount > 0) {
       // Beside the planner's rate, the local count is reduced by two standard deviations.
@@ -271,7 +274,7 @@ public final class Popularity {
     }
   }
 
-  private record PageSum(double hitCount, double weight, int probedPageCount) {
+  private record PageSum(double hitCount, double weight, long length, int probedPageCount) {
     double getDensity() {
       return hitCount == 0 ? 0 : hitCount / weight;
     }
@@ -282,6 +285,7 @@ public final class Popularity {
     PageTable table = version.table;
     double totalCount = 0;
     double totalWeight = 0;
+    long totalLength = 0;
     int probedPageCount = 0;
     for (int entry = 0; entry < table.getEntryCount(); entry++) {
       if (table.isReplicaPage(entry)) {
@@ -290,11 +294,12 @@ public final class Popularity {
         if (hitCount == 0 || !isOutlier(hitCount, countDensity * weight)) {
           totalCount += hitCount;
           totalWeight += weight;
+          totalLength += table.getLength(entry);
           probedPageCount += hitCount > 0 ? 1 : 0;
         }
       }
     }
-    return new PageSum(totalCount, totalWeight, probedPageCount);
+    return new PageSum(totalCount, totalWeight, totalLength, probedPageCount);
   }
 
   /** Applies the decay, and clears the counts of pages whose probes have stopped. */
@@ -347,6 +352,10 @@ public final class Popularity {
     history.surgeRate = 0;
     history.exposureSeconds = CLEARED_EXPOSURE_SECONDS;
     history.estimateTick = clock.getActiveTick();
+  }
+
+  private float getSurgeRate(VersionHistory history) {
+    return clock.getActiveTick() < history.surgeEndTick ? history.surgeRate : 0;
   }
 
   private float getExposure(VersionHistory history) {

@@ -1,0 +1,161 @@
+package io.roost.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentRule;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a cache does with the planner's assignments and rates, and what it reports. */
+class FleetUpdatesTest {
+  private static final int[] IDS = IntStream.range(0, 4_000_000).map(i -> i * 1000).toArray();
+
+  private CacheFixture fixture = new CacheFixture(16 << 20, 4 << 20);
+
+  private SegmentVersion addObject(String segment, int cardinality) {
+    return fixture.addObject(segment, 1, Arrays.copyOf(IDS, cardinality));
+  }
+
+  private static Role getRole(LocalAssignment assignment, SegmentVersion version, int key) {
+    return assignment.getRoles(version.segment(), version.chooseLayout()).getRole(key, key);
+  }
+
+  /**
+   * Returns single-partition segments of 300 kB in the cache, in which this reader has {@code
+   * role}.
+   */
+  private List<SegmentVersion> addSegments(LocalAssignment assignment, Role role, int count) {
+    SegmentVersion template = addObject("template", 200_000);
+    return IntStream.range(0, 1000)
+        .mapToObj(i -> fixture.copyObject("s" + i, 1, template))
+        .filter(version -> getRole(assignment, version, 0) == role)
+        .limit(count)
+        .toList();
+  }
+
+  private boolean isCached(SegmentVersion version) {
+    return fixture.streamPageKeys(version).allMatch(key -> fixture.cache.hasPage(version, key));
+  }
+
+  @Test
+  void prefetchesItsOwnPartitionsOfASegmentThatItHasNeverProbed() {
+    LocalAssignment assignment = fixture.assignFleet(4, Map.of("a", new SegmentRule(false, 2)), 0);
+    SegmentVersion version = addObject("a", IDS.length);
+    List<Runnable> reads = new ArrayList<>();
+    fixture.readExecutor = reads::add;
+    var _ = fixture.applyRate(version, 1000);
+    CompletableFuture<Void> prefetch = fixture.cache.awaitPrefetch();
+    for (fixture.runTasks(); !reads.isEmpty(); fixture.runTasks()) {
+      assertThat(prefetch).isNotDone();
+      reads.removeFirst().run();
+    }
+    assertThat(prefetch).isCompleted();
+    assertThat(isCached(version)).isFalse();
+    assertThat(fixture.listCachedKeys(version))
+        .isNotEmpty()
+        .isEqualTo(
+            fixture
+                .streamPageKeys(version)
+                .filter(key -> getRole(assignment, version, key) == Role.REPLICA)
+                .toArray());
+
+    var _ = fixture.assignFleet(4, Map.of("a", SegmentRule.ALL_READERS), 0);
+    prefetch = fixture.cache.awaitPrefetch();
+    for (fixture.runTasks(); !prefetch.isDone(); fixture.runTasks()) {
+      reads.removeFirst().run();
+    }
+    assertThat(isCached(version)).isTrue();
+  }
+
+  @Test
+  void pacesThePrefetchOfRarelyUsedPages() {
+    SegmentVersion version = addObject("a", IDS.length);
+    var _ = fixture.applyRate(version, 0.2f);
+    fixture.runTasks();
+    assertThat(fixture.readBytes).isBetween(512L << 10, 2L << 20);
+    fixture.runTicks(10);
+    assertThat(isCached(version)).isTrue();
+  }
+
+  @Test
+  void missOnARatedSegmentIsOneRead() {
+    SegmentVersion version = addObject("a", IDS.length);
+    var _ = fixture.applyRate(version, 0.01f);
+    fixture.runTicks(10);
+    assertThat(fixture.readBytes).isEqualTo(version.object().directoryLength());
+    fixture.readCount = 0;
+    assertThat(fixture.checkId(version, IDS[123_456])).isTrue();
+    assertThat(fixture.readCount).isOne();
+  }
+
+  @Test
+  void keepsTheBestStandbyCopiesWithinTheirShareOfAFullCache() {
+    LocalAssignment assignment = fixture.assignFleet(3, Map.of(), 0.25f);
+    List<SegmentVersion> standbys = addSegments(assignment, Role.STANDBY, 20);
+    for (int i = 0; i < standbys.size(); i++) {
+      var _ = fixture.applyRate(standbys.get(i), i < 10 ? 100 : 20);
+    }
+    fixture.runTicks(20);
+    assertThat(standbys).allMatch(this::isCached);
+
+    List<SegmentVersion> replicas = addSegments(assignment, Role.REPLICA, 50);
+    for (SegmentVersion version : replicas) {
+      var _ = fixture.applyRate(version, 1);
+    }
+    fixture.runTicks(100);
+    assertThat(standbys.subList(0, 10)).allMatch(this::isCached);
+    assertThat(standbys.stream().filter(this::isCached)).hasSizeLessThan(15);
+    assertThat(replicas.stream().filter(this::isCached)).hasSizeGreaterThan(25);
+  }
+
+  @Test
+  void pagesOutliveTheirRoleForAFewSeconds() {
+    fixture = new CacheFixture(4 << 20, 4 << 20);
+    LocalAssignment assignment = fixture.assignFleet(4, Map.of(), 0);
+    SegmentVersion moved = addSegments(assignment, Role.NONE, 1).getFirst();
+    fixture.assignFleet(1);
+    var _ = fixture.applyRate(moved, 100);
+    fixture.runTicks(1);
+
+    fixture.assignFleet(4);
+    for (SegmentVersion version : addSegments(assignment, Role.REPLICA, 30)) {
+      var _ = fixture.applyRate(version, 10);
+    }
+    fixture.runTicks(30);
+    assertThat(isCached(moved)).isTrue();
+    fixture.runTicks(150);
+    assertThat(fixture.listCachedKeys(moved)).isEmpty();
+  }
+
+  @Test
+  void reportsAnsweredAndLoadedProbesOnce() {
+    SegmentVersion spread = addObject("spread", 1_000_000);
+    SegmentVersion repeated = fixture.copyObject("repeated", 1, spread);
+    SegmentVersion forwarded = fixture.copyObject("forwarded", 1, spread);
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 100; i++) {
+      assertThat(fixture.checkId(spread, IDS[random.nextInt(1_000_000)])).isTrue();
+      assertThat(fixture.checkId(repeated, IDS[7])).isTrue();
+      assertThat(fixture.cache.probe(forwarded, IDS[i])).isEqualTo(SegmentCache.NOT_CACHED);
+      fixture.runTicks(i % 2);
+    }
+    CompletableFuture<List<SegmentLoad>> first = fixture.cache.drainLoad();
+    CompletableFuture<List<SegmentLoad>> second = fixture.cache.drainLoad();
+    fixture.runTasks();
+    assertThat(first.resultNow())
+        .hasSize(2)
+        .contains(new SegmentLoad("repeated", 100, 1))
+        .anyMatch(load -> load.probeCount() == 100 && load.spreadCount() > 90);
+    assertThat(second.resultNow()).isEmpty();
+  }
+}
