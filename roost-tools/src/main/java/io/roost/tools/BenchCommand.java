@@ -43,6 +43,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--cache-limit", paramLabel = "SIZE", description = "Cache of each reader.")
   private @Nullable String cacheLimit;
 
+  @Option(names = "--disk-limit", paramLabel = "SIZE", description = "Disk cache of each reader, in a temporary directory beside the store's data. Default: none.")
+  private @Nullable String diskLimit;
+
   @Option(
       names = "--reader-launcher",
       paramLabel = "FILE",
@@ -74,6 +77,9 @@ final class BenchCommand implements Callable<Integer> {
             + requireNonNullElse(memoryLimit, (scale.getReaderMemoryBytes() >> 20) + "MiB"));
     if (cacheLimit != null) {
       readerOptions.add("--cache-limit=" + cacheLimit);
+    }
+    if (diskLimit != null) {
+      readerOptions.add("--disk-limit=" + diskLimit);
     }
     var benchmark =
         new LocalBenchmark(

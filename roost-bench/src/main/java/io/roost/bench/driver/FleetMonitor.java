@@ -22,6 +22,16 @@ final class FleetMonitor {
           Metric.READER_CHECK_REQUESTS,
               "roost_request_duration_seconds_count{operation=\"check\"}");
 
+  /** The metrics that are sums of the samples with a prefix, of which a reader may have none. */
+  private static final Map<Metric, String> SAMPLE_PREFIXES =
+      Map.of(
+          Metric.STORE_DATA_REQUESTS, "roost_store_requests_total",
+          Metric.STORE_CHECK_READS, "roost_store_fetches_total{priority=\"check\"}",
+          Metric.DISK_CHECK_READS, "roost_disk_check_reads_total",
+          Metric.DISK_WRITTEN_BYTES, "roost_disk_written_bytes_total",
+          Metric.DISK_FAILURES, "roost_disk_failures_total",
+          Metric.FLEET_DISK_BYTES, "roost_disk_used_bytes");
+
   private final RunContext run;
   private final ReaderHttpClient http;
 
@@ -54,6 +64,10 @@ final class FleetMonitor {
         text.substring(start + prefix.length(), text.indexOf('\n', start + 1)));
   }
 
+  private static long sumSamples(String text, String prefix) {
+    return (long) text.lines().filter(line -> line.startsWith(prefix)).mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ')))).sum();
+  }
+
   private final class ReaderSource implements Supplier<Map<Metric, Long>> {
     private final HostPort reader;
     private long previousMemberCount;
@@ -68,6 +82,7 @@ final class FleetMonitor {
       String text = http.fetchBody(reader, "/metrics").join();
       Map<Metric, Long> values = new EnumMap<>(Metric.class);
       SAMPLE_NAMES.forEach((metric, name) -> values.put(metric, (long) parseSample(text, name)));
+      SAMPLE_PREFIXES.forEach((metric, prefix) -> values.put(metric, sumSamples(text, prefix)));
       values.put(
           Metric.READER_CPU_MICROS, (long) (1e6 * parseSample(text, "process_cpu_seconds_total")));
       // For a build without the counter, the number of peer requests is an upper bound.

@@ -41,7 +41,16 @@ public enum Metric {
   REPUBLISH_READ_PERCENT,
   /** The echo servers' totals, which only {@link RunResult#idlePeriod} has. */
   ECHO_REQUESTS,
-  ECHO_CPU_MICROS;
+  ECHO_CPU_MICROS,
+  /** The readers' GETs for data, which exclude catalog polls and membership. */
+  STORE_DATA_REQUESTS,
+  /** Store reads that checks waited for. */
+  STORE_CHECK_READS,
+  DISK_CHECK_READS,
+  DISK_WRITTEN_BYTES,
+  DISK_FAILURES,
+  /** As {@link #FLEET_CACHED_BYTES}. */
+  FLEET_DISK_BYTES;
 
   /** Returns the metric that counts checks of {@code kind} that failed or took over 5 ms. */
   public static Metric getSlowCheckMetric(CheckKind kind) {
@@ -55,7 +64,7 @@ public enum Metric {
 
   /** Returns whether a source reports a running total, of which the increase is recorded. */
   public boolean isCounter() {
-    return !isMaximum() && this != FLEET_CACHED_BYTES;
+    return !isMaximum() && this != FLEET_CACHED_BYTES && this != FLEET_DISK_BYTES;
   }
 
   /** Returns whether each reader's own value is recorded too. */

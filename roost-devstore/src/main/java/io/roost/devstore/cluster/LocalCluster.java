@@ -1,5 +1,6 @@
 package io.roost.devstore.cluster;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -54,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
   private List<String> tlsOptions = List.of();
   private Path launcher = findLauncher();
   private @Nullable ManagedProcess store;
+  private @Nullable Path storeDirectory;
   private int writerCount;
   private boolean closed;
 
@@ -125,6 +127,7 @@ public final class LocalCluster implements AutoCloseable {
     ManagedProcess started = launchService("store", "store", port, null, arguments);
     synchronized (this) {
       store = started;
+      storeDirectory = dataDirectory;
     }
     started.waitUntilReady();
     return started;
@@ -140,12 +143,24 @@ public final class LocalCluster implements AutoCloseable {
     return started;
   }
 
-  /** Starts one more reader without waiting for it. */
+  /**
+   * Starts one more reader without waiting for it. With {@code --disk-limit=SIZE} in {@code options}, it
+   * gets a disk cache in {@link #getDiskDirectory}.
+   */
   public synchronized ManagedProcess launchReader(int port, List<String> options) {
-    ManagedProcess reader =
-        launchService("reader-" + readers.size(), "reader", port, "/readyz", options);
+    String name = "reader-" + readers.size();
+    List<String> arguments = new ArrayList<>(options);
+    if (options.stream().anyMatch(option -> option.startsWith("--disk-limit="))) {
+      arguments.add("--disk-cache=" + getDiskDirectory(name));
+    }
+    ManagedProcess reader = launchService(name, "reader", port, "/readyz", arguments);
     readers.add(reader);
     return reader;
+  }
+
+  /** Returns the directory of a reader's disk cache, which lies beside the store's data. */
+  public synchronized Path getDiskDirectory(String readerName) {
+    return Objects.requireNonNull(storeDirectory, "startStore has not been called").resolveSibling(readerName + "-disk");
   }
 
   /** Starts one more writer and waits until it is alive. */
