@@ -4,6 +4,7 @@ import static io.roost.devstore.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
 import io.roost.bitmap.IdSet;
+import io.roost.cache.disk.DiskSettings;
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
@@ -44,6 +45,9 @@ final class ReaderFleet implements AutoCloseable {
 
   /** Runs with the key before each store request of a reader. It may block or throw. */
   volatile Consumer<String> storeHook = _ -> {};
+
+  /** The disk cache of the readers that start from now on, or null. */
+  DiskSettings diskSettings;
 
   ReaderFleet() {
     publish("even", IntStream.range(0, ID_LIMIT / 2).map(index -> 2 * index).toArray());
@@ -109,6 +113,7 @@ final class ReaderFleet implements AutoCloseable {
     var reader =
         new ReaderServer(
             settings,
+            diskSettings,
             (_, _) ->
                 new InterceptingObjectStore(store) {
                   @Override

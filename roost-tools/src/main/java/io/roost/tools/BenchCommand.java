@@ -43,7 +43,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--cache-limit", paramLabel = "SIZE", description = "Cache of each reader.")
   private @Nullable String cacheLimit;
 
-  @Option(names = "--disk-limit", paramLabel = "SIZE", description = "Disk cache of each reader, in a temporary directory beside the store's data. Default: none.")
+  @Option(
+      names = "--disk-limit",
+      paramLabel = "SIZE",
+      description =
+          "Disk cache of each reader, in a temporary directory beside the store's data. Default: none.")
   private @Nullable String diskLimit;
 
   @Option(

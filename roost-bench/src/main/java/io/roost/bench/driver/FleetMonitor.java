@@ -65,7 +65,11 @@ final class FleetMonitor {
   }
 
   private static long sumSamples(String text, String prefix) {
-    return (long) text.lines().filter(line -> line.startsWith(prefix)).mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ')))).sum();
+    return (long)
+        text.lines()
+            .filter(line -> line.startsWith(prefix))
+            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+            .sum();
   }
 
   private final class ReaderSource implements Supplier<Map<Metric, Long>> {

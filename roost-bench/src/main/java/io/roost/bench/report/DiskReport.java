@@ -14,16 +14,20 @@ final class DiskReport {
   /** Returns no rows for a run without disk caches. */
   static String formatRows(RunResult result) {
     long[] usedBytes =
-        result.seconds().stream().mapToLong(second -> second.getMetric(Metric.FLEET_DISK_BYTES)).toArray();
+        result.seconds().stream()
+            .mapToLong(second -> second.getMetric(Metric.FLEET_DISK_BYTES))
+            .toArray();
     double peakBytes = (double) Arrays.stream(usedBytes).max().orElse(0);
     if (peakBytes == 0) {
       return "";
     }
     long fillSeconds =
-        Arrays.stream(usedBytes).takeWhile(bytes -> (double) bytes < FULL_SHARE * peakBytes).count() + 1;
+        Arrays.stream(usedBytes).takeWhile(bytes -> (double) bytes < FULL_SHARE * peakBytes).count()
+            + 1;
     Interval measured = result.sumMeasuredSeconds();
     double writeRate =
-        (double) measured.getMetric(Metric.DISK_WRITTEN_BYTES) / result.settings().measuredSeconds();
+        (double) measured.getMetric(Metric.DISK_WRITTEN_BYTES)
+            / result.settings().measuredSeconds();
     return Formats.formatRow(
             "Reads for misses, per check",
             "disk " + formatPercent(measured.getPerCheck(Metric.DISK_CHECK_READS)),

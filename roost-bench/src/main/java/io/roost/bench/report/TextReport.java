@@ -234,7 +234,8 @@ public final class TextReport {
     appendRow(
         "Store",
         formatDecimal(requestCount / seconds, 0) + " requests/s",
-        formatDecimal(measured.getMetric(Metric.STORE_DATA_REQUESTS) / seconds, 0) + " of them for data",
+        formatDecimal(measured.getMetric(Metric.STORE_DATA_REQUESTS) / seconds, 0)
+            + " of them for data",
         measured.getMetric(Metric.STORE_THROTTLED_REQUESTS) + " throttled",
         "$" + formatDecimal(dollars / seconds * SECONDS_PER_MONTH, 0) + " a month at S3's prices");
     if (measured.metrics().containsKey(Metric.REPUBLISH_READ_PERCENT)) {

@@ -167,7 +167,7 @@ final class DiskFiller {
     if (now - periodicPlanNanos >= 0) {
       periodicPlanNanos = now + PLAN_INTERVAL.toNanos();
       reloadCounts.clear();
-    } else if (placement.equals(plannedPlacement)) {
+    } else if (placement.equals(plannedPlacement) && !files.isLockLost()) {
       return;
     }
     plannedPlacement = null;

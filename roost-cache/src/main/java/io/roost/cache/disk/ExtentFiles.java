@@ -82,8 +82,7 @@ final class ExtentFiles {
   /** Locks and lists the directory if necessary, and measures the free space. */
   void refreshDirectory() {
     try {
-      if (lockChannel != null
-          && !(Files.exists(lockFile) && Objects.equals(lockFileKey, readLockFileKey()))) {
+      if (isLockLost()) {
         failures.recordFailure(DiskFailure.DIRECTORY, lockFile + " was deleted");
         releaseLock();
       }
@@ -103,6 +102,15 @@ final class ExtentFiles {
     } catch (IOException | DirectoryIteratorException | OverlappingFileLockException failure) {
       failures.recordFailure(DiskFailure.DIRECTORY, failure.toString());
       releaseLock();
+    }
+  }
+
+  /** Returns whether the file that this reader has locked was deleted or replaced. */
+  boolean isLockLost() {
+    try {
+      return lockChannel != null && !Objects.equals(lockFileKey, readLockFileKey());
+    } catch (IOException _) {
+      return true;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.roost.devstore.cluster;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +144,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts one more reader without waiting for it. With {@code --disk-limit=SIZE} in {@code options}, it
-   * gets a disk cache in {@link #getDiskDirectory}.
+   * Starts one more reader without waiting for it. With {@code --disk-limit=SIZE} in {@code
+   * options}, it gets a disk cache in {@link #getDiskDirectory}.
    */
   public synchronized ManagedProcess launchReader(int port, List<String> options) {
     String name = "reader-" + readers.size();
@@ -160,7 +160,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the directory of a reader's disk cache, which lies beside the store's data. */
   public synchronized Path getDiskDirectory(String readerName) {
-    return Objects.requireNonNull(storeDirectory, "startStore has not been called").resolveSibling(readerName + "-disk");
+    return Objects.requireNonNull(storeDirectory, "startStore has not been called")
+        .resolveSibling(readerName + "-disk");
   }
 
   /** Starts one more writer and waits until it is alive. */

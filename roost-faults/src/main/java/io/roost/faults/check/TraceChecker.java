@@ -28,6 +28,7 @@ public final class TraceChecker {
     checker.checkRequests(trace);
     checker.checkForbiddenRequests(trace.readEvents(Event.ForbiddenRequest.class));
     checker.checkProcesses(trace);
+    checker.checkDiskUse(trace.readEvents(Event.DiskUse.class));
     return checker.report;
   }
 
@@ -107,6 +108,17 @@ public final class TraceChecker {
         .readEvents(Event.Crash.class)
         .forEach(
             crash -> report.addViolation(Promise.P9, "service crashed or did not recover", crash));
+  }
+
+  private void checkDiskUse(List<Event.DiskUse> samples) {
+    Map<String, Long> peakMibByProcess = new TreeMap<>();
+    for (Event.DiskUse sample : samples) {
+      peakMibByProcess.put(sample.process(), Math.ceilDiv(sample.usedBytes(), 1 << 20));
+      if (sample.usedBytes() > sample.limitBytes()) {
+        report.addViolation(Promise.P9, "disk use exceeds the limit", sample);
+      }
+    }
+    report.addMeasurement("Peak disk use (MiB)", peakMibByProcess);
   }
 
   static <T> Map<String, Long> countByKey(List<T> items, Function<T, Object> keyFunction) {

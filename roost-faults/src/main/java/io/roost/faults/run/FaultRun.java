@@ -83,7 +83,9 @@ public final class FaultRun {
     try (var writer = new TraceWriter(trace);
         var temporary =
             new TemporaryCluster("cluster-", trace.directory(), trace.directory().resolve("logs"));
-        var testbed = new Testbed(temporary, writer, settings.usesTls());
+        var testbed =
+            new Testbed(
+                temporary, writer, settings.usesTls(), settings.scenario() == Scenario.MIXED);
         var library = new Publisher(testbed.bucket)) {
       var publishers = new Publishers(testbed.commands, testbed.writers, library, writer);
       new FaultRun(settings, testbed, publishers).runScenario();
@@ -160,6 +162,8 @@ public final class FaultRun {
           "catalog-faults",
           () -> {},
           new CatalogFaults(testbed, commandLog, random.split()).listFaults());
+      var diskFaults = new DiskFaults(testbed, new SplittableRandom(settings.seed() + 1));
+      diskFaults.startSampling(load);
       faults.startTask("first-pointer-fault", firstPointerFault);
       startFaults(
           faults,
@@ -171,6 +175,7 @@ public final class FaultRun {
           "pointer-losses",
           () -> {},
           new PointerFaults(testbed, publishes, queries, pointerRandom).listLosses());
+      startFaults(faults, "disk-faults", () -> {}, diskFaults.listFaults());
       faults.awaitStop(settings.duration());
     }
   }

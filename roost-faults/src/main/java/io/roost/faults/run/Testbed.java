@@ -57,7 +57,7 @@ final class Testbed implements AutoCloseable {
 
   private long storeOffsetSeconds;
 
-  Testbed(TemporaryCluster temporary, TraceWriter trace, boolean usesTls)
+  Testbed(TemporaryCluster temporary, TraceWriter trace, boolean usesTls, boolean usesDisks)
       throws IOException, InterruptedException {
     this.trace = trace;
     cluster = temporary.services;
@@ -80,7 +80,7 @@ final class Testbed implements AutoCloseable {
     backups = new BackupClient(store.getUri());
     storeControl.addFault(BackupClient.EXEMPTION);
     for (int index = 0; index < READER_COUNT; index++) {
-      launchReader(index);
+      launchReader(index, usesDisks);
     }
     List<String> writerOptions = new ArrayList<>(COLLECTOR_OPTIONS);
     writerOptions.add("--gc-interval=5s");
@@ -131,7 +131,7 @@ final class Testbed implements AutoCloseable {
     }
   }
 
-  private void launchReader(int index) throws IOException {
+  private void launchReader(int index, boolean usesDisks) throws IOException {
     int port = cluster.findFreePort();
     var proxy = new TcpProxy(port);
     proxies.add(proxy);
@@ -142,6 +142,9 @@ final class Testbed implements AutoCloseable {
     // Reader 0 may use all its memory, and the others evict constantly.
     if (index > 0) {
       options.add("--cache-limit=16MiB");
+    }
+    if (usesDisks && index < DiskFaults.LIMITS_MIB.size()) {
+      options.add("--disk-limit=" + DiskFaults.LIMITS_MIB.get(index) + "MiB");
     }
     clocks.selectClock(cluster, "reader-" + index);
     readers.add(cluster.launchReader(port, options));

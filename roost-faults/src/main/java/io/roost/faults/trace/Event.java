@@ -109,6 +109,9 @@ public sealed interface Event {
   /** A new maximum of a reader's peak resident memory, as the kernel reports it. */
   record Memory(String process, long peakBytes, long limitBytes) implements Event {}
 
+  /** A new maximum of the size of the files in a reader's disk cache. */
+  record DiskUse(String process, long usedBytes, long limitBytes) implements Event {}
+
   /** A service that exited by itself, ran out of memory or did not recover. */
   record Crash(String process, long timeMicros, String reason) implements Event {}
 

@@ -167,6 +167,13 @@ class TraceCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"24,", "25, P9"})
+  void checksDiskUse(long usedBytes, Promise expected) throws IOException {
+    writer.writeEvent(new Event.DiskUse("reader-1", usedBytes, 24));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"15000,", "5000, P10"})
   void countsOnlyStoreClockJumpsAfterTheReplacement(long jumpMillis, Promise expected)
       throws IOException {

@@ -1,0 +1,256 @@
+package io.roost.faults.run;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.roost.devstore.cluster.ManagedProcess;
+import io.roost.faults.load.TaskGroup;
+import io.roost.faults.trace.Event;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BinaryOperator;
+
+/** Faults of the readers' disk caches. One runs at a time, and none excuses a failed query. */
+record DiskFaults(Testbed testbed, SplittableRandom random) {
+  /** The first reader's share fits on its disk, the second evicts, and the others have no disk. */
+  static final List<Integer> LIMITS_MIB = List.of(256, 24);
+
+  private static final int PAGE_LENGTH_OFFSET = 4;
+
+  /** Lets a log grow while the larger extent files cannot be written. */
+  private static final int LOG_MARGIN_BYTES = 64 << 10;
+
+  private interface DiskFault {
+    void injectFault(ManagedProcess reader, Duration duration)
+        throws IOException, InterruptedException;
+  }
+
+  private interface FileAction {
+    void changeFile(Path file) throws IOException;
+  }
+
+  List<FaultAction> listFaults() {
+    return List.of(
+        rewriteFiles("disk-flipped-bits", (bytes, _) -> flipBits(bytes)),
+        rewriteFiles("disk-truncated-files", (bytes, _) -> truncateBytes(bytes)),
+        rewriteFiles(
+            "disk-torn-writes", (bytes, _) -> Arrays.copyOf(truncateBytes(bytes), bytes.length)),
+        rewriteFiles("disk-pages-at-wrong-offset", (bytes, _) -> removeFirstPage(bytes)),
+        rewriteFiles(
+            "disk-pages-in-wrong-file", (bytes, other) -> Arrays.copyOf(other, bytes.length)),
+        nameFault("disk-hangs", this::blockReads),
+        nameFault("disk-io-errors", this::failReads),
+        nameFault("disk-full", this::failWrites),
+        nameFault("disk-deleted", (reader, _) -> deleteDirectory(reader)),
+        nameFault("disk-of-another-store", (reader, _) -> renameObjects(reader)),
+        nameFault("disk-in-use", this::lockDirectory));
+  }
+
+  /** Records each new maximum of a reader's disk use. */
+  void startSampling(TaskGroup tasks) {
+    Map<Integer, Long> peakBytesByReader = new HashMap<>();
+    tasks.startLoop(
+        "disk-observer",
+        Duration.ofMillis(100),
+        () -> {
+          for (int index = 0; index < LIMITS_MIB.size(); index++) {
+            ManagedProcess reader = testbed.readers.get(index);
+            long usedBytes =
+                listFiles(reader).stream().filter(File::isFile).mapToLong(File::length).sum();
+            if (usedBytes > peakBytesByReader.getOrDefault(index, 0L)) {
+              peakBytesByReader.put(index, usedBytes);
+              testbed.trace.writeEvent(
+                  new Event.DiskUse(
+                      reader.getName(), usedBytes, (long) LIMITS_MIB.get(index) << 20));
+            }
+          }
+        });
+  }
+
+  private FaultAction nameFault(String name, DiskFault fault) {
+    return testbed.nameFault(
+        name,
+        duration ->
+            fault.injectFault(testbed.readers.get(random.nextInt(LIMITS_MIB.size())), duration));
+  }
+
+  /** {@code change} receives a file's content and the original content of the previous file. */
+  private FaultAction rewriteFiles(String name, BinaryOperator<byte[]> change) {
+    return nameFault(
+        name,
+        (reader, duration) -> {
+          byte[][] previous = {new byte[0]};
+          changeExtents(
+              reader,
+              file -> {
+                byte[] original = Files.readAllBytes(file);
+                byte[] changed = change.apply(original, previous[0]);
+                previous[0] = original;
+                try (var channel = FileChannel.open(file, WRITE)) {
+                  channel.write(ByteBuffer.wrap(changed));
+                  channel.truncate(changed.length);
+                }
+              });
+          Thread.sleep(duration);
+        });
+  }
+
+  private byte[] flipBits(byte[] bytes) {
+    byte[] changed = bytes.clone();
+    for (int offset = random.nextInt(64);
+        offset < bytes.length;
+        offset += random.nextInt(1, 1 << 17)) {
+      changed[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+    return changed;
+  }
+
+  private byte[] truncateBytes(byte[] bytes) {
+    return Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
+  }
+
+  /** Moves the later pages to the front. A file that starts with no page moves by any distance. */
+  private static byte[] removeFirstPage(byte[] bytes) {
+    if (bytes.length < Long.BYTES) {
+      return bytes;
+    }
+    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(PAGE_LENGTH_OFFSET);
+    int start = Math.clamp(length, 0, bytes.length);
+    return Arrays.copyOfRange(bytes, start, start + bytes.length);
+  }
+
+  /** Replaces the files with links to a FIFO, whose readers block until it has a writer. */
+  private void blockReads(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    Path fifo = getDirectory(reader).resolveSibling("fifo");
+    Path link = fifo.resolveSibling("link");
+    if (!runCommand("mkfifo", fifo.toString())) {
+      throw new IOException("mkfifo " + fifo + " failed");
+    }
+    List<Path> files =
+        changeExtents(
+            reader,
+            file ->
+                Files.move(
+                    Files.createSymbolicLink(link, fifo.toAbsolutePath()),
+                    file,
+                    StandardCopyOption.ATOMIC_MOVE));
+    Thread.sleep(duration);
+    try (var _ = FileChannel.open(fifo, READ, WRITE)) {
+      deleteFiles(files);
+      Files.delete(fifo);
+    }
+  }
+
+  /** Replaces the files with directories, which can be neither read nor overwritten. */
+  private void failReads(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    List<Path> files =
+        changeExtents(
+            reader,
+            file -> {
+              Files.delete(file);
+              Files.createDirectory(file);
+            });
+    Thread.sleep(duration);
+    deleteFiles(files);
+  }
+
+  /** Makes writes stop partway, as on a full file system, which only root could mount. */
+  private void failWrites(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    long pid = reader.getPid();
+    limitFileSize(reader, pid, Long.toString(Files.size(reader.getLogFile()) + LOG_MARGIN_BYTES));
+    // The reader then has its whole share to write.
+    deleteDirectory(reader);
+    Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    limitFileSize(reader, pid, "unlimited");
+  }
+
+  /** Does nothing once another fault has ended the process {@code pid}. */
+  private static void limitFileSize(ManagedProcess reader, long pid, String limit)
+      throws IOException, InterruptedException {
+    if (reader.isAlive() && reader.getPid() == pid) {
+      var _ = runCommand("prlimit", "--pid=" + pid, "--fsize=" + limit + ":");
+    }
+  }
+
+  private void deleteDirectory(ManagedProcess reader) throws IOException {
+    deleteFiles(listFiles(reader).stream().map(File::toPath).toList());
+    // This fails if the reader has just created another file.
+    var _ = getDirectory(reader).toFile().delete();
+  }
+
+  /** Gives the files the names of objects that the store lacks, and makes the reader list them. */
+  private void renameObjects(ManagedProcess reader) throws IOException {
+    changeExtents(
+        reader,
+        file ->
+            Files.move(
+                file, file.resolveSibling("0000" + file.getFileName().toString().substring(4))));
+    Files.deleteIfExists(getDirectory(reader).resolve("lock"));
+  }
+
+  private void lockDirectory(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    Path directory = Files.createDirectories(getDirectory(reader));
+    Path lockFile = directory.resolveSibling("other-lock");
+    try (var channel = FileChannel.open(lockFile, CREATE, WRITE);
+        var _ = channel.lock()) {
+      Files.move(lockFile, directory.resolve("lock"), StandardCopyOption.ATOMIC_MOVE);
+      Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    }
+  }
+
+  /** Applies {@code action} to about half of the extent files, and returns those. */
+  private List<Path> changeExtents(ManagedProcess reader, FileAction action) throws IOException {
+    List<Path> changed = new ArrayList<>();
+    for (File file : listFiles(reader)) {
+      try {
+        if (file.getName().endsWith(".extent") && random.nextBoolean()) {
+          action.changeFile(file.toPath());
+          changed.add(file.toPath());
+        }
+      } catch (NoSuchFileException | FileAlreadyExistsException _) {
+        // The reader has just deleted or created the file.
+      }
+    }
+    return changed;
+  }
+
+  private List<File> listFiles(ManagedProcess reader) {
+    return List.of(
+        Objects.requireNonNullElse(getDirectory(reader).toFile().listFiles(), new File[0]));
+  }
+
+  private Path getDirectory(ManagedProcess reader) {
+    return testbed.cluster.getDiskDirectory(reader.getName()).resolve("roost-extents");
+  }
+
+  private static void deleteFiles(List<Path> files) throws IOException {
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private static boolean runCommand(String... command) throws IOException, InterruptedException {
+    return new ProcessBuilder(command).inheritIO().start().waitFor() == 0;
+  }
+}
