@@ -120,6 +120,11 @@ public final class DiskTier implements AutoCloseable {
       public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
         return readBytes(request, CompletableFuture.allOf(), () -> fallback.readDirectory(request));
       }
+
+      @Override
+      public boolean isOnDisk(RangeRequest request) {
+        return !findExtents(request).isEmpty();
+      }
     };
   }
 
@@ -132,10 +137,9 @@ public final class DiskTier implements AutoCloseable {
       RangeRequest request,
       CompletableFuture<?> bufferRequest,
       Supplier<CompletableFuture<FetchedRange>> fallback) {
-    ReadPool pool = request.priority() == Priority.CHECK ? checkReads : bulkReads;
-    List<Extent> extents =
-        files.index.findExtents(request.version(), request.getOffset(), request.getLength());
-    if (extents.isEmpty() || pool.isBypassed()) {
+    ReadPool pool = selectPool(request);
+    List<Extent> extents = findExtents(request);
+    if (extents.isEmpty()) {
       return fallback.get();
     }
     var result = new CompletableFuture<FetchedRange>();
@@ -147,6 +151,14 @@ public final class DiskTier implements AutoCloseable {
                 result,
                 _ -> fallback.get()));
     return result;
+  }
+
+  private ReadPool selectPool(RangeRequest request) {
+    return request.priority() == Priority.CHECK ? checkReads : bulkReads;
+  }
+
+  private List<Extent> findExtents(RangeRequest request) {
+    return selectPool(request).isBypassed() ? List.of() : files.index.findExtents(request.version(), request.getOffset(), request.getLength());
   }
 
   private void countRead(RangeRequest request) {

@@ -16,6 +16,11 @@ public interface PageSource {
   /** Returns bytes that {@link DirectoryRequest#parseDirectory} accepts. */
   CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request);
 
+  /** Returns whether a read of {@code request} is expected to need only a local disk. */
+  default boolean isOnDisk(RangeRequest request) {
+    return false;
+  }
+
   /** Calls the method for the request's type. */
   default CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     return switch (request) {

@@ -1,5 +1,6 @@
 package io.roost.cache.peer;
 
+import java.util.function.Supplier;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
@@ -29,6 +30,7 @@ public final class FillServer {
   public static final int MAX_PAGE_COUNT = 128;
 
   final SharedStoreReads reads;
+  private final PageSource store;
   private final LocalCache cache;
   private final Executor worker;
 
@@ -40,6 +42,7 @@ public final class FillServer {
    */
   public FillServer(PageSource store, long maxRetainedBytes, LocalCache cache, Executor worker) {
     this.reads = new SharedStoreReads(store, maxRetainedBytes);
+    this.store = store;
     this.cache = cache;
     this.worker = worker;
   }
@@ -77,6 +80,22 @@ public final class FillServer {
   }
 
   /**
+   * Runs {@code copy}, during which {@link #copyPrefix} also finds the request's bytes if they are
+   * on disk. Call it on the worker, where {@code copy} runs too.
+   */
+  public <T> CompletableFuture<T> runWithDiskBytes(RangeRequest request, Supplier<T> copy) {
+    if (!store.isOnDisk(request) || isCached(request)) {
+      return CompletableFuture.completedFuture(copy.get());
+    }
+    Read shared = reads.acquireRead(request);
+    Read read = shared != null ? shared : reads.addRead(request);
+    if (shared == null) {
+      read.start();
+    }
+    return read.result.handleAsync((_, _) -> copy.get(), worker).whenComplete((_, _) -> read.release());
+  }
+
+  /**
    * Writes the longest available prefix of {@code request}, and returns its length. Call it on the
    * worker.
    *
@@ -106,7 +125,7 @@ public final class FillServer {
       RangeRequest request, boolean mayLoad, MemorySegment destination) {
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(_ -> prepareBytes(request, mayLoad), worker)
-        .thenApplyAsync(_ -> copyPrefix(request, destination), worker);
+        .thenComposeAsync(_ -> runWithDiskBytes(request, () -> copyPrefix(request, destination)), worker);
   }
 
   private Read loadRange(RangeRequest request) {

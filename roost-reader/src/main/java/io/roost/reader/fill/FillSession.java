@@ -67,7 +67,12 @@ public final class FillSession {
     ReadyRequest next = connection.getChannel().isActive() ? readyRequests.poll() : null;
     isSending = next != null;
     if (next != null) {
-      fills.worker.execute(() -> buildReply(next));
+      fills.worker.execute(() -> {
+        var _ = fills.server.runWithDiskBytes(next.prefix, () -> {
+          buildReply(next);
+          return next;
+        });
+      });
     }
   }
 
