@@ -5,6 +5,7 @@ import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.VersionDeriver;
 import io.roost.cache.disk.DiskSettings;
+import io.roost.cache.disk.DiskTier;
 import io.roost.cache.disk.FillEnvironment;
 import io.roost.cache.load.StorePageSource;
 import io.roost.cache.peer.BufferAllocator;
@@ -105,7 +106,10 @@ public final class ReaderServer implements AutoCloseable {
       StoreOpener stores,
       EventLoopGroup eventLoops,
       Listener listener) {
-    MemoryPlan memory = settings.memory();
+    MemoryPlan memory =
+        diskSettings == null
+            ? settings.memory()
+            : settings.memory().addRuntimeBytes("--disk-cache", DiskTier.OFF_HEAP_BYTES);
     ObjectStore pointerStore = openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT);
     var fetcher =
         new FetchScheduler(
@@ -141,8 +145,7 @@ public final class ReaderServer implements AutoCloseable {
     closeActions.push(fills::close);
     var cache =
         new SegmentCache(
-            CacheSettings.of(
-                memory.cacheBytes() - disk.getOffHeapBytes(), memory.getCacheMetadataBytes()),
+            CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
             disk.wrapSource(fills.getPageSource()));
     scheduleMaintenance(cache, fills);
     ExecutorService deriverThread =

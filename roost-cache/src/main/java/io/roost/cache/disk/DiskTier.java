@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * outcome is a miss. A miss writes nothing: only the {@link DiskFiller} does.
  */
 public final class DiskTier implements AutoCloseable {
-  /** The memory outside the heap: 3 MiB of buffers, and the stacks of ten threads. */
-  public static final long OFF_HEAP_BYTES = 4 << 20;
+  /** The memory outside the heap: 3 MiB of buffers, ten threads, classes and compiled code. */
+  public static final long OFF_HEAP_BYTES = 8 << 20;
 
   /** About the store's latency, so a slow disk at most doubles the time of a miss. */
   static final Duration CHECK_TIMEOUT = Duration.ofMillis(50);
@@ -158,7 +158,9 @@ public final class DiskTier implements AutoCloseable {
   }
 
   private List<Extent> findExtents(RangeRequest request) {
-    return selectPool(request).isBypassed() ? List.of() : files.index.findExtents(request.version(), request.getOffset(), request.getLength());
+    return selectPool(request).isBypassed()
+        ? List.of()
+        : files.index.findExtents(request.version(), request.getOffset(), request.getLength());
   }
 
   private void countRead(RangeRequest request) {

@@ -1,6 +1,5 @@
 package io.roost.cache.peer;
 
-import java.util.function.Supplier;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,9 @@ public final class FillServer {
     if (shared == null) {
       read.start();
     }
-    return read.result.handleAsync((_, _) -> copy.get(), worker).whenComplete((_, _) -> read.release());
+    return read.result
+        .handleAsync((_, _) -> copy.get(), worker)
+        .whenComplete((_, _) -> read.release());
   }
 
   /**
@@ -125,7 +127,8 @@ public final class FillServer {
       RangeRequest request, boolean mayLoad, MemorySegment destination) {
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(_ -> prepareBytes(request, mayLoad), worker)
-        .thenComposeAsync(_ -> runWithDiskBytes(request, () -> copyPrefix(request, destination)), worker);
+        .thenComposeAsync(
+            _ -> runWithDiskBytes(request, () -> copyPrefix(request, destination)), worker);
   }
 
   private Read loadRange(RangeRequest request) {

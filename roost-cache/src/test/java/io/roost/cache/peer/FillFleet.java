@@ -11,6 +11,7 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.load.StorePageSource;
@@ -146,16 +147,34 @@ final class FillFleet {
     final BitSet cachedKeys = new BitSet();
     Assignment assignment;
     boolean hasDirectory;
+    boolean hasDisk;
     boolean knowsVersion = true;
     boolean isUnreachable;
     boolean corruptsReplies;
 
     Reader(Member member, long maxRetainedBytes) {
       this.member = member;
+      var store =
+          new StorePageSource(
+              (_, offset, length, _, verifier) -> readStore(offset, length, verifier));
       server =
           new FillServer(
-              new StorePageSource(
-                  (_, offset, length, _, verifier) -> readStore(offset, length, verifier)),
+              new PageSource() {
+                @Override
+                public CompletableFuture<FetchedRange> readPages(PageRequest request) {
+                  return store.readPages(request);
+                }
+
+                @Override
+                public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
+                  return store.readDirectory(request);
+                }
+
+                @Override
+                public boolean isOnDisk(RangeRequest request) {
+                  return hasDisk;
+                }
+              },
               maxRetainedBytes,
               this,
               tasks::add);
@@ -194,16 +213,19 @@ final class FillFleet {
           .thenComposeAsync(
               prefix -> peer.server.prepareBytes(request, mayLoad).thenApply(_ -> prefix),
               tasks::add)
-          .thenApplyAsync(
-              prefix -> {
-                byte[] reply = new byte[prefix.getLength()];
-                int length = peer.server.copyPrefix(prefix, MemorySegment.ofArray(reply));
-                reply[reply.length - 1] ^= (byte) (peer.corruptsReplies ? 1 : 0);
-                destination.copyFrom(
-                    MemorySegment.ofArray(reply)
-                        .asSlice(0, Math.min(length, destination.byteSize())));
-                return length;
-              },
+          .thenComposeAsync(
+              prefix ->
+                  peer.server.runWithDiskBytes(
+                      prefix,
+                      () -> {
+                        byte[] reply = new byte[prefix.getLength()];
+                        int length = peer.server.copyPrefix(prefix, MemorySegment.ofArray(reply));
+                        reply[reply.length - 1] ^= (byte) (peer.corruptsReplies ? 1 : 0);
+                        destination.copyFrom(
+                            MemorySegment.ofArray(reply)
+                                .asSlice(0, Math.min(length, destination.byteSize())));
+                        return length;
+                      }),
               tasks::add);
     }
 

@@ -112,6 +112,19 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void aScanTakesPagesFromThePeersDisksWithoutCachingThem() {
+    var fleet = new FillFleet(9, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    fleet.readers.forEach(reader -> reader.hasDisk = true);
+    PeerPageSource source = fleet.readers.getFirst().source;
+
+    fleet.assertResult(
+        SCAN, source.readCachedPages(SCAN, CompletableFuture.allOf(), CompletableFuture::new));
+
+    assertThat(fleet.openBufferBytes).isZero();
+    assertThat(fleet.readers).allMatch(reader -> reader.cachedKeys.isEmpty());
+  }
+
+  @Test
   void aColdScanStartsItsOwnStoreReadBeforeItRequestsABuffer() {
     var fleet = new FillFleet(9, THREE_BY_RANGE, RETAINED_BYTES, 1);
     var storeRead = new CompletableFuture<FetchedRange>();
@@ -171,6 +184,7 @@ final class PeerPageSourceTest {
       reader.corruptsReplies = random.nextInt(5) == 0;
       reader.knowsVersion = random.nextBoolean();
       reader.hasDirectory = random.nextBoolean();
+      reader.hasDisk = random.nextBoolean();
       PAGES.forEach(page -> reader.cachedKeys.set(page.firstKey(), random.nextInt(4) > 0));
     }
 

@@ -79,6 +79,30 @@ public record MemoryPlan(
     return 22 * MIB + cacheBytes / 100;
   }
 
+  /**
+   * Returns a plan that also has {@code byteCount} outside the heap for {@code option}.
+   *
+   * @throws RoostException {@code invalid_argument} if too little is left for the cache
+   */
+  public MemoryPlan addRuntimeBytes(String option, long byteCount) {
+    long runtime = runtimeBytes + byteCount;
+    long freeBytes = limitBytes - heapBytes - runtime - networkBytes - tlsHeapBytes - fetchBytes;
+    if (freeBytes < MIN_CACHE_BYTES) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--memory-limit of %d MiB leaves no cache beside the %d MiB that %s needs"
+              .formatted(limitBytes / MIB, byteCount / MIB, option));
+    }
+    return new MemoryPlan(
+        limitBytes,
+        heapBytes,
+        runtime,
+        networkBytes,
+        tlsHeapBytes,
+        fetchBytes,
+        Math.min(cacheBytes, freeBytes / MIB * MIB));
+  }
+
   public MemoryPlan withFetchBytes(long byteCount) {
     return new MemoryPlan(
         limitBytes, heapBytes, runtimeBytes, networkBytes, tlsHeapBytes, byteCount, cacheBytes);

@@ -28,6 +28,18 @@ class MemoryPlanTest {
   }
 
   @Test
+  void takesFurtherRuntimeMemoryFromTheCacheOnlyIfNoneIsUnused() {
+    MemoryPlan full = MemoryPlan.create(512 * MIB, 112 * MIB, 12 * MIB, Long.MAX_VALUE);
+    MemoryPlan limited = MemoryPlan.create(512 * MIB, 112 * MIB, 12 * MIB, 16 * MIB);
+
+    assertThat(full.addRuntimeBytes("--option", 8 * MIB).cacheBytes())
+        .isEqualTo(full.cacheBytes() - 8 * MIB);
+    assertThat(limited.addRuntimeBytes("--option", 8 * MIB).cacheBytes()).isEqualTo(16 * MIB);
+    assertThatThrownBy(() -> full.addRuntimeBytes("--option", full.cacheBytes()))
+        .hasMessageContaining("--option");
+  }
+
+  @Test
   void refusesHeapThatLeavesNoCache() {
     assertThatThrownBy(() -> MemoryPlan.create(512 * MIB, 400 * MIB, 12 * MIB, Long.MAX_VALUE))
         .hasMessageContainingAll("--memory-limit of 512 MiB", "heap of 400 MiB");

@@ -68,10 +68,13 @@ public final class FillSession {
     isSending = next != null;
     if (next != null) {
       fills.worker.execute(() -> {
-        var _ = fills.server.runWithDiskBytes(next.prefix, () -> {
-          buildReply(next);
-          return next;
-        });
+        var _ =
+            fills.server.runWithDiskBytes(
+                next.prefix,
+                () -> {
+                  buildReply(next);
+                  return next;
+                });
       });
     }
   }

@@ -19,11 +19,6 @@ public final class ReaderDisk implements AutoCloseable {
     tier = settings == null ? null : new DiskTier(settings, allocator, ReaderDisk::createThread);
   }
 
-  /** Returns the memory that the tier takes from the cache's budget. */
-  public long getOffHeapBytes() {
-    return tier == null ? 0 : DiskTier.OFF_HEAP_BYTES;
-  }
-
   public PageSource wrapSource(PageSource fallback) {
     return tier == null ? fallback : tier.wrapSource(fallback);
   }

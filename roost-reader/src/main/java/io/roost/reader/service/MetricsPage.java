@@ -37,7 +37,7 @@ final class MetricsPage {
   void addStatistics(ReaderStatistics statistics) {
     CacheStatistics cache = statistics.cache();
     addCounter("roost_cache_hits", "Probes answered from the cache", cache.hitCount());
-    addCounter("roost_cache_misses", "Probes that waited for the store", cache.missCount());
+    addCounter("roost_cache_misses", "Probes that waited for a read", cache.missCount());
     addCounter(
         "roost_cache_copy_loads",
         "Background loads into copies of peers' hot segments",
