@@ -66,6 +66,15 @@ public final class RoostClient implements AutoCloseable {
     return new RoostClientBuilder(addresses);
   }
 
+  /**
+   * Makes this JVM compile the client's check path, by sending checks to a temporary stub on
+   * loopback until {@code timeout} at the latest. Call it once, before the first burst of checks.
+   */
+  public static void warmUp(Duration timeout) {
+    ClientWarmUp.sendChecks(
+        ClientWarmUp.CHECK_COUNT, RoostClientBuilder.validateTimeout("timeout", timeout));
+  }
+
   /** Returns whether {@code id} is in the result of {@code expression}. */
   public QueryResult<Boolean> contains(String expression, long id) {
     return awaitResult(containsAsync(expression, id));

@@ -135,7 +135,7 @@ public final class RoostClientBuilder {
     }
   }
 
-  private static Duration validateTimeout(String parameter, Duration timeout) {
+  static Duration validateTimeout(String parameter, Duration timeout) {
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
       throw Arguments.createError(
           parameter + " must be positive and at most 1 day, got " + timeout);

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,13 +13,8 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.roost.client.connection.StubReaderHandler;
 import io.roost.protocol.Expression;
-import io.roost.protocol.Member;
-import io.roost.protocol.placement.Assignment;
-import io.roost.protocol.wire.Reply;
-import io.roost.protocol.wire.ReplyWriter;
-import io.roost.protocol.wire.RequestFrame;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -34,47 +27,13 @@ public final class StubReaders {
         StubServer.ANY_LOOPBACK_PORT,
         pipeline ->
             pipeline.addLast(
-                new NativeHandler(
-                    List.of(new Member("stub", StubServer.getLocalAddress(pipeline.channel()))))));
+                new StubReaderHandler(StubServer.getLocalAddress(pipeline.channel()))));
   }
 
   public static StubServer startHttpServer() {
     return new StubServer(
         StubServer.ANY_LOOPBACK_PORT,
         pipeline -> pipeline.addLast(new HttpServerCodec(), new HttpHandler()));
-  }
-
-  private static final class NativeHandler extends ByteToMessageDecoder {
-    private final RequestFrame frame = new RequestFrame();
-    private final Assignment assignment;
-    private final ReplyWriter replies;
-
-    NativeHandler(List<Member> members) {
-      assignment = Assignment.createDefault(members, 0);
-      replies = new ReplyWriter(assignment::epoch);
-    }
-
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
-      ByteBuf output = context.alloc().buffer();
-      while (frame.readFrom(input)) {
-        frame.validatePayload();
-        switch (frame.getType()) {
-          case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);
-          case CONTAINS -> answerCheck(output);
-          case HELLO, PING -> replies.writeEmpty(output, frame.getRequestId());
-          default -> {}
-        }
-      }
-      var _ = context.writeAndFlush(output);
-    }
-
-    private void answerCheck(ByteBuf output) {
-      long[] versions = new long[Expression.parse(frame.getExpressionText()).getSegmentCount()];
-      Arrays.fill(versions, 1);
-      var reply = new Reply<>(versions, new byte[versions.length], false);
-      replies.writeContains(output, frame.getRequestId(), reply, false);
-    }
   }
 
   private static final class HttpHandler extends SimpleChannelInboundHandler<HttpRequest> {

@@ -10,7 +10,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -18,13 +18,17 @@ import org.apache.commons.io.file.PathUtils;
  * warm-up, and the start of a reader on a temporary test store.
  */
 final class ReaderTraining {
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
+  private static final int COLD_START_COUNT = 5;
+  private static final int ROUND_COUNT = 24;
 
   private ReaderTraining() {}
 
-  static void main() throws IOException, InterruptedException {
+  static void main() throws IOException, InterruptedException, ExecutionException {
     Main.createCommandLine("reader").parseArgs("reader", "--listen=127.0.0.1:0");
-    ReaderWarmUp.warmUp(WARM_UP_TIMEOUT);
+    // The cache keeps profiles only of the methods that become hot in this run.
+    for (int index = 0; index < COLD_START_COUNT; index++) {
+      new ReaderWarmUp(true).runRounds(ROUND_COUNT);
+    }
     System.setProperty("aws.accessKeyId", "training");
     System.setProperty("aws.secretAccessKey", "training");
     Path directory = Files.createTempDirectory("roost-training-");

@@ -1,6 +1,7 @@
 package io.roost.cli.warmup;
 
 import io.roost.client.RoostClient;
+import io.roost.devstore.Polling;
 import io.roost.protocol.HostPort;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
@@ -33,20 +34,28 @@ public final class ReaderWarmUp {
   private static final int ROUND_COUNT = 48;
 
   private static final int ROUNDS_PER_CLIENT = 4;
+  private static final int AUDIENCE_COUNT = 11;
+  private static final int TRAINING_AUDIENCE_COUNT = 400;
 
   /** The first requests of a new JVM on a busy machine can outlast the default timeouts. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(1);
 
   private final AtomicInteger completedRoundCount = new AtomicInteger();
+  private final boolean isTraining;
 
-  ReaderWarmUp() {}
+  /**
+   * A training run has time for many first reads of segments, and for its readers to form a fleet.
+   */
+  ReaderWarmUp(boolean isTraining) {
+    this.isTraining = isTraining;
+  }
 
   /**
    * Warms up for at most {@code timeout}. A failure is only logged. Call this before the real
    * reader starts, because it discards all log output meanwhile.
    */
   public static void warmUp(Duration timeout) throws InterruptedException {
-    var warmUp = new ReaderWarmUp();
+    var warmUp = new ReaderWarmUp(false);
     long startNanos = System.nanoTime();
     try {
       warmUp.runWithoutLogging(ROUND_COUNT, timeout);
@@ -95,9 +104,14 @@ public final class ReaderWarmUp {
         var rangeServer = new RangeServer(store);
         ObjectStore rangeStore = rangeServer.getLocation().open();
         var fleet = new SampleFleet(store, rangeStore)) {
-      var traffic = new SampleTraffic(publisher, fleet.getToken());
+      var traffic =
+          new SampleTraffic(
+              publisher, fleet.getToken(), isTraining ? TRAINING_AUDIENCE_COUNT : AUDIENCE_COUNT);
       traffic.publishSegments();
       List<HostPort> readers = List.of(fleet.startReader(), fleet.startReader());
+      if (isTraining) {
+        Polling.waitUntil(fleet::isReady);
+      }
       for (int clientIndex = 0; getCompletedRoundCount() < roundCount; clientIndex++) {
         HostPort reader = readers.get(clientIndex % readers.size());
         try (RoostClient client =

@@ -56,6 +56,10 @@ final class SampleFleet implements AutoCloseable {
     return readers.getLast().getAddress();
   }
 
+  boolean isReady() {
+    return readers.stream().allMatch(ReaderServer::isReady);
+  }
+
   @Override
   public void close() {
     readers.forEach(ReaderServer::close);

@@ -30,12 +30,7 @@ final class SampleTraffic {
           new SampleSegment("arrays", 53, 1, 80_000),
           new SampleSegment("runs", 50_000, 1000, 50));
 
-  private static final List<SampleSegment> AUDIENCES =
-      IntStream.range(0, 11)
-          .mapToObj(
-              index -> new SampleSegment("audience-" + index, 20_000_003 >> index, 1, 20 << index))
-          .toList();
-
+  private static final int AUDIENCE_SIZE_COUNT = 11;
   private static final int NATIVE_BURST_COUNT = 80;
   private static final int TEXT_CHECK_COUNT = 40;
   private static final int BATCH_SIZE = 50;
@@ -43,23 +38,30 @@ final class SampleTraffic {
   private record Check(String expression, long id) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final List<SampleSegment> audiences;
   private final Publisher publisher;
   private final String token;
 
-  SampleTraffic(Publisher publisher, String token) {
+  SampleTraffic(Publisher publisher, String token, int audienceCount) {
+    audiences = IntStream.range(0, audienceCount).mapToObj(SampleTraffic::createAudience).toList();
     this.publisher = publisher;
     this.token = token;
   }
 
+  private static SampleSegment createAudience(int index) {
+    int shift = index % AUDIENCE_SIZE_COUNT;
+    return new SampleSegment("audience-" + index, 800_003 >> shift, 1, 20 << shift);
+  }
+
   void publishSegments() {
     SHARED_SEGMENTS.forEach(this::publishSegment);
-    AUDIENCES.forEach(this::publishSegment);
+    audiences.forEach(this::publishSegment);
   }
 
   /** Publishes one version, which causes misses, and sends some of each kind of request. */
   void sendRound(RoostClient client, HostPort reader)
       throws IOException, InterruptedException, ExecutionException {
-    publishSegment(selectSegment(AUDIENCES));
+    publishSegment(selectSegment(audiences));
     for (int burst = 0; burst < NATIVE_BURST_COUNT; burst++) {
       sendNativeChecks(client, burst % 2 == 0 ? 16 : 1);
     }
@@ -68,7 +70,7 @@ final class SampleTraffic {
         segment.name(),
         IntStream.range(0, BATCH_SIZE).mapToLong(_ -> segment.selectId(random)).toArray());
     client.count("bitmaps-a AND bitmaps-b EXCLUDING " + segment.name());
-    client.count("bitmaps-a AND bitmaps-b EXCLUDING " + selectSegment(AUDIENCES).name());
+    client.count("bitmaps-a AND bitmaps-b EXCLUDING " + selectSegment(audiences).name());
     sendTextChecks(reader, "", this::encodeHttpCheck, "{\"member\":");
     sendTextChecks(reader, encodeRespCommand("AUTH", token), SampleTraffic::encodeRespCheck, ":");
   }
@@ -82,7 +84,7 @@ final class SampleTraffic {
   }
 
   private Check createCheck() {
-    SampleSegment segment = selectSegment(random.nextBoolean() ? SHARED_SEGMENTS : AUDIENCES);
+    SampleSegment segment = selectSegment(random.nextBoolean() ? SHARED_SEGMENTS : audiences);
     String filter = random.nextBoolean() ? "" : " AND bitmaps-b EXCLUDING arrays";
     return new Check(segment.name() + filter, segment.selectId(random));
   }

@@ -15,7 +15,7 @@ class ReaderWarmUpTest {
   @Test
   void getsAnswersInEveryProtocolAndStopsItsReaders() throws Exception {
     Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
-    var warmUp = new ReaderWarmUp();
+    var warmUp = new ReaderWarmUp(false);
     warmUp.runRounds(1);
     assertThat(warmUp.getCompletedRoundCount()).isEqualTo(1);
     waitUntil(() ->
@@ -27,7 +27,7 @@ class ReaderWarmUpTest {
   @Test
   void stopsAtTimeoutAndRestoresLogging() throws Exception {
     PrintStream standardError = System.err;
-    var warmUp = new ReaderWarmUp();
+    var warmUp = new ReaderWarmUp(false);
     warmUp.runWithoutLogging(Integer.MAX_VALUE, Duration.ofMillis(100));
     assertThat(System.err).isSameAs(standardError);
   }
