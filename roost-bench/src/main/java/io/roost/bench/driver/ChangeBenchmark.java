@@ -80,6 +80,7 @@ public final class ChangeBenchmark {
   private final long[] changedIds;
 
   private final LongAdder checkCount = new LongAdder();
+  private final LongAdder failedCheckCount = new LongAdder();
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
 
   /** Creates a benchmark that starts its services in the empty {@code cluster}. */
@@ -102,7 +103,7 @@ public final class ChangeBenchmark {
             .toArray();
   }
 
-  /** Returns the report. Throws if a check failed or was answered wrongly. */
+  /** Returns the report. Throws if a check was answered wrongly. */
   public String runBenchmark(Path dataDirectory) throws IOException, InterruptedException {
     URI endpoint = cluster.startStore(dataDirectory, LocalCluster.ANY_PORT, List.of()).getUri();
     cluster.setLauncher(settings.readerLauncher);
@@ -134,7 +135,7 @@ public final class ChangeBenchmark {
       throws IOException, InterruptedException {
     StoreStatistics storeBefore = storeControl.getStatistics();
     List<String> metricsBefore = fetchMetrics();
-    checkCount.reset();
+    checkCount.reset(); failedCheckCount.reset();
     long startNanos = System.nanoTime();
     for (int index = 0; index < settings.publishCount; index++) {
       var _ =
@@ -169,7 +170,7 @@ public final class ChangeBenchmark {
         percentPerByte * increase.applyAsDouble("roost_fill_received_bytes_total"),
         percentPerByte * increase.applyAsDouble("roost_cache_evictions_total") * Page.MAX_LENGTH,
         100 * increase.applyAsDouble("roost_cache_misses_total") / checkCount.doubleValue(),
-        checkCount.sum());
+        checkCount.sum(), failedCheckCount.sum());
   }
 
   /** Returns the ids of one publish whose membership in version 1 is {@code isMember}. */
@@ -203,7 +204,7 @@ public final class ChangeBenchmark {
               .whenComplete((result, failure) -> {
                 checkCount.increment();
                 if (failure != null) {
-                  outcome.completeExceptionally(failure);
+                  failedCheckCount.increment();
                   return;
                 }
                 boolean isInverted =
