@@ -37,9 +37,7 @@ import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -125,10 +123,7 @@ public final class ReaderServer implements AutoCloseable {
             peerConnections);
     closeActions.push(fleet::close);
 
-    BufferAllocator allocator =
-        (length, priority) ->
-            CompletableFuture.completedFuture(fetcher.tryAllocateBuffer(length, priority))
-                .thenApply(Objects::requireNonNull);
+    BufferAllocator allocator = fetcher::allocateBuffer;
     var disk = new ReaderDisk(diskSettings, allocator);
     closeActions.push(disk::close);
     // This reader's own reads try the disk before the peers, and the peers' reads before the store.

@@ -135,7 +135,8 @@ public final class ChangeBenchmark {
       throws IOException, InterruptedException {
     StoreStatistics storeBefore = storeControl.getStatistics();
     List<String> metricsBefore = fetchMetrics();
-    checkCount.reset(); failedCheckCount.reset();
+    checkCount.reset();
+    failedCheckCount.reset();
     long startNanos = System.nanoTime();
     for (int index = 0; index < settings.publishCount; index++) {
       var _ =
@@ -161,7 +162,7 @@ public final class ChangeBenchmark {
         """
         %d publishes at %.2f a second of an object of %.1f MB
         Per publish, of its size: %.2f%% from the store, %.2f%% from peers, at most %.2f%% evicted
-        %.3f%% of %,d checks missed\
+        %.3f%% of %,d checks missed, and %,d failed\
         """,
         settings.publishCount,
         publishRate,
@@ -170,7 +171,8 @@ public final class ChangeBenchmark {
         percentPerByte * increase.applyAsDouble("roost_fill_received_bytes_total"),
         percentPerByte * increase.applyAsDouble("roost_cache_evictions_total") * Page.MAX_LENGTH,
         100 * increase.applyAsDouble("roost_cache_misses_total") / checkCount.doubleValue(),
-        checkCount.sum(), failedCheckCount.sum());
+        checkCount.sum(),
+        failedCheckCount.sum());
   }
 
   /** Returns the ids of one publish whose membership in version 1 is {@code isMember}. */

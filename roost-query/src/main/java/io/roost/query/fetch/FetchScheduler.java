@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           + FetchDispatcher.MAX_EARLY_REQUESTS;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 8;
+  private static final int MAX_BUFFER_WAIT_TICKS = 50;
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -128,8 +130,32 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     return fetch.result;
   }
 
-  /** Returns a buffer for bytes from another source than the store, or null if none is free. */
-  public @Nullable FetchedRange tryAllocateBuffer(int length, Priority priority) {
+  /**
+   * Returns a buffer for bytes from another source than the store. It fails with {@code overloaded}
+   * if none is free: for a check at once, and otherwise after {@link #MAX_BUFFER_WAIT_TICKS}.
+   */
+  public CompletableFuture<FetchedRange> allocateBuffer(int length, Priority priority) {
+    var result = new CompletableFuture<FetchedRange>();
+    pollBuffer(length, priority, priority == Priority.CHECK ? 0 : MAX_BUFFER_WAIT_TICKS, result);
+    return result;
+  }
+
+  private void pollBuffer(
+      int length, Priority priority, int remainingTicks, CompletableFuture<FetchedRange> result) {
+    FetchedRange buffer = tryAllocateBuffer(length, priority);
+    if (buffer == null && remainingTicks > 0 && !result.isDone()) {
+      CompletableFuture.delayedExecutor(
+              TICK_NANOS, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+          .execute(() -> pollBuffer(length, priority, remainingTicks - 1, result));
+    } else if (buffer == null) {
+      result.completeExceptionally(
+          new RoostException(ErrorCode.OVERLOADED, "no buffer of " + length + " bytes is free"));
+    } else if (!result.complete(buffer)) {
+      buffer.close();
+    }
+  }
+
+  private @Nullable FetchedRange tryAllocateBuffer(int length, Priority priority) {
     synchronized (lock) {
       MemorySegment buffer = isClosed ? null : pool.tryAllocate(length, priority);
       return buffer == null ? null : new PooledRange(buffer);

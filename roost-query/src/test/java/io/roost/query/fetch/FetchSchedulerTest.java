@@ -5,6 +5,7 @@ import static io.roost.cache.load.RangeFetcher.Priority.PREFETCH;
 import static io.roost.cache.load.RangeFetcher.Priority.SCAN;
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roost.cache.load.RangeFetcher.FetchedRange;
@@ -14,6 +15,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
@@ -66,6 +68,16 @@ class FetchSchedulerTest {
   void checkThatNoBufferLeaked() throws InterruptedException {
     scheduler.close();
     waitUntil(() -> scheduler.getStatistics().usedBufferBytes() == 0);
+  }
+
+  @Test
+  void refusesABufferWhileThePoolStaysFull() {
+    try (FetchedRange _ = scheduler.allocateBuffer(8 * MIB, Priority.CHECK).join()) {
+      assertThat(scheduler.allocateBuffer(1, Priority.CHECK)).isCompletedExceptionally();
+      assertThatThrownBy(scheduler.allocateBuffer(1, Priority.PREFETCH)::join)
+          .hasMessageContaining("no buffer of 1 bytes is free");
+    }
+    scheduler.allocateBuffer(1, Priority.PREFETCH).join().close();
   }
 
   @Test
