@@ -47,6 +47,7 @@ public final class Main {
           "bench-changes",
           "bench-scan",
           "bench-overload",
+          "bench-admission",
           "bench-unsubscribe",
           "fault-test");
 

@@ -259,7 +259,7 @@ public final class OverloadBenchmark {
     return client.getStatusAsync(address).join();
   }
 
-  private static <T> void runInParallel(Stream<T> items, Consumer<T> action) {
+  static <T> void runInParallel(Stream<T> items, Consumer<T> action) {
     items
         .gather(
             Gatherers.mapConcurrent(

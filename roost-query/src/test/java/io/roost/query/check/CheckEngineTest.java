@@ -12,6 +12,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.Budget;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
@@ -248,6 +249,32 @@ class CheckEngineTest {
     assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("a AND b", 1)).containsExactly(false);
     assertThat(engine.getStatistics().pendingBytes()).as("retained by the fetch").isPositive();
+  }
+
+  @Test
+  void cancellationReachesPeersAndStoreReads() {
+    storeAvailability = new CompletableFuture<>();
+    var peerReply = new CompletableFuture<boolean[]>();
+    assignOwner("b", (_, _, _) -> peerReply);
+    engine.check(this, engine.prepare("a AND b"), 1, 2).cancel(false);
+    assertThat(peerReply).isCancelled();
+
+    assertThat(admission.getRootBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void coldBatchSendsNoRequestUntilItsReadsAreAdmitted() {
+    var reservations =
+        IntStream.range(0, 384)
+            .mapToObj(client -> admission.admitBatchReads(client, 1, 0, false).resultNow())
+            .toList();
+    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    var batch = engine.check(this, engine.prepare("a OR b"), 1, 9);
+    assertThat(engine.getStatistics().peerRequestCount()).isZero();
+    assertThat(cache.getStatistics().missCount()).isZero();
+    assertThat(checkIds("a", 1)).as("a single check").containsExactly(true);
+    reservations.forEach(Budget.Reservation::close);
+    assertThat(batch.join().members()).containsExactly(true, false);
   }
 
   @Test

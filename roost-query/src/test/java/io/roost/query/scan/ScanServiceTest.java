@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,6 +45,40 @@ class ScanServiceTest extends ScanFixture {
     assertThat(countAll("large EXCLUDING small").get())
         .isEqualTo(RoaringBitmap.andNotCardinality(large, small));
     assertThat(storage.fetchedBytes).hasValueLessThan(2048 * 8192 / 100);
+  }
+
+  @Test
+  void countsDecodedSmallSegmentsOnTheCallingThread() throws Exception {
+    int[] universe = random.ints(12_000).toArray();
+    var sets = new ArrayList<RoaringBitmap>();
+    for (int size : new int[] {1000, 1000, 0, 9000}) {
+      var ids =
+          RoaringBitmap.bitmapOfUnordered(
+              random.ints(size, 0, universe.length).map(i -> universe[i]).toArray());
+      storage.addSegment("s" + sets.size(), ids);
+      sets.add(ids);
+    }
+    storage.isCached = key -> key % 2 == 0;
+    Map<String, BinaryOperator<RoaringBitmap>> operators =
+        Map.of(
+            " AND ", (left, right) -> RoaringBitmap.and(left, right),
+            " OR ", (left, right) -> RoaringBitmap.or(left, right),
+            " XOR ", (left, right) -> RoaringBitmap.xor(left, right),
+            " EXCLUDING ", (left, right) -> RoaringBitmap.andNot(left, right));
+    long from = Integer.toUnsignedLong(sets.getFirst().select(100));
+    long to = Integer.toUnsignedLong(sets.getFirst().select(900));
+    for (var operator : operators.entrySet()) {
+      for (List<Integer> indexes : List.of(List.of(0, 1, 3), List.of(3, 2, 0, 1))) {
+        String text = String.join(operator.getKey(), indexes.stream().map(i -> "s" + i).toList());
+        RoaringBitmap expected =
+            indexes.stream().map(sets::get).reduce(operator.getValue()).orElseThrow();
+        assertThat(service.count(storage.createQuery(text), new IdRange(from, to)).get())
+            .as(text)
+            .isEqualTo(expected.rangeCardinality(from, to + 1));
+      }
+    }
+    assertThat(countAll("s0 AND s1").resultNow())
+        .isEqualTo(RoaringBitmap.andCardinality(sets.get(0), sets.get(1)));
   }
 
   @Test

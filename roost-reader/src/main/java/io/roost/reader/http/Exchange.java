@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.service.ReaderServices;
@@ -44,6 +45,9 @@ final class Exchange {
    * A stream holds scan memory, so a client that accepts no chunk for this long is disconnected.
    */
   private static final int WRITE_TIMEOUT_SECONDS = 60;
+
+  /** Keeps a client that ignores retry hints from occupying the event loop with its retries. */
+  private static final int REFUSAL_DELAY_MILLIS = 100;
 
   private final Connection connection;
   private final RequestMetrics metrics;
@@ -94,6 +98,16 @@ final class Exchange {
     metrics.recordError(error);
     if (isStreaming) {
       var _ = connection.getChannel().close();
+    } else if (error.getCode() == ErrorCode.OVERLOADED) {
+      Runnable refusal = () -> writeFullResponse(HttpResponses.createError(error));
+      var _ =
+          connection
+              .getChannel()
+              .eventLoop()
+              .schedule(
+                  () -> connection.execute(refusal, () -> {}),
+                  REFUSAL_DELAY_MILLIS,
+                  TimeUnit.MILLISECONDS);
     } else {
       writeFullResponse(HttpResponses.createError(error));
     }

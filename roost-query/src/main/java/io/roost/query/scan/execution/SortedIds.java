@@ -54,16 +54,19 @@ final class SortedIds {
     boolean keepsRightOnly = operator == Operator.OR || operator == Operator.XOR;
     boolean keepsCommon = operator == Operator.OR || operator == Operator.AND;
     int[] result = new int[left.length + (keepsRightOnly ? right.length : 0)];
+    int keepMask = (keepsCommon ? 1 : 0) | (keepsLeftOnly ? 2 : 0) | (keepsRightOnly ? 4 : 0);
     int count = 0;
     int leftIndex = 0;
     int rightIndex = 0;
     while (leftIndex < left.length && rightIndex < right.length) {
-      int order = Integer.compare(left[leftIndex], right[rightIndex]);
-      if (order < 0 ? keepsLeftOnly : order > 0 ? keepsRightOnly : keepsCommon) {
-        result[count++] = Math.min(left[leftIndex], right[rightIndex]);
-      }
-      leftIndex += order <= 0 ? 1 : 0;
-      rightIndex += order >= 0 ? 1 : 0;
+      // Without branches, which random ids would mispredict half of the time.
+      long difference = (long) left[leftIndex] - right[rightIndex];
+      int isLess = (int) (difference >>> 63);
+      int isGreater = (int) (-difference >>> 63);
+      result[count] = left[leftIndex] - ((int) difference & -isGreater);
+      count += (keepMask >> (isLess + 2 * isGreater)) & 1;
+      leftIndex += 1 - isGreater;
+      rightIndex += 1 - isLess;
     }
     while (keepsLeftOnly && leftIndex < left.length) {
       result[count++] = left[leftIndex++];

@@ -1,0 +1,97 @@
+package io.roost.query.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.query.admission.Budget.Reservation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AdmissionQueueTest {
+  private long nowNanos;
+  private final Queue<Runnable> ticks = new ArrayDeque<>();
+  private final Budget budget = new Budget("batches", 1600, 100);
+  private final AdmissionQueue queue = new AdmissionQueue(budget, 3, () -> nowNanos, ticks::add);
+  private final Reservation running = requestLarge("first", false).resultNow();
+
+  @Test
+  void smallRequestPassesLargeOnes() {
+    assertThat(requestLarge("heavy", false)).isNotDone();
+    assertThat(requestBytes(100)).isCompleted();
+  }
+
+  @Test
+  void alternatesBetweenClients() {
+    var firstOfHeavy = requestLarge("heavy", false);
+    var secondOfHeavy = requestLarge("heavy", false);
+    var light = requestLarge("light", false);
+    running.close();
+    firstOfHeavy.resultNow().close();
+    assertThat(light).isCompleted();
+    assertThat(secondOfHeavy).isNotDone();
+  }
+
+  @Test
+  void fullQueueRefusesTheClientWithTheMostWork() {
+    var light = requestLarge("light", false);
+    var firstOfHeavy = requestLarge("heavy", false);
+    assertThat(requestLarge("heavy", false)).isNotDone();
+    assertThat(requestLarge("other", false)).isNotDone();
+    assertThat(firstOfHeavy.exceptionNow()).hasMessageContaining("queue is full");
+    assertThat(light).isNotDone();
+  }
+
+  @Test
+  void continuationWaitsLongerAndGoesFirst() {
+    var expired = requestLarge("a", false);
+    var continuation = requestLarge("peer", true);
+    advanceClock(AdmissionQueue.MAX_DELAY);
+    assertThat(expired.exceptionNow()).hasMessageContaining("queued for 2000 ms");
+    var recent = requestLarge("b", false);
+    running.close();
+    assertThat(continuation).isCompleted();
+    assertThat(recent).isNotDone();
+  }
+
+  @Test
+  void prefersRecentRequestsOnlyAfterOneLeftUnserved() {
+    var oldest = requestLarge("a", false);
+    var cancelled = requestLarge("b", false);
+    var old = requestLarge("c", false);
+    advanceClock(AdmissionQueue.TARGET_DELAY.multipliedBy(2));
+    running.close();
+    var recent = requestLarge("d", false);
+    cancelled.cancel(false);
+    oldest.resultNow().close();
+    assertThat(old).isNotDone();
+    recent.resultNow().close();
+    old.resultNow().close();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void requestForTheWholeBudgetIsNotStarved() {
+    var whole = requestBytes(5000);
+    advanceClock(Duration.ZERO);
+    var small = requestBytes(100);
+    running.close();
+    assertThat(small).isNotDone();
+    whole.resultNow().close();
+    assertThat(small).isCompleted();
+  }
+
+  private CompletableFuture<Reservation> requestLarge(String client, boolean isContinuation) {
+    return queue.requestAdmission(client, new Price(1000, 1, 1000, isContinuation));
+  }
+
+  private CompletableFuture<Reservation> requestBytes(long byteCount) {
+    return queue.requestAdmission(new Object(), new Price(byteCount, 1, 1000, false));
+  }
+
+  private void advanceClock(Duration duration) {
+    nowNanos += duration.toNanos();
+    ticks.remove().run();
+  }
+}
