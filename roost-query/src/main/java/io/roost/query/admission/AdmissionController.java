@@ -76,6 +76,7 @@ public final class AdmissionController {
   private final AdmissionQueue batches;
   private final AdmissionQueue forwardedBatches;
   private final AdmissionQueue batchReads;
+  private final AdmissionQueue forwardedBatchReads;
   private final ScanBudgets scans;
   private volatile long saturationEndNanos;
 
@@ -86,7 +87,8 @@ public final class AdmissionController {
     long scanBytes = limits.scanBytes();
     long readBytes = (long) MAX_BATCH_READS * READ_BYTES;
     long allScanBytes = scanBytes + limits.scanWindowBytes() + UNSENT_PAGE_BYTES;
-    root = new Budget("reader", checkBytes + readBytes + allScanBytes, CHECK_RETRY_AFTER_MILLIS);
+    root =
+        new Budget("reader", checkBytes + 2 * readBytes + allScanBytes, CHECK_RETRY_AFTER_MILLIS);
 
     // Queued batches retain the remaining eighth. Neither kind of check can take all of the rest.
     checks = root.addChild("checks", checkBytes * 7 / 8);
@@ -96,6 +98,8 @@ public final class AdmissionController {
         createQueue(checks.addChild("forwarded_batches", checkBytes * 3 / 16), checkBytes / 16);
     // These waiters hold reservations from batches, and must leave some to cached batches.
     batchReads = createQueue(root.addChild("batch_reads", readBytes), checkBytes * 3 / 8);
+    forwardedBatchReads =
+        createQueue(root.addChild("forwarded_batch_reads", readBytes), checkBytes);
 
     Budget allScans = root.addChild("scans", allScanBytes, SCAN_RETRY_AFTER_MILLIS);
     long waitingBytes = scanBytes / 8;
@@ -136,8 +140,8 @@ public final class AdmissionController {
     long runningBytes = READ_BYTES * Math.min(readCount, MAX_READS_PER_BATCH);
     // The widest batch must be able to wait too.
     long waitingBytes = Math.min(heldBytes, checks.getLimitBytes() / 4);
-    return batchReads.requestAdmission(
-        client, new Price(runningBytes, waitingBytes, readCount, isForwarded));
+    return (isForwarded ? forwardedBatchReads : batchReads)
+        .requestAdmission(client, new Price(runningBytes, waitingBytes, readCount, isForwarded));
   }
 
   public ScanBudgets getScanBudgets() {

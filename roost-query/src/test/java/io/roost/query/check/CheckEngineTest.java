@@ -273,6 +273,9 @@ class CheckEngineTest {
     assertThat(engine.getStatistics().peerRequestCount()).isZero();
     assertThat(cache.getStatistics().missCount()).isZero();
     assertThat(checkIds("a", 1)).as("a single check").containsExactly(true);
+    var forwarded =
+        engine.check(this, engine.prepare("b"), RequestedVersions.NONE, new int[] {1, 2}, false);
+    assertThat(forwarded.join().members()).as("a peer's part").containsExactly(false, true);
     reservations.forEach(Budget.Reservation::close);
     assertThat(batch.join().members()).containsExactly(true, false);
   }

@@ -81,6 +81,21 @@ class FetchSchedulerTest {
   }
 
   @Test
+  void batchesLeaveConnectionsToChecks() {
+    var responses = new CompletableFuture<Boolean>();
+    requestHook = _ -> responses.join();
+    var batchReads = fetchMany(500, 10, Priority.BATCH);
+    var check = fetch(0, 10, CHECK);
+    FetchStatistics statistics = scheduler.getStatistics();
+    responses.complete(true);
+
+    assertThat(statistics.getCount(Priority.BATCH, Counter.REQUESTS)).isEqualTo(128);
+    assertThat(statistics.getCount(CHECK, Counter.REQUESTS)).isPositive();
+    assertFetched(check, 0, 10);
+    batchReads.forEach(read -> assertFetched(read, 0, 10));
+  }
+
+  @Test
   void retriesTransientFailures() {
     requestHook = number -> failIf(number <= 2, number == 1 ? Kind.THROTTLED : Kind.UNAVAILABLE);
 

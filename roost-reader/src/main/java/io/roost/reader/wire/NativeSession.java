@@ -301,6 +301,7 @@ final class NativeSession implements Session {
           ErrorCode.OVERLOADED,
           "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
+    workByRequestId.put(requestId, work);
     registerReply(requestId, operation, work, replyWriter, 1);
   }
 
@@ -312,7 +313,7 @@ final class NativeSession implements Session {
       BiConsumer<ByteBuf, T> replyWriter,
       int permitCount) {
     pendingReplyCount += permitCount;
-    workByRequestId.put(requestId, work);
+
     long startNanos = decodeStartNanos;
     connection.whenComplete(
         work,
