@@ -24,6 +24,8 @@ connection, a removal every 5 s, 30 measured seconds with one kill in the middle
 | 3. Earlier failover, two fewer round trips, sticky producers: seed 2 | 2 | 3.09 / 5.60 s | 3.06 s |
 | Seed 3 | 2 | 2.84 / 4.26 s | 1.84 s |
 | Seed 4 | 2 | 2.83 / 4.11 s | 1.91 s |
+| Seed 5 | 2 | 2.79 / 4.13 s | 1.88 s |
+| Seed 6 | 2 | 2.88 / 4.17 s | 2.10 s |
 
 The changes within a row were not measured separately. The writers' logs show these effects:
 
