@@ -61,6 +61,7 @@ final class ReaderConnection {
   /** The later of the last input and the instant at which a call found none pending. */
   private long idleStartNanos;
 
+  private long nextReportNanos = System.nanoTime();
   private boolean isEstablished;
   private long establishedNanos;
 
@@ -341,7 +342,9 @@ final class ReaderConnection {
       sendControlRequest(Requests.PING);
     } else if (idleNanos >= RECONNECT_NANOS) {
       fail(createError("sent nothing for " + idleNanos / 1_000_000 + " ms"));
-    } else {
+    } else if (nowNanos - nextReportNanos >= 0) {
+      // The timer also fires for other connections, and a report visits every pending call.
+      nextReportNanos = nowNanos + idleNanos / 4;
       reportUnresponsive(idleNanos >= COSTLY_CALL_PING_TIMEOUT_NANOS);
     }
   }

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * no failure of one reader cancels an attempt on another.
  *
  * <p>An overdue attempt is hedged to a reader with a copy, and a refused one is retried on another
- * replica. Both need a token of the {@link RetryBudget}. Leaving an unresponsive reader needs none,
- * because the call then goes where a new call would. When no reader is left, a client starts
+ * replica. Both need a token of the {@link RetryBudget}. Only an attempt whose connection has
+ * failed is retried without one, because that adds no load. When no reader is left, a client starts
  * another round after the retry hint. A reader instead runs its {@link Fallback} or passes the
  * refusal on, so that only one layer backs off.
  *
@@ -93,7 +94,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   /** Adds an attempt within {@code scope} if the budget allows it, and returns whether it did. */
   public final boolean startHedge(Scope scope) {
-    return tryAlternative(scope, Kind.HEDGE, MAX_ATTEMPTS_AFTER_ERROR, true);
+    return tryAlternative(scope, Kind.HEDGE, MAX_ATTEMPTS_AFTER_ERROR, context.budget::tryAcquire);
   }
 
   @Override
@@ -103,7 +104,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     return isCancelled;
   }
 
-  private boolean tryAlternative(Scope scope, Kind kind, int maxAttemptCount, boolean needsToken) {
+  private boolean tryAlternative(
+      Scope scope, Kind kind, int maxAttemptCount, LongPredicate tryAcquire) {
     long nowNanos = context.getNowNanos();
     if (isDone() || deadline.isExpired(nowNanos) || hasStartedFallback()) {
       return false;
@@ -111,7 +113,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     List<Endpoint> tried = listEndpoints();
     Endpoint endpoint = tried.size() < maxAttemptCount ? selectEndpoint(scope, tried) : null;
     boolean hasAlternative = endpoint != null || (fallback != null && scope == Scope.ALL);
-    if (!hasAlternative || (needsToken && !context.budget.tryAcquire(nowNanos))) {
+    if (!hasAlternative || !tryAcquire.test(nowNanos)) {
       return false;
     }
     if (endpoint != null) {
@@ -209,10 +211,10 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   private boolean tryImmediateRetry(ErrorCode code, FailureDetector detector) {
     if (!detector.isResponsive()) {
-      return tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_PER_ROUND, false);
+      return tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_PER_ROUND, nowNanos -> true);
     }
     Scope scope = code == ErrorCode.OVERLOADED ? getOverloadScope() : Scope.ALL;
-    return tryAlternative(scope, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, true);
+    return tryAlternative(scope, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, context.budget::tryAcquire);
   }
 
   private static boolean isSameOnEveryReader(ErrorCode code) {
@@ -367,7 +369,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
           return true;
         }
       }
-      return tryAlternative(Scope.ALL, Kind.HEDGE, MAX_ATTEMPTS_PER_ROUND, false);
+      return tryAlternative(
+          Scope.ALL, Kind.HEDGE, MAX_ATTEMPTS_PER_ROUND, context.budget::tryAcquireForFailover);
     }
   }
 }

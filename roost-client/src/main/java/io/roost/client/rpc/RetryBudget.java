@@ -18,6 +18,10 @@ public final class RetryBudget {
   static final long NANOS_PER_TOKEN = 100_000_000;
   static final long RETRY_INTERVAL_NANOS = 50_000;
 
+  // A call that stays on an unresponsive reader may fail, so leaving costs less and may overdraw.
+  static final int FAILOVERS_PER_TOKEN = 8;
+  static final int MAX_OVERDRAFT_TOKEN_COUNT = 250;
+
   /** The replies since {@code refillNanos}. A reply takes no lock. */
   private final AtomicLong replyCount = new AtomicLong();
 
@@ -35,12 +39,21 @@ public final class RetryBudget {
   }
 
   /** Returns whether a hedge or an immediate retry may be sent. */
-  public synchronized boolean tryAcquire(long nowNanos) {
+  public boolean tryAcquire(long nowNanos) {
+    return tryTakeTokens(1, 0, nowNanos);
+  }
+
+  /** Returns whether an attempt that is in flight on an unresponsive reader may be hedged. */
+  boolean tryAcquireForFailover(long nowNanos) {
+    return tryTakeTokens(1.0 / FAILOVERS_PER_TOKEN, -MAX_OVERDRAFT_TOKEN_COUNT, nowNanos);
+  }
+
+  private synchronized boolean tryTakeTokens(double count, int minRemainingCount, long nowNanos) {
     refillTokens(nowNanos);
-    if (tokenCount < 1) {
+    if (tokenCount - count < minRemainingCount) {
       return false;
     }
-    tokenCount--;
+    tokenCount -= count;
     return true;
   }
 
@@ -51,7 +64,7 @@ public final class RetryBudget {
     if (delayNanos >= maxDelayNanos) {
       return OptionalLong.empty();
     }
-    tokenCount = Math.max(0, tokenCount - 1);
+    tryAcquire(nowNanos);
     backlogNanos += RETRY_INTERVAL_NANOS;
     return OptionalLong.of(delayNanos);
   }

@@ -34,6 +34,14 @@ class RetryBudgetTest {
     assertThat(drainTokens(MAX_DELAY_NANOS)).isEqualTo(RetryBudget.MAX_TOKEN_COUNT - 4);
   }
 
+  @Test
+  void allowsABoundedNumberOfFailoversAfterHedgesHaveUsedEveryToken() {
+    drainTokens(0);
+
+    assertThat(IntStream.range(0, 100_000).filter(i -> budget.tryAcquireForFailover(0)))
+        .hasSize(RetryBudget.FAILOVERS_PER_TOKEN * RetryBudget.MAX_OVERDRAFT_TOKEN_COUNT);
+  }
+
   private void recordReplies(int count) {
     IntStream.range(0, count).forEach(i -> budget.recordReply());
   }
