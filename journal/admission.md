@@ -1,0 +1,56 @@
+# Admission
+
+## Problem
+
+Release f3adcc0 refused requests at many sites, each counting its own bytes in arrival order. Admission counted heap and
+not store reads, so 64 callers of cold batches filled the fetch queue, one refused read failed a whole batch, and none
+finished. Three slow readers of large pages held every page permit. Cancelling a check stopped nothing. A count visited
+every chunk key that a sparse page spans, up to 65,536 for ten ids.
+
+## Design
+
+`Budget` is a tree of byte limits with one fairness rule, and `AdmissionQueue` a weighted fair queue in front of one
+budget. `AdmissionController` builds the tree. Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who is a client? | A connection | An address: behind a load balancer all clients have the same one |
+| How do small requests get in? | The last eighth of a budget is for clients that hold at most a sixteenth | Equal shares: an HTTP client gets one more with each connection |
+| Who goes first under overload? | Arrivals of the last 100 ms, while requests leave the queue unserved | Arrival order starts each request just before its caller's timeout. A short delay limit sustains itself once it has refused one request. |
+| When is a batch priced? | After probing the cache, before any request | From its size: a cached batch would wait behind cold ones |
+| How do wide batches share threads? | Slices of 4,096 probes in a FIFO pool | A `ForkJoinPool` runs a worker's resubmitted slice before outside work |
+| Small counts | Sorted arrays, kept decoded, merged on the event loop | Skipping empty keys alone, which other scans now do, leaves two thread handoffs and the plan's key sets |
+
+Under sustained overload the most expensive requests are the ones refused.
+
+## Mistakes
+
+- Forwarded parts first shared `batch_reads` with coordinators, at a higher priority. A coordinator holds its reads
+  while it waits for peers, so two readers could wait for each other. Found by reading; parts now have their own budget.
+- Refusing at once let 64 callers that ignore hints send 3,984 refused batches in one phase, and a cached check beside
+  them took 8.3 ms at the median. Sending HTTP refusals after 100 ms gave 822 refusals and 0.95 ms.
+- The first cancellation measurement watched all bytes that the store sent, and gave 1,138 ms. The reader's counters for
+  check and batch reads give 154 ms. The rest is probably prefetch, which was not confirmed.
+
+## Measurements
+
+`bin/roost bench-admission --seconds 3 --seed 2`, and the same with `--launcher` for f3adcc0. One run each, with the
+reader, the test store and the callers sharing three cores of a busy machine. The callers are closed loops over HTTP.
+
+| | f3adcc0 | Now |
+| --- | --- | --- |
+| Cached check, count of two 1,000-id segments, 256-way union; p50 ms | 0.10, 9.5, 696 | 0.10, 0.16, 0.58 |
+| Cached checks, thousand/s at 1, 2, 5 and 16 times the callers | 46, 47, 41, 34 | 44, 48, 41, 32 |
+| Cold batches/s | 3.8, 4.4, 6.2, 0.2 | 2.9, 2.9, 3.0, 3.0 |
+| Store MB per answered cold batch | 32, 27, 19, 417 | 34, 35, 35, 36 |
+| Cached batches/s | 879, 879, 870, 918 | 717, 855, 977, 735 |
+| Large counts/s | 14.7, 14.2, 13.7, 22.3 | 9.6, 11.2, 12.3, 11.4 |
+| Reads stop after a cancellation, ms | 2,622 | 154 |
+| Cached check p99 ms: alone, beside cold batches, slow pages, slow exports, wide batches | 3.5, 64, 3.2, 4.2, 59 | 3.7, 43, 12, 3.4, 7.8 |
+| Cold check p50 ms, in the same order | 53, 772, 50, 57, mostly refused | 54, 58, 52, 46, 54 |
+| Small page p50 ms | 2.4, 11, all refused, 2.2, 36 | 2.6, 5.5, 1.7, 1.6, 1.6 |
+| Cached batch p50 ms | 2.8, 6.2, 2.7, 3.0, 177 | 2.9, 7.1, 2.7, 2.7, 2.8 |
+| Small count p50 ms | 76, 164, 74, 81, 217 | 0.5, 1.0, 0.4, 0.5, 0.4 |
+
+The peak of cold batches fell: only two large ones now read at a time, so they share fewer pages, and they get 128
+connections and not 160. An earlier run with seed 1 had a cached check at 0.03 ms and the small count at 0.12 ms.
