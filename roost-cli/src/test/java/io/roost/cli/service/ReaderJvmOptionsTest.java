@@ -16,9 +16,9 @@ class ReaderJvmOptionsTest {
     "--memory-limit=4096m --endpoint http://127.0.0.1, 4096, false, false",
     "--memory-limit 04G --endpoint https://127.0.0.1, 4096, true, false",
     "--memory-limit 1Gi --endpoint=http://127.0.0.1 --tls-certificate c.pem, 1024, false, true",
-    "--memory-limit many, 320, false, false",
-    "--memory-limit 1MiB, 320, false, false",
-    "--memory-limit 4GiB --unknown, 320, false, false"
+    "--memory-limit many, 336, false, false",
+    "--memory-limit 1MiB, 336, false, false",
+    "--memory-limit 4GiB --unknown, 336, false, false"
   })
   void derivesLimitsFromArguments(
       String arguments, long limitMib, boolean hasStoreTls, boolean hasServerTls) {

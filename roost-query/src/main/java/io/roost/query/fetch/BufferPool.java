@@ -18,18 +18,17 @@ final class BufferPool {
 
   private static final int MIN_LONG_READ_LENGTH = 256 << 10;
 
-  private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
   private final BitSet freeUnits = new BitSet();
   private final int unitCount;
   private final int sharedUnitCount;
   private int usedUnitCount;
-  private boolean isClosed;
 
   BufferPool(long capacityBytes) {
     unitCount = Math.toIntExact(capacityBytes / UNIT_LENGTH);
     sharedUnitCount = unitCount - unitCount / 8;
-    memory = arena.allocate((long) unitCount * UNIT_LENGTH, UNIT_LENGTH);
+    // The collector frees it, so a buffer that is abandoned at shutdown cannot pin the whole pool.
+    memory = Arena.ofAuto().allocate((long) unitCount * UNIT_LENGTH, UNIT_LENGTH);
     freeUnits.set(0, unitCount);
   }
 
@@ -58,23 +57,10 @@ final class BufferPool {
     int count = (int) Math.ceilDiv(buffer.byteSize(), UNIT_LENGTH);
     freeUnits.set(firstUnit, firstUnit + count);
     usedUnitCount -= count;
-    freeMemoryIfUnused();
   }
 
   long getUsedBytes() {
     return (long) usedUnitCount * UNIT_LENGTH;
-  }
-
-  /** Frees the memory once every buffer has been released. No allocation may follow. */
-  void close() {
-    isClosed = true;
-    freeMemoryIfUnused();
-  }
-
-  private void freeMemoryIfUnused() {
-    if (isClosed && usedUnitCount == 0 && arena.scope().isAlive()) {
-      arena.close();
-    }
   }
 
   private int findLowestRange(int count, int limit) {

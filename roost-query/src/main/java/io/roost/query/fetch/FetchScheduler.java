@@ -176,7 +176,6 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       isClosed = true;
       cancelled = List.copyOf(activeFetches);
       cancelled.forEach(this::deactivateFetch);
-      pool.close();
     }
     LockSupport.unpark(timer);
     for (Fetch fetch : cancelled) {

@@ -20,7 +20,7 @@ public record JvmLimits(long limitBytes, long maxHeapBytes, long tlsHeapBytes, l
   private static final long PEER_TLS_HEAP_BYTES = 4 * MIB;
 
   /** Each connection can hold a partial record of 16 KiB. */
-  private static final long TLS_NETWORK_BYTES = 16 * MIB;
+  private static final long MIN_TLS_NETWORK_BYTES = 28 * MIB;
 
   /** Returns the limits with which a reader's JVM should start. */
   public static JvmLimits create(long limitBytes, boolean hasStoreTls, boolean hasServerTls) {
@@ -29,7 +29,8 @@ public record JvmLimits(long limitBytes, long maxHeapBytes, long tlsHeapBytes, l
     long heapBytes = (92 + limitMib / 24) / 2 * 2 * MIB;
     long tlsHeapBytes =
         (hasStoreTls ? STORE_TLS_HEAP_BYTES : 0) + (hasServerTls ? PEER_TLS_HEAP_BYTES : 0);
-    long networkBytes = (8 + limitMib / 128) * MIB + (hasServerTls ? TLS_NETWORK_BYTES : 0);
+    long networkBytes =
+        Math.max((8 + limitMib / 128) * MIB, hasServerTls ? MIN_TLS_NETWORK_BYTES : 0);
     return new JvmLimits(limitBytes, heapBytes + tlsHeapBytes, tlsHeapBytes, networkBytes);
   }
 

@@ -24,7 +24,7 @@ public record MemoryPlan(
     long fetchBytes,
     long cacheBytes) {
   private static final long MIB = 1 << 20;
-  public static final long MIN_LIMIT_BYTES = 320 * MIB;
+  public static final long MIN_LIMIT_BYTES = 336 * MIB;
   private static final long MIN_CACHE_BYTES = 8 * MIB;
 
   /** The classes, compiled code and compiler arenas of handshakes and ciphers. */
@@ -52,8 +52,8 @@ public record MemoryPlan(
           "--cache-limit must be at least %d MiB, but is %d bytes"
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
-    // The minimum is the most that a fault run has needed, plus a margin of 14 MiB.
-    long minRuntimeBytes = 166 * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
+    // The minimum is the most that an overloaded reader has needed, plus a margin of 14 MiB.
+    long minRuntimeBytes = 180 * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
     long runtimeBytes = Math.max(minRuntimeBytes, 148 * MIB + limitBytes / 128);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
     long heapBytes = maxHeapBytes - tlsHeapBytes;

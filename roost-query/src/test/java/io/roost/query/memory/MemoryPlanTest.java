@@ -23,7 +23,7 @@ class MemoryPlanTest {
   void takesTlsMemoryOnlyFromCache(boolean hasStoreTls, boolean hasServerTls, long expectedMib) {
     var plan =
         MemoryPlan.create(JvmLimits.create(512 * MIB, hasStoreTls, hasServerTls), Long.MAX_VALUE);
-    assertThat(plan.cacheBytes()).isEqualTo((190 - expectedMib) * MIB);
+    assertThat(plan.cacheBytes()).isEqualTo((176 - expectedMib) * MIB);
     assertThat(plan.heapBytes()).isEqualTo(112 * MIB);
   }
 
