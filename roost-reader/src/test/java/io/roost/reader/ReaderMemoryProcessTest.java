@@ -49,7 +49,7 @@ class ReaderMemoryProcessTest {
     cluster = new LocalCluster(directory);
     cluster.enableTls(certificate.certificateFile(), certificate.keyFile());
     cluster.setEnvironment("AWS_CA_BUNDLE", certificate.certificateFile().toString());
-    cluster.setEnvironment("ROOST_WARM_UP", "4");
+    cluster.setEnvironment("ROOST_WARM_UP", "5");
     cluster.startStore(directory.resolve("data"), LocalCluster.ANY_PORT, List.of("--latency", "0"));
     Path input = Files.writeString(directory.resolve("vip.txt"), MEMBER_ID + "\n");
     Process publisher =

@@ -87,9 +87,9 @@ final class ReaderCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      defaultValue = "${env:ROOST_WARM_UP:-4}",
+      defaultValue = "${env:ROOST_WARM_UP:-5}",
       description =
-          "The time limit for compiling the request paths before the port opens, or 0 to skip that. Default: ROOST_WARM_UP, or 4.")
+          "The time limit for compiling the request paths before the port opens, or 0 to skip that. Default: ROOST_WARM_UP, or 5.")
   private int warmUpSeconds;
 
   @Option(

@@ -34,6 +34,7 @@ public final class ReaderWarmUp {
   private static final int ROUND_COUNT = 48;
 
   private static final int ROUNDS_PER_CLIENT = 4;
+  private static final Duration SHUTDOWN_DURATION = Duration.ofMillis(200);
   private static final int AUDIENCE_COUNT = 11;
   private static final int TRAINING_AUDIENCE_COUNT = 400;
 
@@ -58,7 +59,7 @@ public final class ReaderWarmUp {
     var warmUp = new ReaderWarmUp(false);
     long startNanos = System.nanoTime();
     try {
-      warmUp.runWithoutLogging(ROUND_COUNT, timeout);
+      warmUp.runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION));
       LOGGER.info(
           "Warmed up with {} of {} rounds of sample requests in {} ms",
           warmUp.getCompletedRoundCount(),
