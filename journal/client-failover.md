@@ -1,4 +1,81 @@
-# Detecting a paused reader
+# Hedging and failure detection
+
+Release f3adcc0 had one threshold per event loop, which every false alarm raised. One reader that stopped for 300 ms in
+every 400 therefore held p99 at 290 ms. Clients, peers' checks and counts each had their own retry rules.
+`io.roost.client.rpc` replaces them. [docs/java-client.md](../docs/java-client.md) states its rules.
+
+## Telling a miss from a stall
+
+A hedge must fire within a few milliseconds, but 0.45% of checks rightly wait 20-80 ms for the store.
+
+| Option | Result |
+| --- | --- |
+| Hedge every late check | Not built. Every miss would be hedged, and would count against its reader. |
+| Ping at the hedge delay, and hedge if the ping is late too | Not built. It doubles the delay, and adds two packets to every late check. |
+| The reader acknowledges a check that must wait | Chosen. It costs one frame per miss or forward, and every check becomes a clean latency sample. |
+
+Pings remain for requests that have been acknowledged, and for older readers.
+
+## Judging a reader from few samples
+
+One of 200 clients sends a reader 7-22 requests per second, and a client on one machine sends thousands. A moving average
+over a number of samples was rejected on paper: at the high rate, one collector pause would send a zone's traffic elsewhere.
+Samples decay with time instead (3 s). A quantile per endpoint was rejected too, because a peer would need minutes to
+collect it. The hedge delay is one quantile over all readers that are not slow.
+
+These figures come from the model in `ReplicaSelectorTest`, with the real selector and detectors: 24 readers, 22 requests/s
+for each reader of the caller's zone, one seed. The noisy network is log-normal, with p50 2.4 ms and p99 16 ms.
+
+| Network | One reader | Its requests | Hedge delay |
+| --- | --- | ---: | ---: |
+| 0.3 ms, for 20 s | Stalls for 80 of every 100 ms | 6, against 456 | Under 4 ms |
+| Noisy, for 30 s | Normal | 662 | 11.9 ms |
+| | Stalls | 25 | 10.8 ms |
+| | 2 times slower | 695 | 14.3 ms |
+| | 3 times slower | 147 | 11.9 ms |
+| | 5 times slower | 67 | 14.5 ms |
+
+Without a fault, all checks stayed in the zone and 2.6% were overdue. A reader that is twice as slow is not avoided.
+
+## Free failovers were a wrong guess
+
+The first version (de98875) took no token for leaving an unresponsive reader, since a new call goes elsewhere for free too.
+But readers that are all short of CPU time take turns at being unresponsive. The timer also offered each waiting call
+again at every tick, and the client used 47% of a core at 1,800 checks/s. Such a hedge now costs an eighth of a token,
+and offers back off (043e089).
+
+One run each of `roost bench --scale smoke --seed 52 --readers 6 --zones 3 --rate 1800` on two cores, with the readers
+starved by `nice -n 10`. The two changes were measured only together. Both fleets needed about two minutes to recover.
+
+| | Free | From the budget |
+| --- | ---: | ---: |
+| Hedges per check in the three 10 s windows from second 50 | 113%, 106%, 80% | 24%, 16%, 21% |
+| Failed checks in seconds 50-100 | 72,789 | 49,165 |
+
+## Faults on real processes
+
+One run at 043e089, with everything on two cores of a busy machine, where the idle echo's p99 was 5.0 ms:
+
+```sh
+bin/roost bench --scale smoke --seed 53 --readers 3 --zones 3 --rate 1200 --warm-up 50 --duration 125 \
+  --scenario stall:1@70+20 --scenario pause:1@125+10 --scenario kill:1@160+14
+```
+
+| One of three readers | Failed | p99 before, during, ms | Slowest, ms | Hedges | Rise of the share over 10 ms, worst 10 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Stalls | 0 | 6.4, 6.9 | 27.5 | 1.9% | 0.31 points |
+| Is paused | 0 | 4.2, 7.4 | 15.1 | 0.2% | 0.29 points |
+| Is killed | 0 | 4.0, 6.1 | 31.9 | 0.3% | 0.40 points |
+
+The cold start of that run failed 4,461 checks, and hedges added 78% in its first 10 s: the burst is large for so low a rate.
+
+## Fewer requests between readers
+
+Forwarding a whole expression to one peer was not built. A reader breaks ties between replicas by the partition, so
+operands with the same replicas go to the same peer, usually in one write. A reader hedges to a standby only when the replica is
+also slow, because the standby must load the page for a request that it may not forward.
+
+## The earlier design: silence per connection
 
 No check may take over 300 ms when a reader is killed or paused. A killed reader closes its sockets. A paused one does
 not, and a timeout per request cannot find it: a healthy cold miss takes up to 160 ms (two GETs), and the next choice
@@ -56,7 +133,6 @@ answer. A short pause of the owner then cost the hedge's whole retry hint, or fa
 | Keep the attempt and schedule the next round as well, without the readers that still have an attempt | Chosen. At most one attempt per reader is in flight. |
 
 `internal`, `corrupt_data` and `unauthenticated` can be one reader's fault, so they wait for the other attempts too.
-Readers do not hedge their peer checks: they abandon a silent peer, and pass on a refusal of the next choice.
 
 ## A timeout had two codes
 
