@@ -4,7 +4,6 @@ package io.roost.cache;
 public record CacheStatistics(
     long hitCount,
     long missCount,
-    long backgroundLoadCount,
     long cachedBytes,
     long capacityBytes,
     long metadataBytes,

@@ -43,7 +43,6 @@ public final class SegmentCache {
   private final Object controllerLock = new Object();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
-  private final LongAdder backgroundLoadCount = new LongAdder();
   private final PageStore store;
   final Executor cacheThread;
   final CacheController controller;
@@ -170,12 +169,6 @@ public final class SegmentCache {
    */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
-    return submit(result -> controller.answerMiss(version, id, result));
-  }
-
-  /** As {@link #load}, for a page that no check waits for, so it counts no miss. */
-  public CompletableFuture<Boolean> loadInBackground(SegmentVersion version, int id) {
-    backgroundLoadCount.increment();
     return submit(result -> controller.answerMiss(version, id, result));
   }
 
@@ -338,7 +331,6 @@ public final class SegmentCache {
     return new CacheStatistics(
         hitCount.sum(),
         missCount.sum(),
-        backgroundLoadCount.sum(),
         queue.getCachedBytes(),
         store.getCapacityBytes(),
         index.getHeapBytes() + controller.directoryLoader.getHeapBytes(),

@@ -2,6 +2,7 @@ package io.roost.bench.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.roost.bench.workload.SyntheticSegment;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -167,7 +168,9 @@ final class SimulatedFleet {
     rateChanges.clear();
     if (isNewTopology || tickCount - lastRatesTick >= planner.getRateIntervalTicks()) {
       lastRatesTick = tickCount;
-      rates = planner.listRates();
+      rates =
+          planner.listRates(
+              replay.traffic.getDataset().getSegments().stream().map(SyntheticSegment::getName));
     }
     List<List<SegmentRate>> slices = rates.stream().gather(Gatherers.windowFixed(1000)).toList();
     for (int i = 0; i < Math.min(aliveCount, caches.size()); i++) {

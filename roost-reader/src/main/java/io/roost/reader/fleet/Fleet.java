@@ -212,7 +212,7 @@ public final class Fleet implements AutoCloseable {
         store,
         lease,
         registry,
-        Objects.requireNonNull(services).resolver()::findLatestVersion);
+        Objects.requireNonNull(services).resolver());
   }
 
   private void runReport(Services started) {

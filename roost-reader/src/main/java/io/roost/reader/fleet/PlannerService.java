@@ -4,6 +4,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.query.version.VersionResolver;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
 import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.SegmentVersion;
@@ -18,8 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Runs the {@link Planner} on the reader that holds the lease. Thread-safe. */
 final class PlannerService implements AutoCloseable {
@@ -34,6 +34,7 @@ final class PlannerService implements AutoCloseable {
 
   private final PeerMessenger messenger;
   private final ObjectStore store;
+  private final VersionResolver resolver;
   private final PlannerLease lease;
   private final MemberRegistry registry;
   private final PeriodicTasks tasks = new PeriodicTasks();
@@ -61,7 +62,8 @@ final class PlannerService implements AutoCloseable {
       ObjectStore store,
       PlannerLease lease,
       MemberRegistry registry,
-      Function<String, @Nullable SegmentVersion> findLatestVersion) {
+      VersionResolver resolver) {
+    this.resolver = resolver;
     this.messenger = messenger;
     this.store = store;
     this.lease = lease;
@@ -76,7 +78,7 @@ final class PlannerService implements AutoCloseable {
         new Planner(
             new Assignment(epoch, serving, base.target(), base.standbyShare()),
             saved.isPresent(),
-            findLatestVersion,
+            resolver::findLatestVersion,
             AssignmentPlanner.DEFAULT_COPY_SHARE,
             Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     rates.forEach(planner::restoreRate);
@@ -154,13 +156,25 @@ final class PlannerService implements AutoCloseable {
       ticksSinceSave = 0;
       hasUnsavedLoad = false;
       savedEpoch = assignment.epoch() - 1;
-      rates = planner.listRates();
+      rates = planner.listRates(streamCatalog());
     }
     SavedAssignment.write(store, assignment, rates);
     synchronized (this) {
       savedEpoch = assignment.epoch();
       saveId++;
     }
+  }
+
+  private Stream<String> streamCatalog() {
+    return Stream.iterate(
+            listCatalogPage(""), page -> !page.isEmpty(), page -> listCatalogPage(page.getLast()))
+        .flatMap(List::stream);
+  }
+
+  private List<String> listCatalogPage(String startAfter) {
+    return resolver.isReady()
+        ? resolver.listLatestVersions(startAfter).stream().map(SegmentVersion::segment).toList()
+        : List.of();
   }
 
   private void probeSilentMembers() {

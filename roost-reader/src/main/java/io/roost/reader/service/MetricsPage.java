@@ -38,10 +38,6 @@ final class MetricsPage {
     CacheStatistics cache = statistics.cache();
     addCounter("roost_cache_hits", "Probes answered from the cache", cache.hitCount());
     addCounter("roost_cache_misses", "Probes that waited for a read", cache.missCount());
-    addCounter(
-        "roost_cache_copy_loads",
-        "Background loads into copies of peers' hot segments",
-        cache.backgroundLoadCount());
     addCounter("roost_cache_evictions", "Pages evicted", cache.evictionCount());
     addCounter("roost_cache_prefetched_bytes", "Bytes prefetched", cache.prefetchedBytes());
     addCounter(

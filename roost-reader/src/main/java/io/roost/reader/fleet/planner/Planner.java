@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The planner's state: the members, the rates and the current assignment. Not thread-safe. */
@@ -64,9 +65,13 @@ public final class Planner {
     rates.restoreRate(rate);
   }
 
-  /** Returns the rates of all segments that have been probed, highest first. */
-  public List<SegmentRate> listRates() {
-    return rates.listRates(Double.MIN_VALUE);
+  /**
+   * Returns the rates of the probed segments, highest first, and then of others in {@code catalog}.
+   */
+  public List<SegmentRate> listRates(Stream<String> catalog) {
+    return Stream.concat(
+            rates.listRates(Double.MIN_VALUE).stream(), rates.listUnprobedRates(catalog).stream())
+        .toList();
   }
 
   /** Returns how long to wait before all rates are distributed again. Young rates change fast. */

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Estimates each segment's probes per second in the whole fleet. Not thread-safe.
@@ -37,6 +38,8 @@ final class RateEstimator {
 
   private static final float MAX_GROWTH_PER_INTERVAL = 30;
   private static final float MIN_SIGNIFICANT_COUNT = 10;
+  private static final int MIN_SINGLETON_COUNT = 100;
+  private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
   private final float[] emptyHistory = new float[ANNOUNCED_RATE + 1];
@@ -120,6 +123,31 @@ final class RateEstimator {
         .map(entry -> toRate(entry.getKey(), entry.getValue()))
         .sorted(Comparator.comparingDouble(SegmentRate::probeRate).reversed())
         .toList();
+  }
+
+  /**
+   * Returns the Good-Turing rate of each of {@code segments} that has had no probe: together they
+   * have the rate of the segments with one probe. The list is empty unless such a segment is likely
+   * to be probed soon, as in a young fleet whose traffic reaches most of the catalog.
+   */
+  List<SegmentRate> listUnprobedRates(Stream<String> segments) {
+    long singletonCount =
+        histories.values().stream()
+            .filter(history -> Math.round(history[LONGEST + COUNT]) == 1)
+            .count();
+    if (singletonCount < MIN_SINGLETON_COUNT) {
+      return List.of();
+    }
+    long maxCount =
+        Math.min(
+            MAX_UNPROBED_PER_SINGLETON * singletonCount, (long) maxSegmentCount - histories.size());
+    List<String> unprobed =
+        segments.filter(segment -> !histories.containsKey(segment)).limit(maxCount + 1).toList();
+    float exposure = Math.max(1, emptyHistory[LONGEST + EXPOSURE]);
+    float rate = Math.min(1, (float) singletonCount / unprobed.size()) / exposure;
+    return unprobed.size() > maxCount
+        ? List.of()
+        : unprobed.stream().map(segment -> new SegmentRate(segment, rate, rate, exposure)).toList();
   }
 
   private static void advanceHistory(float[] history, float seconds, float[] decays) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,17 @@ final class RateEstimatorTest {
     for (int second = 0; second < 300; second++) {
       runSecond(second % 10 == 0 ? 1 : 0);
     }
+  }
+
+  @Test
+  void ratesUnprobedSegmentsOnlyIfTrafficReachesMuchOfTheCatalog() {
+    var young = new RateEstimator(16 << 20);
+    IntStream.range(0, 200).forEach(i -> young.addLoad(new SegmentLoad("s" + i, 1, 1)));
+    var _ = young.endInterval(1);
+    assertThat(young.listUnprobedRates(IntStream.range(0, 600).mapToObj(i -> "s" + i)))
+        .hasSize(400)
+        .allMatch(rate -> rate.probeRate() == 0.5f);
+    assertThat(young.listUnprobedRates(IntStream.range(0, 6000).mapToObj(i -> "s" + i))).isEmpty();
   }
 
   @Test
