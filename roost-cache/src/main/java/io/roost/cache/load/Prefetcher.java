@@ -45,6 +45,9 @@ public final class Prefetcher {
   /** The stored size of a page is seldom more than this multiple of its cached size. */
   public static final int MAX_COMPRESSION_RATIO = 4;
 
+  /** A store request is as scarce as this many bytes of bandwidth. */
+  private static final int REQUEST_COST_BYTES = 256 << 10;
+
   /** A job leaves the pages that are this far below its rank to a later job. */
   private static final int JOB_RANK_RANGE = 8;
 
@@ -64,10 +67,23 @@ public final class Prefetcher {
       this.lastKey = lastKey;
       CachedVersion older = key.version.older;
       boolean precedesSwitch = older != null && !older.isRetired;
+      int readRank = getReadRank(key.version, rank);
       priority =
           key.role == Role.STANDBY
-              ? rank - STANDBY_RANK_DISCOUNT
-              : Math.max(rank, precedesSwitch ? MIN_URGENT_RANK : 0);
+              ? readRank - STANDBY_RANK_DISCOUNT
+              : Math.max(readRank, precedesSwitch ? MIN_URGENT_RANK : 0);
+    }
+
+    /** Lowers a rank by the cost of a request, so that tiny objects do not precede hotter ones. */
+    private int getReadRank(CachedVersion version, int pageRank) {
+      ObjectDescriptor object = version.version.object();
+      double readBytes = Math.min(object.length(), RangeFetcher.MAX_LENGTH);
+      boolean isDirectoryRank =
+          key.role == Role.REPLICA && PageRanker.needsDirectoryOnly(version, 0);
+      double rankedBytes = isDirectoryRank ? object.directoryLength() : readBytes;
+      return pageRank
+          + EvictionQueue.getRank(rankedBytes / (readBytes + REQUEST_COST_BYTES))
+          - EvictionQueue.getRank(1);
     }
   }
 

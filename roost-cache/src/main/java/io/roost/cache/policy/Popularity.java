@@ -153,6 +153,7 @@ public final class Popularity {
                 : Math.min(page.hitCount, 1 + keptShare * page.hitCount));
     history.surgeMissCount = 0;
     history.surgeRate = missCount / seconds;
+    history.remainingBurstCount += history.surgeRate;
     history.surgeEndTick =
         clock.getActiveTick() + (int) (SURGE_SECONDS * CacheClock.TICKS_PER_SECOND);
     history.exposureSeconds = seconds;
@@ -354,7 +355,7 @@ public final class Popularity {
     history.estimateTick = clock.getActiveTick();
   }
 
-  private float getSurgeRate(VersionHistory history) {
+  float getSurgeRate(VersionHistory history) {
     return clock.getActiveTick() < history.surgeEndTick ? history.surgeRate : 0;
   }
 

@@ -25,7 +25,10 @@ public final class ProbeCounter {
 
   private static final float MIN_HOT_COUNT = 4;
 
-  /** One tick counts at most this many probes of a version, plus half of its count so far. */
+  /**
+   * One tick counts at most this many probes of a version, plus half of its count so far and one
+   * second of a surge's misses.
+   */
   private static final float MIN_BURST_COUNT = 3;
 
   /** A page that has just become an outlier may be a campaign's, which will reach the others. */
@@ -166,7 +169,8 @@ public final class ProbeCounter {
       history.longestGapTicks =
           Math.max(gapTicks, history.longestGapTicks - 1 - (history.longestGapTicks >> 4));
       history.lastHitTick = clock.getActiveTick();
-      history.remainingBurstCount = MIN_BURST_COUNT + history.hitCount / 2;
+      history.remainingBurstCount =
+          MIN_BURST_COUNT + history.hitCount / 2 + popularity.getSurgeRate(history);
     }
   }
 }

@@ -35,7 +35,6 @@ import java.util.stream.Stream;
 final class Observer {
   private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
   private static final String CACHED_BYTES = "roost_cache_used_bytes";
-  private static final String COPY_LOADS = "roost_cache_copy_loads_total";
   private static final String CACHE_MISSES = "roost_cache_misses_total";
   private static final Pattern SOURCE_VERSION = Pattern.compile("(\\S+)@(\\d+)");
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
@@ -136,10 +135,8 @@ final class Observer {
     testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
   }
 
-  /** Includes the loads into hot copies, for which no check waits. */
   private long countMisses() throws IOException, InterruptedException {
-    return LongStream.of(readMetric(CACHE_MISSES)).sum()
-        + LongStream.of(readMetric(COPY_LOADS)).sum();
+    return LongStream.of(readMetric(CACHE_MISSES)).sum();
   }
 
   /** Returns the value of the metric {@code name} at each reader. */
