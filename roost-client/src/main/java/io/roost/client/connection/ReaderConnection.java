@@ -209,7 +209,7 @@ final class ReaderConnection {
     if (!call.isCancelled && Frames.getType(input, frameOffset) == FrameType.ERROR) {
       call.listener.onFailure(Requests.readError(input));
     } else if (!call.isCancelled) {
-      call.decodeReply(input, Frames.getMemberListHash(input, frameOffset));
+      call.decodeReply(input, Frames.getEpoch(input, frameOffset));
     }
     // Removed last, so that a malformed reply fails its call together with the connection.
     pendingCalls.remove(call.requestId);

@@ -38,7 +38,7 @@ public final class Frames {
   private static final int TYPE_OFFSET = 1;
   private static final int FLAGS_OFFSET = 2;
   private static final int REQUEST_ID_OFFSET = 4;
-  private static final int MEMBER_LIST_HASH_OFFSET = 8;
+  private static final int EPOCH_OFFSET = 8;
   private static final int PAYLOAD_LENGTH_OFFSET = 12;
   private static final int MAX_STRING_LENGTH = 4096;
   private static final FrameType[] TYPES = FrameType.values();
@@ -78,8 +78,8 @@ public final class Frames {
     return input.getIntLE(frameOffset + REQUEST_ID_OFFSET);
   }
 
-  public static int getMemberListHash(ByteBuf input, int frameOffset) {
-    return input.getIntLE(frameOffset + MEMBER_LIST_HASH_OFFSET);
+  public static int getEpoch(ByteBuf input, int frameOffset) {
+    return input.getIntLE(frameOffset + EPOCH_OFFSET);
   }
 
   /** Returns whether a REPLY frame only announces that the reply will follow. */
@@ -103,11 +103,10 @@ public final class Frames {
   }
 
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
-  static int beginFrame(
-      ByteBuf output, FrameType type, int flags, int requestId, int memberListHash) {
+  static int beginFrame(ByteBuf output, FrameType type, int flags, int requestId, int epoch) {
     int frameOffset = output.writerIndex();
     output.writeByte(MAGIC).writeByte(type.ordinal()).writeShortLE(flags);
-    output.writeIntLE(requestId).writeIntLE(memberListHash).writeIntLE(0);
+    output.writeIntLE(requestId).writeIntLE(epoch).writeIntLE(0);
     return frameOffset;
   }
 

@@ -13,22 +13,22 @@ import java.util.function.IntSupplier;
 
 /** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
 public final class ReplyWriter {
-  private final IntSupplier memberListHash;
+  private final IntSupplier epoch;
   private final boolean writesObjectIds;
 
-  /** Creates a writer whose frames carry the current value of {@code memberListHash}. */
-  public ReplyWriter(IntSupplier memberListHash) {
-    this(memberListHash, false);
+  /** Creates a writer whose frames carry the current value of {@code epoch}. */
+  public ReplyWriter(IntSupplier epoch) {
+    this(epoch, false);
   }
 
-  private ReplyWriter(IntSupplier memberListHash, boolean writesObjectIds) {
-    this.memberListHash = memberListHash;
+  private ReplyWriter(IntSupplier epoch, boolean writesObjectIds) {
+    this.epoch = epoch;
     this.writesObjectIds = writesObjectIds;
   }
 
   /** Returns the writer for frames that {@linkplain RequestFrame#requestsObjectIds ask for} ids. */
   public ReplyWriter withObjectIds() {
-    return new ReplyWriter(memberListHash, true);
+    return new ReplyWriter(epoch, true);
   }
 
   /** Answers HELLO or PING. */
@@ -46,8 +46,7 @@ public final class ReplyWriter {
   /** Refuses a request. Request id 0 gives the reason for closing the connection. */
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
   public void writeError(ByteBuf output, int requestId, RoostException error) {
-    int frameOffset =
-        Frames.beginFrame(output, FrameType.ERROR, 0, requestId, memberListHash.getAsInt());
+    int frameOffset = Frames.beginFrame(output, FrameType.ERROR, 0, requestId, epoch.getAsInt());
     output.writeByte(error.getCode().ordinal()).writeIntLE(error.getRetryAfterMillis());
     Frames.writeString(output, error.getMessage());
     for (var entry : error.getVersions().entrySet()) {
@@ -151,7 +150,7 @@ public final class ReplyWriter {
   }
 
   private int beginReply(ByteBuf output, int requestId) {
-    return Frames.beginFrame(output, FrameType.REPLY, 0, requestId, memberListHash.getAsInt());
+    return Frames.beginFrame(output, FrameType.REPLY, 0, requestId, epoch.getAsInt());
   }
 
   private int beginQueryReply(ByteBuf output, int requestId, ReplyVersions versions) {
