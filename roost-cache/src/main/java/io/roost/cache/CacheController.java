@@ -217,6 +217,7 @@ final class CacheController {
     } else if (page != null && page.isCached()) {
       result.complete(store.probe(page, id) == PageStore.PRESENT);
     } else if (!result.isDone()) {
+      versions.prefetcher.extendMiss(cached, entry);
       pageLoader.readPage(
           cached,
           entry,

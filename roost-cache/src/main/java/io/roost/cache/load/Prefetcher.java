@@ -42,6 +42,9 @@ public final class Prefetcher {
   private static final int MAX_PENDING_READS = 96;
   private static final int MAX_PACED_READ_BYTES = 1 << 20;
 
+  /** The pages on each side of a miss. Together they add at most 9 ms at 90 MB/s. */
+  private static final int MAX_EXTENSION_PAGE_COUNT = 12;
+
   /** The stored size of a page is seldom more than this multiple of its cached size. */
   public static final int MAX_COMPRESSION_RATIO = 4;
 
@@ -165,6 +168,33 @@ public final class Prefetcher {
   /** Queues the pinned pages of {@code firstKey..lastKey} before everything else. */
   public void loadPinnedPages(CachedVersion version, int firstKey, int lastKey) {
     addJob(new Job(new JobKey(version, Role.REPLICA), EvictionQueue.MAX_RANK, firstKey, lastKey));
+  }
+
+  /**
+   * Reads a missed page together with its neighbours, if checks would soon miss those too. Queued
+   * misses outrank prefetches, so a cold reader would otherwise load hot data a page at a time.
+   */
+  public void extendMiss(CachedVersion version, int entry) {
+    if (!version.table.needsRead(entry) || version.isDerivable) {
+      return;
+    }
+    int minRank = Math.max(MIN_URGENT_RANK, getMinRank(Role.REPLICA));
+    int firstEntry = findExtensionEnd(version, entry, -1, minRank);
+    int lastEntry = findExtensionEnd(version, entry, 1, minRank);
+    if (firstEntry < lastEntry) {
+      var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
+    }
+  }
+
+  private int findExtensionEnd(CachedVersion version, int entry, int step, int minRank) {
+    int end = entry;
+    while (Math.abs(end - entry) < MAX_EXTENSION_PAGE_COUNT
+        && end + step >= 0
+        && version.table.isReplicaPage(end + step)
+        && ranker.getPrefetchRank(version, end + step) >= minRank) {
+      end += step;
+    }
+    return end;
   }
 
   /** Quickly reloads the pages that two versions of a segment have displaced. */
