@@ -18,6 +18,7 @@ final class PlannerClient implements AutoCloseable {
   private final PeerMessenger messenger;
   private final Supplier<PlannerService> serviceFactory;
   private @Nullable Registration planner;
+  private @Nullable Registration unreachable;
   private volatile @Nullable PlannerService service;
   private volatile boolean isClosed;
 
@@ -45,7 +46,9 @@ final class PlannerClient implements AutoCloseable {
     }
     stopService();
     Registration target =
-        planner != null ? planner : lease.findPlanner(!report.status().isDraining()).orElse(null);
+        planner != null
+            ? planner
+            : lease.findPlanner(!report.status().isDraining(), unreachable).orElse(null);
     planner = null;
     if (target == null) {
       return null;
@@ -56,8 +59,10 @@ final class PlannerClient implements AutoCloseable {
     try {
       byte[] reply = messenger.sendMessage(target, report.encode()).join();
       planner = target;
+      unreachable = null;
       return PlanMessage.decode(reply, known);
     } catch (CompletionException failure) {
+      unreachable = target;
       LOGGER.debug("The planner {} did not accept a report", target.address(), failure);
       if (RoostException.from(failure).getCode() == ErrorCode.INVALID_ARGUMENT) {
         registry.renewRegistration();

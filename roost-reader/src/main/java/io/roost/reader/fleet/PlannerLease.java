@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The object that names the planner: its time of renewal and its registration, as text. Blocking.
@@ -24,6 +25,12 @@ final class PlannerLease {
 
   private static final Pattern SYNTAX = Pattern.compile("(\\d{1,18}) (.+)");
 
+  private record Lease(Registration holder, long renewedAtMillis) {
+    boolean isExpired(long nowMillis) {
+      return Math.abs(nowMillis - renewedAtMillis) >= DURATION.toMillis();
+    }
+  }
+
   private final ObjectStore store;
   private final Registration self;
   private final LongSupplier wallClockMillis;
@@ -35,27 +42,30 @@ final class PlannerLease {
   }
 
   /**
-   * Returns the planner, or nothing if there is none or another reader has just become it.
+   * Returns the planner, or nothing if there is none or another reader has just become it. Another
+   * reader's lease is valid at any age, unless that reader is {@code unreachable}.
    *
-   * @param mayAcquire whether to renew this reader's lease, and to take an expired one
+   * @param mayAcquire whether to renew this reader's lease, and to take one that is not valid
    */
-  Optional<Registration> findPlanner(boolean mayAcquire) {
+  Optional<Registration> findPlanner(boolean mayAcquire, @Nullable Registration unreachable) {
     long nowMillis = wallClockMillis.getAsLong();
-    Optional<StoredObject> lease = store.get(KEY);
-    Optional<Registration> holder = lease.flatMap(object -> parseHolder(object, nowMillis));
+    Optional<StoredObject> object = store.get(KEY);
+    Optional<Registration> holder =
+        object
+            .flatMap(PlannerLease::parseLease)
+            .filter(lease -> !lease.holder().equals(unreachable) || !lease.isExpired(nowMillis))
+            .map(Lease::holder);
     if (!mayAcquire || !holder.orElse(self).equals(self)) {
       return holder;
     }
-    return tryWrite(lease, wallClockMillis.getAsLong()) ? Optional.of(self) : Optional.empty();
+    return tryWrite(object, wallClockMillis.getAsLong()) ? Optional.of(self) : Optional.empty();
   }
 
   /** Lets this reader's lease expire now. */
   void release() {
-    Optional<StoredObject> lease = store.get(KEY);
-    if (lease
-        .flatMap(object -> parseHolder(object, wallClockMillis.getAsLong()))
-        .equals(Optional.of(self))) {
-      tryWrite(lease, 0);
+    Optional<StoredObject> object = store.get(KEY);
+    if (object.flatMap(PlannerLease::parseLease).map(Lease::holder).equals(Optional.of(self))) {
+      tryWrite(object, 0);
     }
   }
 
@@ -67,11 +77,11 @@ final class PlannerLease {
         StoreRetrier.NONE);
   }
 
-  private static Optional<Registration> parseHolder(StoredObject lease, long nowMillis) {
-    Matcher matcher = SYNTAX.matcher(new String(lease.content(), UTF_8));
+  private static Optional<Lease> parseLease(StoredObject object) {
+    Matcher matcher = SYNTAX.matcher(new String(object.content(), UTF_8));
     return matcher.matches()
-            && Math.abs(nowMillis - Long.parseLong(matcher.group(1))) < DURATION.toMillis()
         ? Registration.parseKey(matcher.group(2))
+            .map(holder -> new Lease(holder, Long.parseLong(matcher.group(1))))
         : Optional.empty();
   }
 }

@@ -139,7 +139,10 @@ final class PlannerService implements AutoCloseable {
     synchronized (this) {
       hasMajority = planner.hasMajority();
     }
-    if (lease.findPlanner(hasMajority).filter(holder -> !registry.isSelf(holder)).isPresent()) {
+    if (lease
+        .findPlanner(hasMajority, null)
+        .filter(holder -> !registry.isSelf(holder))
+        .isPresent()) {
       isReplaced = true;
     }
   }
