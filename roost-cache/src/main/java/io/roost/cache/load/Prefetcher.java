@@ -175,7 +175,7 @@ public final class Prefetcher {
    * misses outrank prefetches, so a cold reader would otherwise load hot data a page at a time.
    */
   public void extendMiss(CachedVersion version, int entry) {
-    if (!version.table.needsRead(entry) || version.isDerivable) {
+    if (!version.table.needsRead(entry) || version.isDerivable || backoffs.containsKey(version)) {
       return;
     }
     int minRank = Math.max(MIN_URGENT_RANK, getMinRank(Role.REPLICA));
