@@ -86,12 +86,57 @@ page's location, which includes a generation, is unchanged. The same check makes
 the arena bump-allocates variable-size pages and cannot fragment. It reserves about 2% of the bytes
 for that. `PageArenaTest` races probes against eviction and compaction.
 
+## Second policy: fleet-wide rates
+
+The sections above describe the first policy, in release `f3adcc0`. With 200 readers it missed 1.6 to 2 times the bound,
+because no reader saw enough of a segment's traffic to rate it. Three quick checks of one cold id started read-ahead, a
+random batch looked like a surge, and a full cache kept no scanned page. Handover needed four kinds of hints.
+
+The second policy takes each segment's rate from the planner, and uses local counts only to raise it. That one input
+replaces all hints. [docs/cache.md](../docs/cache.md) has the rules. All figures are single runs of `bench-cache` with
+`--cache 210MiB` (3450MiB at `full`), on the default seed unless stated. The simulator has no CPU or network limits.
+
+### Decisions taken without a measurement
+
+- **Local counts never lower the fleet's rate.** A reader that holds a few ranges of an ordered campaign's audience sees
+  nothing until the campaign arrives, so a Bayesian update would evict exactly those pages.
+- **A probe writes only to its page**, and enqueues the page once per tick. The cache thread does all counting, so the cost
+  of a load report follows the probed pages.
+- **A page remembers its last id.** That separates retries and hot ids from campaigns without a time threshold.
+- **A page's probes count as spread for 2 s after it becomes an outlier.** An ordered campaign is always on an outlier, and
+  would otherwise look like one hot page to the planner.
+- **An abandoned read is cancelled only after 300 ms.** Cancelling at once would leave a page uncached for ever if every
+  caller's timeout were below the store's latency.
+- **The index stays on the heap**, with a limit raised by 14 MiB. Letting it compete with pages for the same bytes needs an
+  off-heap index, which was not built.
+
+### Steps and their gains
+
+| Change | Traffic | Before | After |
+| --- | --- | ---: | ---: |
+| New versions and the pages that they displace skip the rate limit | `local`, `narrow-range`, the 10 s of a global publish | 0.14% | 0.09% |
+| Fix the read-ahead cut-off (below) | `local` at 20,000/s with side traffic, worst 10 s of the descending campaign | 1.24% | 0.46% |
+| Good-Turing rate for unprobed segments | `local` at 40,000/s, `drifting` | 0.443% | 0.414% |
+| The last two together | `local` at 40,000/s, `narrow-range` (bound 0.037%) | 0.123% | 0.076% |
+| Order prefetch by hits per byte plus 256 KiB a request | `rack --restart`, seconds 0-10, 10-20, 20-30 | 8.5%, 2.7%, 0.58% | 5.1%, 0.85%, 0.41% |
+
+The third and fourth rows also include the faster fill at high miss ratios. The last row's second run also had the adaptive
+window below, and a larger burst allowance in a surge.
+
+### Failures
+
+- **The read-ahead cut-off compared weights with bytes.** A campaign that is too large to hold ignores the fleet's rate. In a
+  hot id range a page weighs hundreds of times its length, so a 23 MB audience was never loaded. An eighth of the cache was
+  also less than a reader's share of a global segment at `local`. It now takes bytes, a quarter, and mostly sequential traffic.
+- **Allowing one surge per 3 s.** A window that an old stray miss had opened gave a surge a tiny rate, and blocked the real
+  one. A strided campaign missed 5.5% instead of 1.1%. A surge now only has to be eight times the previous one.
+- **A constant rate limit.** At `full`, 11.6 MB/s a reader kept misses over 1% for 250 s and filled 95% after 540 s. While p99
+  is the store's latency, smooth fill traffic protects nothing.
+- **An adaptive window for drifting popularity.** The planner scored windows of 60, 180 and 900 s by Poisson likelihood and
+  used the best. `drifting` went from 0.414% to 0.411% (bound 0.251%) with 10% more GETs, and steady traffic wrongly chose
+  short windows too. It was dropped without a commit. So old rates are probably not the cause of that gap.
+
 ## Left open
 
-- Warming a 328 MB version holds two copies for 2-6 s and evicts that much of the tail, which shows
-  as a 10 s window at 0.41% instead of 0.31%.
-- At `full` scale the miss ratio is 1.6 times the bound after 5-8 minutes and still falling. A reader
-  sees only 1/200 of a colocated segment's checks. Sharing counts between readers should close
-  the gap; it was not built. See [placement.md](placement.md).
-- With drifting popularity, misses are 1.5 times the bound, also over 15 minutes (0.400% against
-  0.262%). The bound pays nothing to learn or load a new favourite.
+- `drifting` is at 1.65 times its bound, and rose from 0.37% to 0.48% in the run's last minute. The cause is unknown.
+- Without a change set, warming a 328 MB version holds two copies for 3 s and evicts that much of the tail.
