@@ -40,6 +40,13 @@ final class BenchChangesCommand implements Callable<Integer> {
       description = "The shortest time between updates.")
   private int intervalMillis = 500;
 
+  @Option(
+      names = "--store-latency-ms",
+      paramLabel = "N",
+      description =
+          "The store answers in a quarter of this to all of it, which limits the publish rate.")
+  private int maxStoreLatencyMillis = 80;
+
   @Option(names = "--readers", paramLabel = "N", description = "The number of readers.")
   private int readerCount = 3;
 
@@ -60,6 +67,7 @@ final class BenchChangesCommand implements Callable<Integer> {
             cardinality,
             publishCount,
             Duration.ofMillis(intervalMillis),
+            maxStoreLatencyMillis,
             readerCount,
             List.of("--cache-limit", cacheLimit),
             Objects.requireNonNullElseGet(readerLauncher, LocalCluster::findLauncher)

@@ -8,6 +8,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.bitmap.Page;
 import io.roost.client.RoostClient;
 import io.roost.devstore.StoreControlClient;
+import io.roost.devstore.StoreSettings;
 import io.roost.devstore.StoreStatistics;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
@@ -46,7 +47,8 @@ public final class ChangeBenchmark {
   private static final String SEGMENT = "opted-out";
   private static final int CHANGED_ID_COUNT = 1000;
   private static final int CHECKS_PER_SECOND = 2000;
-  private static final Duration WARM_UP_TIME = Duration.ofSeconds(25);
+  private static final Duration WARM_UP_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_WARM_UP_INTERVAL_COUNT = 24;
 
   /** Every reader serves a version within this time of its acknowledgement. */
   private static final Duration SWITCH_TIME = Duration.ofSeconds(3);
@@ -62,6 +64,7 @@ public final class ChangeBenchmark {
       long cardinality,
       int publishCount,
       Duration interval,
+      int maxStoreLatencyMillis,
       int readerCount,
       List<String> readerOptions,
       Path readerLauncher) {
@@ -118,15 +121,31 @@ public final class ChangeBenchmark {
                   publisher.publishSegment(SEGMENT, new SyntheticIdSet(segment, 1)).data())
               .object()
               .length();
+      storeControl.setSettings(
+          StoreSettings.DEFAULT.withLatency(
+              settings.maxStoreLatencyMillis / 4, settings.maxStoreLatencyMillis));
       cluster.startReaders(settings.readerCount, settings.readerOptions);
       try (RoostClient client = RoostClient.builder(cluster.getReaderAddresses()).connect()) {
-        Thread.ofPlatform().daemon().start(() -> sendChecks(client));
-        Thread.sleep(WARM_UP_TIME);
+        Thread sender = Thread.ofPlatform().daemon().start(() -> sendChecks(client));
+        waitUntilMissesEnd();
         String report = measurePublishes(publisher, storeControl, objectLength);
         outcome.complete(true);
+        sender.join();
         StorageEnvironment.joinFuture(outcome);
         return report;
       }
+    }
+  }
+
+  private void waitUntilMissesEnd() throws IOException, InterruptedException {
+    double previousCount = -1;
+    for (int i = 0; i < MAX_WARM_UP_INTERVAL_COUNT; i++) {
+      Thread.sleep(WARM_UP_INTERVAL);
+      double missCount = sumSamples(fetchMetrics(), "roost_cache_misses_total");
+      if (missCount == previousCount) {
+        return;
+      }
+      previousCount = missCount;
     }
   }
 

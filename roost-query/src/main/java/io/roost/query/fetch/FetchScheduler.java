@@ -63,6 +63,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final FetchDispatcher dispatcher;
   private final SequencedSet<Fetch> activeFetches = new LinkedHashSet<>();
+  private long fillBytes;
   private volatile boolean isClosed;
 
   /** Allocates the pool, of at least 4 MiB. Closing the scheduler leaves {@code store} open. */
@@ -157,8 +158,17 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
 
   private @Nullable FetchedRange tryAllocateBuffer(int length, Priority priority) {
     synchronized (lock) {
-      MemorySegment buffer = isClosed ? null : pool.tryAllocate(length, priority);
-      return buffer == null ? null : new PooledRange(buffer);
+      // A fill may hold this buffer while its store read waits for another. A scan never does.
+      int chargedBytes = priority == Priority.SCAN ? 0 : length;
+      MemorySegment buffer =
+          isClosed || fillBytes + chargedBytes > bufferPoolBytes / 2
+              ? null
+              : pool.tryAllocate(length, priority);
+      if (buffer == null) {
+        return null;
+      }
+      fillBytes += chargedBytes;
+      return new PooledRange(buffer, chargedBytes);
     }
   }
 
@@ -247,7 +257,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       }
       return;
     }
-    PooledRange range = new PooledRange(buffer);
+    PooledRange range = new PooledRange(buffer, 0);
     if (!recordSuccess(fetch, attempt) || !fetch.result.complete(range)) {
       range.close();
     }
@@ -412,9 +422,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
 
   private final class PooledRange implements FetchedRange {
     private final MemorySegment bytes;
+    private final int chargedFillBytes;
     private boolean isReleased;
 
-    PooledRange(MemorySegment bytes) {
+    PooledRange(MemorySegment bytes, int chargedFillBytes) {
+      this.chargedFillBytes = chargedFillBytes;
       this.bytes = bytes;
     }
 
@@ -428,6 +440,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       synchronized (lock) {
         if (!isReleased) {
           isReleased = true;
+          fillBytes -= chargedFillBytes;
           pool.releaseBuffer(bytes);
           dispatcher.dispatchWaiting();
         }

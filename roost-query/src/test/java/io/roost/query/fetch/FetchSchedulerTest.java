@@ -71,8 +71,9 @@ class FetchSchedulerTest {
   }
 
   @Test
-  void refusesABufferWhileThePoolStaysFull() {
-    try (FetchedRange _ = scheduler.allocateBuffer(8 * MIB, Priority.CHECK).join()) {
+  void fillsLeaveHalfOfThePoolToStoreReads() {
+    try (FetchedRange _ = scheduler.allocateBuffer(4 * MIB, Priority.CHECK).join()) {
+      scheduler.fetch("key", 0, 2 * MIB, Priority.PREFETCH, _ -> {}).join().close();
       assertThat(scheduler.allocateBuffer(1, Priority.CHECK)).isCompletedExceptionally();
       assertThatThrownBy(scheduler.allocateBuffer(1, Priority.PREFETCH)::join)
           .hasMessageContaining("no buffer of 1 bytes is free");
