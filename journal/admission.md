@@ -54,3 +54,8 @@ reader, the test store and the callers sharing three cores of a busy machine. Th
 
 The peak of cold batches fell: only two large ones now read at a time, so they share fewer pages, and they get 128
 connections and not 160. An earlier run with seed 1 had a cached check at 0.03 ms and the small count at 0.12 ms.
+
+Large counts read 79-89 MB where 67 are needed: a scan plans on the few pages that other scans have just cached, and
+their eviction discards its read-ahead. It now ignores the cache unless that holds over a tenth of an operand's needed pages.
+A run with `--seconds 1` then gave 67.2 MB and 10.8, 11.6, 12.9 and 14.1 counts/s. In that run reads stopped 261 ms after a
+cancellation, and the cached check's p99 was 6.8, 101, 68, 12 and 12 ms.

@@ -32,6 +32,9 @@ public final class OperandStream implements AutoCloseable {
   /** After this many plans the pass ignores the cache, which bounds the number of plans. */
   private static final int MAX_PLANS_WITH_CACHE = 3;
 
+  /** Fewer cached pages save less than the read-ahead that the eviction of one would discard. */
+  private static final double MIN_CACHED_FRACTION = 0.1;
+
   private static final int MAX_REFUSED_READS = 2;
 
   /** The reads that one key needs take at most about this fraction of the window. */
@@ -160,7 +163,10 @@ public final class OperandStream implements AutoCloseable {
         .filter(page ->
             executor.cache.hasPage(operand.version(), operand.directory().getFirstKey(page)))
         .forEach(cachedPages::set);
-    MemorySegment pageBuffer = cachedPages.isEmpty() ? null : executor.pageBuffers.poll();
+    MemorySegment pageBuffer =
+        cachedPages.cardinality() <= MIN_CACHED_FRACTION * pages.cardinality()
+            ? null
+            : executor.pageBuffers.poll();
     if (pageBuffer != null) {
       pageBuffersByOperand.put(operandIndex, pageBuffer);
       pages.andNot(cachedPages);
