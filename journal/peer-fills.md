@@ -32,3 +32,8 @@ draws on no retry budget, and only the fetch scheduler's concurrency limit bound
 
 A review found that a fill whose peers fail holds its buffer while its store read waits for a second one, so fills could
 take the whole pool and stall until their timeouts. They are now limited to half of it.
+
+On 24 machines with full caches and injected kills, republished segments were read up to 1.29x, and a tenth of the FILL
+requests failed. The link carried about 59 MB/s to one peer. A scan could have over 10 MB of replies in flight, which
+alone approaches the first timeout of 250 ms. Bulk requests now share a window of 16, and a scan's timeout is 2 s. That
+cause is inferred from the counters, and the change has not been measured.

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +33,13 @@ final class FillTransport implements PeerTransport, AutoCloseable {
 
   private static final Duration CACHE_TIMEOUT = Duration.ofMillis(250);
 
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** 2 MiB of replies: 700 MB/s at a round trip of 3 ms, and a queue of 35 ms at 60 MB/s. */
+  private static final int MAX_BULK_REQUESTS = 16;
+
+  private final RequestWindow bulkWindow =
+      new RequestWindow(MAX_BULK_REQUESTS, Thread::startVirtualThread);
   private final EventLoopGroup eventLoop = Transports.createEventLoopGroup("roost-fill-io", 1);
   private final ConnectionPool checkConnections;
   private final ConnectionPool urgentConnections;
@@ -54,10 +62,21 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   public CompletableFuture<Integer> readPrefix(
       Member member, RangeRequest request, boolean mayLoad, MemorySegment destination) {
     var call = new FillCall(new FillRequest(request, mayLoad), destination);
-    return (request.priority() == Priority.CHECK ? urgentConnections : bulkConnections)
-        .getEndpoint(member)
-        .sendWhileResponsive(call, mayLoad ? LOAD_TIMEOUT : CACHE_TIMEOUT)
-        .whenComplete((_, _) -> call.detachDestination());
+    Priority priority = request.priority();
+    Duration timeout =
+        priority == Priority.SCAN
+            ? SCAN_TIMEOUT
+            : mayLoad || priority != Priority.CHECK ? LOAD_TIMEOUT : CACHE_TIMEOUT;
+    Supplier<CompletableFuture<Integer>> send =
+        () ->
+            (priority == Priority.CHECK ? urgentConnections : bulkConnections)
+                .getEndpoint(member)
+                .sendWhileResponsive(call, timeout)
+                .whenComplete((_, _) -> call.detachDestination());
+    // A request that may load spends its time waiting for the store, not on the link.
+    return mayLoad || priority == Priority.CHECK
+        ? send.get()
+        : bulkWindow.submitRequest(priority, send);
   }
 
   /** Closes the connections to every other reader. */

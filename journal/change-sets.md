@@ -1,0 +1,37 @@
+# Change sets
+
+## Problem
+
+Changing 1,000 ids of a 100 MB segment made a reader of f3adcc0 fetch 100.02% of it per publish, and hold both versions
+until the switch. A segment published 2.5 times a second also missed 2-4% of its checks.
+
+## Options
+
+Only the kept ones were built. The others were rejected by reasoning, not by measurement.
+
+| Question | Kept | Rejected |
+| --- | --- | --- |
+| What is stored | The ids whose membership changed, which convert in both directions | Nothing, sharing pages with equal directory entries: 1,000 scattered ids touch about a fifth of the pages. The load's inputs cannot be undone without the base. |
+| Memory | Each new page replaces the old one. The old version is answered as the new page XOR the change, for verified chunks only. | Holding both forms of the changed pages evicts that fifth. Answering the new version from old pages builds a chain that grows with every publish. |
+| Skipped versions | Each is derived in turn, against its own directory | Composing the changes leaves no answer for a version that another reader serves. |
+| Key | The object's key and a suffix | A flag in the catalog would save the GET that finds nothing, but f3adcc0 could not read it. That GET runs beside the directory's. |
+| Frequent publishes | Deferrals form a queue | The single deferral ended on the newest version, which the last poll might just have shown. |
+
+The gain of the queue was not measured by itself.
+
+## Runs
+
+[Page sources](../docs/page-sources.md#measurements) has the runs in which the reader had spare CPU. These are the
+others, on the same 2 cores, which also ran the store, the publisher and the client:
+
+| Object, readers | Publishes/s | Fetched from the store | Missed | Observation |
+| --- | ---: | ---: | ---: | --- |
+| 2.4 MB, 1 | 1.16 | 0.20% | 0.014% | The publisher could not go faster with 20-80 ms of store latency |
+| 10 MB, 1 | 0.86, 0.79 | 2.2%, 2.3% | 0.96%, 0.86% | In the second run, 482 of 491 misses came with the first three publishes |
+| 328 MB, 1 | 0.07 | 16% | 1.3% | The fixed warm-up ended before the cache was full. It now waits for the misses to end. |
+| 10 MB, 2 | 0.40 | 33% | 16% | The sampled reader derived 3 MB in the first 10 s, and missed nothing in the last 12 s |
+| 10 MB, 3 | 0.26 | 121% | 28% | 2,437 checks failed |
+| 100 MB, 2 | 0.23 | 64% | 47% | 12,619 checks failed |
+
+The first derivation probably runs interpreted while the compiler waits for a core. Prefetch waits for it, so a late
+derivation turns into misses. No run had several readers and spare CPU.
