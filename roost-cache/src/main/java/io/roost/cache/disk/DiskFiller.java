@@ -41,6 +41,8 @@ final class DiskFiller {
   /** The interval after a change of placement or a failure. */
   private static final Duration MIN_PLAN_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration MAX_PLAN_INTERVAL = Duration.ofMinutes(1);
+
   /** Ranking a large catalog takes at most one part in this many of the time. */
   private static final int PLAN_TIME_DIVISOR = 20;
 
@@ -185,7 +187,7 @@ final class DiskFiller {
         Math.clamp(
             PLAN_TIME_DIVISOR * (nanoClock.getAsLong() - startNanos),
             MIN_PLAN_INTERVAL.toNanos(),
-            PLAN_INTERVAL.toNanos());
+            MAX_PLAN_INTERVAL.toNanos());
     earliestPlanNanos = startNanos + pauseNanos;
     // The limit may be lower than before a restart, or the file system may have filled up.
     plan.invalidateEvictionOrder();
@@ -234,7 +236,6 @@ final class DiskFiller {
       }
       if (request instanceof DirectoryRequest directory && !directory.includesPages()) {
         read.share.setDirectory(directory.parseDirectory(range.getBytes()), files.index);
-        plan.invalidateEvictionOrder();
         plan.resumeShare(read.share);
       }
     } catch (CompletionException | CorruptDataException _) {
