@@ -24,8 +24,8 @@ reader_jvm_options=(
   -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
   -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k -XX:MetaspaceSize=64m
   -XX:CompileCommand=quiet '-XX:CompileCommand=MemLimit,*.*,24m'
-  # Methods that the warm-up has run are queued for C2 early, and stay queued until traffic arrives.
-  -XX:Tier2InvokeNotifyFreqLog=8 -XX:TieredCompileTaskTimeout=30000
+  # By default the compilations that the warm-up has queued would be dropped 50 ms after it ends.
+  -XX:TieredCompileTaskTimeout=30000
   # By default a method that the AOT cache has no profile of needs 100 times the usual calls to leave
   # the interpreter, and 250 times to be profiled for C2.
   -XX:+UnlockDiagnosticVMOptions -XX:Tier0ProfileDelayFactor=1 -XX:Tier2ProfileDelayFactor=10

@@ -98,4 +98,36 @@ a quarter of the readers' CPU time. An ahead-of-time cache with method profiles 
   silence threshold that stalls had raised and that then had a half-life of 16 s. 2a4ba74 shortens it in small fleets.
   Two pauses at a4141d1, on 20 cores beside a fault test, then had 322 and 183 ms.
 - p50 and CPU per check are about what they were in `baseline`, apart from the driver's lag.
-- An HTTP check costs 174 µs of CPU at 40,000 a second, and was not profiled.
+- An HTTP check costs 174 µs of CPU at 40,000 a second.
+
+## A check against an echo
+
+Later measurements, single runs of 4-7 s on three cores of a busy VM. A C client with 24 connections and one request in
+flight sent Poisson traffic to one reader with everything cached, and at the same time to the benchmark's echo server.
+The reader had been hot for only 13 s, so its total includes compilation. The client reached 9,400-10,500 of the
+12,500 checks/s. CPU time per request, in µs:
+
+| Protocol | Rate | Event loops | Whole reader | Echo's event loop | p99 | Echo's p99 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Native | 1,500 | 84 | 147 | 67 | 849 | 921 |
+| HTTP | 1,500 | 108 | 184 | 61 | 730 | 655 |
+| RESP | 1,500 | 77 | 128 | 61 | 574 | 537 |
+| Native | 12,500 | 49 | 55 | 27 | 232 | 201 |
+| HTTP | 12,500 | 50 | 61 | 25 | 243 | 193 |
+| RESP | 12,500 | 41 | 47 | 24 | 250 | 212 |
+
+The roofline is one wake-up, one `recv` and one `send`. At 1,500 native checks/s those are 67% of the event loops'
+samples, and decoding, probing and encoding are 12%. A free check would therefore gain little, and the path was left as
+it is. HTTP spends 32% in its session, including 5% in a `PendingCheck` that a hit does not need.
+
+The rest of the gap is other threads. Three readers under `send` at 1,500 checks/s each used these ms of CPU time a
+second, 40 s after a cold start and before the planner replaced peer probes:
+
+| Event loops | Compilers | Store requests | Cache | Collector's timers | `/metrics` | Other | Echo server |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 114 | 25 | 8 | 7 | 6 | 2 | 5 | 62 |
+
+With the planner, a 100 MiB cache and huge pages, that workload cost 159 µs a check against the echo's 43, and p99 was
+4.9 ms against 3.7. Two ideas changed nothing in the event loops' 74 ms a second on an earlier, quieter run: transparent
+huge pages, and one event loop with `FreqInlineSize=100`. Not tried: catalog polls without the SDK's pipeline, and
+slower timers in Shenandoah, which wake 200 times a second.

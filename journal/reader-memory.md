@@ -148,6 +148,23 @@ ZGC has no compressed references, so the heap budgets would understate its objec
 G1 was chosen, with a pause target of 10 ms. In the three-phase run it peaked at 460 MiB with TLS and 479 without. Its
 safepoints took 8 and 6 ms at the median and at most 176 and 140 ms; Shenandoah's took 0.5 and 0.4, and at most 16 and 89.
 
+## The warm-up broke the cap
+
+With the [warm-up](cold-start-collapse.md#warm-up-and-ahead-of-time-cache), overloaded 512 MiB readers peaked at 520 and
+528 MiB. The suspect was the ahead-of-time cache, whose 67 MiB stay resident, but it leaves only 5 MiB of metaspace.
+A memory map of three overloaded readers showed a temporary reader's 12 MiB fetch pool in one of them. The pool was
+freed only once all its buffers were released, which a read in flight at shutdown can prevent. Two temporary readers
+could leak 24 MiB. The collector now frees the pool.
+
+Without such a leak, the JVM outside its heap peaked at about 157 MiB in that run, and at 163 in the 528 MiB one if both
+pools had leaked there. Its budget rose from 166 to 180 MiB. To keep 85% of 4 GiB for the cache, TLS now raises the
+connection buffers to 28 MiB instead of by 16. The TLS check then peaked at 459 and 446 MiB with the two collectors,
+unused cache included. The two failing runs were not repeated.
+
+Huge pages with a pre-touched heap raised the peak from 396 to 414 MiB (100 MiB of cache), and are off.
+
+`JvmLimits` now computes the heap size, from the same parser as the command. The launcher used to parse the arguments itself.
+
 ## Not solved
 
 - An allocation that fails in Netty's own read or write path closes the connection without a refusal.
