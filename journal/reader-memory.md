@@ -157,9 +157,14 @@ freed only once all its buffers were released, which a read in flight at shutdow
 could leak 24 MiB. The collector now frees the pool.
 
 Without such a leak, the JVM outside its heap peaked at about 157 MiB in that run, and at 163 in the 528 MiB one if both
-pools had leaked there. Its budget rose from 166 to 180 MiB. To keep 85% of 4 GiB for the cache, TLS now raises the
+pools had leaked there. Its budget rose from 166 to 180 MiB. TLS now raises the
 connection buffers to 28 MiB instead of by 16. The TLS check then peaked at 459 and 446 MiB with the two collectors,
 unused cache included. The two failing runs were not repeated.
+
+Before that fix, 14 readers of 4 GiB with full caches peaked at 4,071-4,078, 4,081-4,087 and 4,096 MiB on separate
+machines. Those steps fit none, one and two leaked pools. The remaining 18 MiB are too few for the connections of 200
+readers, so the budget at 4 GiB rose from 180 to 202 MiB, and TLS adds its 20 MiB at every limit. The cache's share is
+then 85.5% without TLS and 84.6% with it.
 
 Huge pages with a pre-touched heap raised the peak from 396 to 414 MiB (100 MiB of cache), and are off.
 

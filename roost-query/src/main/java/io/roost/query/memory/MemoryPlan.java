@@ -52,9 +52,9 @@ public record MemoryPlan(
           "--cache-limit must be at least %d MiB, but is %d bytes"
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
-    // The minimum is the most that an overloaded reader has needed, plus a margin of 14 MiB.
-    long minRuntimeBytes = 180 * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
-    long runtimeBytes = Math.max(minRuntimeBytes, 148 * MIB + limitBytes / 128);
+    // The peaks in journal/reader-memory.md, plus a margin.
+    long runtimeBytes =
+        (177 + limitBytes / MIB / 160) * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);
     long heapBytes = maxHeapBytes - tlsHeapBytes;
     long overheadBytes = heapBytes + runtimeBytes + networkBytes + tlsHeapBytes + fetchBytes;

@@ -6,16 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryPlanTest {
   private static final long MIB = 1 << 20;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void leaves85PercentOfFourGibibytesToCache(boolean hasTls) {
+  @CsvSource({"false, 85", "true, 84"})
+  void leavesMostOfFourGibibytesToCache(boolean hasTls, int expectedPercent) {
     var plan = MemoryPlan.create(JvmLimits.create(4096 * MIB, hasTls, hasTls), Long.MAX_VALUE);
-    assertThat(plan.cacheBytes()).isGreaterThan(4096 * MIB * 85 / 100);
+    assertThat(plan.cacheBytes()).isGreaterThan(4096 * MIB * expectedPercent / 100);
   }
 
   @ParameterizedTest
