@@ -22,7 +22,7 @@ final class FaultTestCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "mixed (default), outage or lossy.")
+      description = "mixed (default), outage, lossy or fleet.")
   private FaultRun.Scenario scenario = FaultRun.Scenario.MIXED;
 
   @Option(

@@ -16,6 +16,6 @@ public enum Promise {
   ERROR_CODES,
   /** A request without the required token is refused. */
   AUTHENTICATION,
-  /** Reads recover from an outage in time, and survive lost or throttled responses. */
+  /** Reads and the fleet recover in time, and reads survive lost or throttled responses. */
   AVAILABILITY
 }

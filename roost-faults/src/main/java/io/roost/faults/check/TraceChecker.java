@@ -49,10 +49,12 @@ public final class TraceChecker {
         .forEach(listing -> retentionChecker.checkListing(listing, histories));
     var queryChecker = new QueryChecker(faults, histories, retentionChecker, report);
     var availabilityChecker = new AvailabilityChecker(trace);
+    var fleetChecker = new FleetChecker(trace);
     trace.forEachQuery(event -> {
       countQuery(event);
       queryChecker.checkQuery(event);
       availabilityChecker.addQuery(event);
+      fleetChecker.addQuery(event);
     });
     if (answerCountByKind.isEmpty()) {
       report.addViolation(Promise.AVAILABILITY, "no query was answered", countByOutcome);
@@ -64,6 +66,7 @@ public final class TraceChecker {
     retentionChecker.reportMeasurements();
     queryChecker.reportMeasurements();
     availabilityChecker.reportResults(report);
+    fleetChecker.reportResults(report);
   }
 
   private void countQuery(QueryEvent event) {

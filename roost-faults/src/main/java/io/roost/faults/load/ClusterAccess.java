@@ -22,6 +22,11 @@ public final class ClusterAccess {
 
   private ClusterAccess() {}
 
+  /** Two zones leave readers that are no replica of a hot segment, so checks are forwarded. */
+  public static String getZone(int readerIndex) {
+    return "zone-" + readerIndex % 2;
+  }
+
   public static Socket openSocket(URI service) throws IOException {
     SocketFactory factory =
         usesTls(service) ? SSLSocketFactory.getDefault() : SocketFactory.getDefault();

@@ -3,6 +3,7 @@ package io.roost.faults.load;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Response;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,13 +11,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Blocking HTTP requests to readers and writers. */
 public final class HttpCalls {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final HttpClient CLIENT =
       HttpClient.newBuilder()
           .proxy(HttpClient.Builder.NO_PROXY)
@@ -41,6 +43,28 @@ public final class HttpCalls {
       request.header("Authorization", "Bearer " + token);
     }
     return CLIENT.send(request.build(), BodyHandlers.ofByteArray());
+  }
+
+  /** Returns the values of the service's unlabelled metrics, by name. */
+  public static ToLongFunction<String> readMetrics(URI service, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(service.resolve("/metrics"))
+            .timeout(timeout)
+            .header("Authorization", "Bearer " + ClusterAccess.READ_TOKEN)
+            .build();
+    HttpResponse<String> response = CLIENT.send(request, BodyHandlers.ofString());
+    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+      throw new IOException(request.uri() + " returned status " + response.statusCode());
+    }
+    return name ->
+        response
+            .body()
+            .lines()
+            .filter(line -> line.startsWith(name + " "))
+            .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException(request.uri() + " has no metric " + name));
   }
 
   static JsonNode parseBody(HttpResponse<byte[]> response) {

@@ -227,6 +227,7 @@ public final class QueryLoad {
   private QueryClient.Target connectToFleet(boolean sendsLastSeenVersions) {
     RoostClient client =
         ClusterAccess.configureClient(readers)
+            .setZone(sendsLastSeenVersions ? ClusterAccess.getZone(0) : null)
             .setConnectTimeout(RECOVERY_TIMEOUT)
             .setScanTimeout(Duration.ofMinutes(1))
             .setLastSeenVersions(sendsLastSeenVersions)

@@ -53,9 +53,14 @@ public final class TaskGroup implements AutoCloseable {
     return stopSignal.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Stops the group without waiting for its tasks. */
+  public void requestStop() {
+    stopSignal.countDown();
+  }
+
   @Override
   public void close() {
-    stopSignal.countDown();
+    requestStop();
     CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).join();
   }
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 
@@ -34,6 +35,10 @@ public final class FaultRun {
   private static final Duration MAX_PAGE_PAUSE = Duration.ofMinutes(14);
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
   private static final Duration RECOVERY_DURATION = Duration.ofSeconds(5);
+
+  /** Misses are normal up to this share above their level before the first fault. */
+  private static final double MISS_SHARE_MARGIN = 0.001;
+
   private static final List<String> OUTAGE_KINDS =
       List.of("connections closed", "requests lost", "store paused");
 
@@ -44,7 +49,9 @@ public final class FaultRun {
     /** Total store outages under checks that the caches hold. */
     OUTAGE,
     /** 5% of store responses lost, then 5% throttled, under checks and publishes. */
-    LOSSY
+    LOSSY,
+    /** Faults of the planner and the fleet, one at a time, under checks that the caches hold. */
+    FLEET
   }
 
   /**
@@ -83,9 +90,7 @@ public final class FaultRun {
     try (var writer = new TraceWriter(trace);
         var temporary =
             new TemporaryCluster("cluster-", trace.directory(), trace.directory().resolve("logs"));
-        var testbed =
-            new Testbed(
-                temporary, writer, settings.usesTls(), settings.scenario() == Scenario.MIXED);
+        var testbed = new Testbed(temporary, writer, settings);
         var library = new Publisher(testbed.bucket)) {
       var publishers = new Publishers(testbed.commands, testbed.writers, library, writer);
       new FaultRun(settings, testbed, publishers).runScenario();
@@ -101,21 +106,20 @@ public final class FaultRun {
           case MIXED -> runMixedFaults(load);
           case OUTAGE -> runOutages(load);
           case LOSSY -> runLossyStore(load);
+          case FLEET -> runFleetFaults(load);
         }
       } catch (CompletionException failure) {
         // A crashed service fails the task that uses it. The trace up to here is still evidence.
         testbed.trace.writeEvent(
             new Event.Crash("harness", testbed.trace.getTimeMicros(), failure.toString()));
       }
+      if (settings.scenario() == Scenario.MIXED) {
+        // The load has ended, and the readers' clocks keep their offsets.
+        new FleetObserver(testbed).recordRecovery("all faults", 1, () -> {});
+      }
       // What was acknowledged must survive the loss of every process.
       testbed.getServices().forEach(testbed::killService);
-      testbed.startService(testbed.store);
-      testbed.recordFault(
-          "cluster-kill",
-          Event.Effect.RESTART,
-          Trace.ANY_READER,
-          () -> testbed.readers.forEach(ManagedProcess::start));
-      testbed.readers.forEach(ManagedProcess::waitUntilReady);
+      testbed.restartAllReaders(() -> testbed.startService(testbed.store));
       queries.readAllSegments();
     }
     observer.recordFinalState();
@@ -146,11 +150,12 @@ public final class FaultRun {
     Path commandLog = testbed.store.getLogFile().resolveSibling("commands.log");
     try (var faults = new TaskGroup()) {
       startFaults(faults, "store-faults", () -> {}, storeFaults.listFaults());
-      startFaults(
-          faults,
-          "reader-faults",
-          () -> {},
-          new ReaderFaults(testbed, queries, random.split()).listFaults());
+      var fleetRandom = new SplittableRandom(settings.seed() + 2);
+      List<FaultAction> readerFaults =
+          new ArrayList<>(new ReaderFaults(testbed, queries, random.split()).listFaults());
+      readerFaults.addAll(
+          nameFaults(new FleetFaults(testbed, queries, fleetRandom.split()).listProcessFaults()));
+      startFaults(faults, "reader-faults", () -> {}, readerFaults);
       startFaults(
           faults,
           "writer-faults",
@@ -176,8 +181,19 @@ public final class FaultRun {
           () -> {},
           new PointerFaults(testbed, publishes, queries, pointerRandom).listLosses());
       startFaults(faults, "disk-faults", () -> {}, diskFaults.listFaults());
+      startFaults(
+          faults,
+          "fleet-faults",
+          () -> {},
+          nameFaults(new FleetFaults(testbed, queries, fleetRandom).listConcurrentFaults()));
       faults.awaitStop(settings.duration());
     }
+  }
+
+  private List<FaultAction> nameFaults(Map<String, FaultAction> faultByName) {
+    return faultByName.entrySet().stream()
+        .map(fault -> testbed.nameFault(fault.getKey(), fault.getValue()))
+        .toList();
   }
 
   /**
@@ -260,6 +276,36 @@ public final class FaultRun {
 
   private void startCachedChecks(TaskGroup tasks) {
     queries.startChecks(tasks, settings.checksPerSecond(), new QueryGenerator.Mix(0, 0));
+  }
+
+  /** Publishes only during a fault, so that later misses are the fault's. */
+  private void runFleetFaults(TaskGroup load) throws IOException, InterruptedException {
+    var fleetObserver = new FleetObserver(testbed);
+    startCachedChecks(load);
+    Thread.sleep(WARM_UP_DURATION);
+    double maxMissShare = fleetObserver.measureMissShare(RECOVERY_DURATION) + MISS_SHARE_MARGIN;
+    var fleetFaults = new FleetFaults(testbed, queries, random.split());
+    var faults = new ArrayList<>(fleetFaults.listConcurrentFaults().entrySet());
+    faults.addAll(fleetFaults.listProcessFaults().entrySet());
+    faults.addAll(fleetFaults.listExclusiveFaults().entrySet());
+    long deadlineMicros = testbed.trace.getTimeMicros() + settings.duration().toMillis() * 1000;
+    do {
+      Collections.shuffle(faults, random);
+      for (var fault : faults) {
+        FaultAction action = testbed.nameFault(fault.getKey(), fault.getValue());
+        Duration duration = Duration.ofMillis(random.nextInt(6000, 10_000));
+        try (var publishing = new TaskGroup()) {
+          publishes.startPublishing(publishing, false);
+          fleetObserver.recordRecovery(
+              fault.getKey(),
+              maxMissShare,
+              () -> {
+                action.injectFault(duration);
+                publishing.requestStop();
+              });
+        }
+      }
+    } while (testbed.trace.getTimeMicros() < deadlineMicros);
   }
 
   private void runLossyStore(TaskGroup load) throws IOException, InterruptedException {

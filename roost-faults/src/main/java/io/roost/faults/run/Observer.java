@@ -14,7 +14,6 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectSummary;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +34,7 @@ import java.util.stream.Stream;
 final class Observer {
   private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
   private static final String CACHED_BYTES = "roost_cache_used_bytes";
-  private static final String CACHE_MISSES = "roost_cache_misses_total";
+  static final String CACHE_MISSES = "roost_cache_misses_total";
   private static final Pattern SOURCE_VERSION = Pattern.compile("(\\S+)@(\\d+)");
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
 
@@ -143,14 +142,9 @@ final class Observer {
   private long[] readMetric(String name) throws IOException, InterruptedException {
     long[] values = new long[testbed.readers.size()];
     for (int index = 0; index < values.length; index++) {
-      URI uri = testbed.readers.get(index).getUri().resolve("/metrics");
-      String sample =
-          new String(HttpCalls.sendRequest("GET", uri).body(), StandardCharsets.UTF_8)
-              .lines()
-              .filter(line -> line.startsWith(name + " "))
-              .findFirst()
-              .orElseThrow(() -> new IOException(uri + " has no metric " + name));
-      values[index] = (long) Double.parseDouble(sample.substring(name.length()));
+      values[index] =
+          HttpCalls.readMetrics(testbed.readers.get(index).getUri(), HttpCalls.TIMEOUT)
+              .applyAsLong(name);
     }
     return values;
   }

@@ -17,8 +17,11 @@ record ProcessFaults(
 
   List<FaultAction> listFaults(Event.Effect restartEffect) {
     return List.of(
-        duration -> restartService("kill", restartEffect, testbed::killService, duration),
-        _ -> restartService("drain", restartEffect, testbed::stopService, Duration.ZERO),
+        duration ->
+            restartService(chooseIndex(), "kill", restartEffect, testbed::killService, duration),
+        _ ->
+            restartService(
+                chooseIndex(), "drain", restartEffect, testbed::stopService, Duration.ZERO),
         testbed.nameFault(role + "-pause", duration -> pauseService(duration, false)),
         testbed.nameFault(
             role + "-pause-with-clock-jump", duration -> pauseService(duration, true)),
@@ -26,14 +29,22 @@ record ProcessFaults(
   }
 
   private ManagedProcess chooseService() {
-    return services.get(random.nextInt(services.size()));
+    return services.get(chooseIndex());
   }
 
-  private void restartService(
-      String name, Event.Effect effect, Consumer<ManagedProcess> terminator, Duration downtime)
+  private int chooseIndex() {
+    return random.nextInt(services.size());
+  }
+
+  void restartService(
+      int index,
+      String name,
+      Event.Effect effect,
+      Consumer<ManagedProcess> terminator,
+      Duration downtime)
       throws IOException, InterruptedException {
-    ManagedProcess service = chooseService();
-    int readerIndex = effect == Event.Effect.RESTART ? services.indexOf(service) : Trace.ANY_READER;
+    ManagedProcess service = services.get(index);
+    int readerIndex = effect == Event.Effect.RESTART ? index : Trace.ANY_READER;
     testbed.recordFault(
         role + "-" + name,
         effect,

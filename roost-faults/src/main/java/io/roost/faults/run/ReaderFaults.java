@@ -11,12 +11,14 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Faults of reader processes, their network, their clients and the catalog that they start from.
@@ -32,10 +34,11 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
     faults.add(
         testbed.nameFault(
             "peers-cut-from-one-reader",
-            duration -> cutPeers(List.of(testbed.proxies.get(chooseReader())), duration)));
+            duration -> cutPeers(IntStream.of(chooseReader()), duration)));
     faults.add(
         testbed.nameFault(
-            "peers-cut-from-all-readers", duration -> cutPeers(testbed.proxies, duration)));
+            "peers-cut-from-all-readers",
+            duration -> cutPeers(IntStream.range(0, testbed.readers.size()), duration)));
     faults.add(
         testbed.nameFault("query-flood", duration -> floodReader(queries::startFlood, duration)));
     faults.add(
@@ -52,11 +55,16 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
     return random.nextInt(testbed.readers.size());
   }
 
-  private void cutPeers(List<TcpProxy> proxies, Duration duration) throws InterruptedException {
-    proxies.forEach(proxy ->
-        proxy.setMode(random.nextBoolean() ? TcpProxy.Mode.STALL : TcpProxy.Mode.DISCONNECT));
-    Thread.sleep(duration);
-    proxies.forEach(proxy -> proxy.setMode(TcpProxy.Mode.FORWARD));
+  /** Cuts the advertised addresses of the readers at {@code indexes}, for clients too. */
+  private void cutPeers(IntStream indexes, Duration duration)
+      throws IOException, InterruptedException {
+    Map<Integer, TcpProxy.Mode> modeByReader = new HashMap<>();
+    indexes.forEach(index ->
+        modeByReader.put(
+            index, random.nextBoolean() ? TcpProxy.Mode.STALL : TcpProxy.Mode.DISCONNECT));
+    testbed.network.applyRule(
+        (_, index) -> modeByReader.getOrDefault(index, TcpProxy.Mode.FORWARD),
+        () -> Thread.sleep(duration));
   }
 
   private void floodReader(ObjIntConsumer<TaskGroup> floodStarter, Duration duration)

@@ -6,8 +6,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
-/** Forwards a reader's advertised loopback port to its real one, and can cut that path. */
+/** Forwards a loopback address to a reader's real port, and can cut that path. */
 final class TcpProxy implements AutoCloseable {
   /** What happens to traffic. */
   enum Mode {
@@ -18,23 +19,26 @@ final class TcpProxy implements AutoCloseable {
     DISCONNECT
   }
 
-  private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
+  static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
 
-  private final ServerSocket listener = new ServerSocket(0, 256, HOST);
+  private final ServerSocket listener;
   private final int targetPort;
-  private volatile Mode mode = Mode.FORWARD;
+  private final Supplier<Mode> modeSource;
 
-  TcpProxy(int targetPort) throws IOException {
+  TcpProxy(InetAddress host, int port, int targetPort, Supplier<Mode> modeSource)
+      throws IOException {
+    listener = new ServerSocket(port, 256, host);
     this.targetPort = targetPort;
+    this.modeSource = modeSource;
     startThread(this::acceptConnections);
   }
 
-  String getAddress() {
-    return HOST.getHostAddress() + ":" + listener.getLocalPort();
+  int getPort() {
+    return listener.getLocalPort();
   }
 
-  void setMode(Mode mode) {
-    this.mode = mode;
+  private Mode getMode() {
+    return listener.isClosed() ? Mode.DISCONNECT : modeSource.get();
   }
 
   private void startThread(Runnable task) {
@@ -69,9 +73,9 @@ final class TcpProxy implements AutoCloseable {
       byte[] buffer = new byte[65_536];
       InputStream input = source.getInputStream();
       for (int length = input.read(buffer);
-          length > 0 && mode != Mode.DISCONNECT;
+          length > 0 && getMode() != Mode.DISCONNECT;
           length = input.read(buffer)) {
-        while (mode == Mode.STALL) {
+        while (getMode() == Mode.STALL) {
           LockSupport.parkNanos(10_000_000);
         }
         destination.getOutputStream().write(buffer, 0, length);
@@ -83,7 +87,6 @@ final class TcpProxy implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    mode = Mode.DISCONNECT;
     listener.close();
   }
 }

@@ -37,7 +37,6 @@ final class Testbed implements AutoCloseable {
 
   private static final String JVM_OPTIONS = "-XX:ActiveProcessorCount=4";
   private static final String PUBLISH_TOKEN_VARIABLE = "ROOST_PUBLISH_TOKEN";
-  private static final int READER_COUNT = 3;
   private static final int WRITER_COUNT = 2;
 
   final TraceWriter trace;
@@ -48,8 +47,8 @@ final class Testbed implements AutoCloseable {
   final ObjectStore bucket;
   final BackupClient backups;
   final Commands commands;
+  final ReaderNetwork network;
   final List<ManagedProcess> readers = new ArrayList<>();
-  final List<TcpProxy> proxies = new ArrayList<>();
   final List<ManagedProcess> writers = new ArrayList<>();
 
   /** The processes that the harness has killed or stopped. Any other exit is a crash. */
@@ -57,7 +56,7 @@ final class Testbed implements AutoCloseable {
 
   private long storeOffsetSeconds;
 
-  Testbed(TemporaryCluster temporary, TraceWriter trace, boolean usesTls, boolean usesDisks)
+  Testbed(TemporaryCluster temporary, TraceWriter trace, FaultRun.Settings settings)
       throws IOException, InterruptedException {
     this.trace = trace;
     cluster = temporary.services;
@@ -66,7 +65,7 @@ final class Testbed implements AutoCloseable {
     cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS);
     cluster.setEnvironment("ROOST_TOKEN", ClusterAccess.READ_TOKEN);
     cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
-    if (usesTls) {
+    if (settings.usesTls()) {
       enableTls(temporary.directory);
     }
     clocks.selectClock(cluster, "store");
@@ -79,9 +78,15 @@ final class Testbed implements AutoCloseable {
             .open();
     backups = new BackupClient(store.getUri());
     storeControl.addFault(BackupClient.EXEMPTION);
-    for (int index = 0; index < READER_COUNT; index++) {
-      launchReader(index, usesDisks);
+    // Only an even fleet has halves.
+    int readerCount = settings.scenario() == FaultRun.Scenario.FLEET ? 4 : 3;
+    network = new ReaderNetwork(readerCount);
+    for (int index = 0; index < readerCount; index++) {
+      Path hostsFile = ReaderNetwork.writeHostsFile(temporary.directory, index);
+      cluster.setEnvironment("JAVA_TOOL_OPTIONS", "\"-Djdk.net.hosts.file=" + hostsFile + "\"");
+      launchReader(index, settings.scenario() == FaultRun.Scenario.MIXED);
     }
+    cluster.setEnvironment("JAVA_TOOL_OPTIONS", "");
     List<String> writerOptions = new ArrayList<>(COLLECTOR_OPTIONS);
     writerOptions.add("--gc-interval=5s");
     for (int index = 0; index < WRITER_COUNT; index++) {
@@ -133,12 +138,12 @@ final class Testbed implements AutoCloseable {
 
   private void launchReader(int index, boolean usesDisks) throws IOException {
     int port = cluster.findFreePort();
-    var proxy = new TcpProxy(port);
-    proxies.add(proxy);
     List<String> options =
         new ArrayList<>(
             List.of(
-                "--memory-limit=" + MEMORY_LIMIT_MIB + "MiB", "--advertise=" + proxy.getAddress()));
+                "--memory-limit=" + MEMORY_LIMIT_MIB + "MiB",
+                "--advertise=" + network.addReader(index, port),
+                "--zone=" + ClusterAccess.getZone(index)));
     // Reader 0 may use all its memory, and the others evict constantly.
     if (index > 0) {
       options.add("--cache-limit=16MiB");
@@ -170,6 +175,20 @@ final class Testbed implements AutoCloseable {
     if (service.equals(store)) {
       storeControl.addFault(BackupClient.EXEMPTION);
     }
+  }
+
+  /** Kills every reader, runs {@code task}, and waits until all readers are ready again. */
+  void restartAllReaders(TaskGroup.Task task) throws IOException, InterruptedException {
+    recordFault(
+        "cluster-kill",
+        Event.Effect.RESTART,
+        Trace.ANY_READER,
+        () -> {
+          readers.forEach(this::killService);
+          task.run();
+          readers.forEach(ManagedProcess::start);
+        });
+    readers.forEach(ManagedProcess::waitUntilReady);
   }
 
   private void markTerminated(ManagedProcess service) {
@@ -230,8 +249,6 @@ final class Testbed implements AutoCloseable {
     bucket.close();
     backups.close();
     storeControl.close();
-    for (TcpProxy proxy : proxies) {
-      proxy.close();
-    }
+    network.close();
   }
 }

@@ -18,7 +18,7 @@ record TlsIdentity(Path keyStoreFile, Path certificateFile, Path keyFile) {
 
   /** The validity of a year on each side of today covers every injected clock offset. */
   private static final String KEYTOOL_OPTIONS =
-      "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=127.0.0.1 -ext san=ip:127.0.0.1 -startdate -1y -validity 730";
+      "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=127.0.0.1 -ext san=ip:127.0.0.1,dns:localhost -startdate -1y -validity 730";
 
   static TlsIdentity generateIdentity(Path directory) throws IOException, InterruptedException {
     Path keyStoreFile = directory.resolve("identity.p12").toAbsolutePath();

@@ -121,4 +121,23 @@ public sealed interface Event {
    * @param lostBytes the most by which any reader's cached bytes fell below an earlier sample
    */
   record CacheChange(String outageName, long lostBytes, long missCount) implements Event {}
+
+  /**
+   * A fault, and the delays from its end to the first sample from which a condition stayed true.
+   *
+   * @param maxPlannerCount the most planners in a sample during the fault
+   * @param plannerMicros the delay until the same reader was the only planner
+   * @param membersMicros the delay until every reader listed all members
+   * @param missesMicros the delay until the share of misses was at most {@code maxMissShare}
+   */
+  record FleetRecovery(
+      String faultName,
+      long startMicros,
+      long endMicros,
+      int maxPlannerCount,
+      long plannerMicros,
+      long membersMicros,
+      long missesMicros,
+      double maxMissShare)
+      implements Event {}
 }

@@ -370,6 +370,29 @@ class TraceCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "30000, 30000, 30000,",
+    "30001, 0, 0, AVAILABILITY",
+    "0, 30001, 0, AVAILABILITY",
+    "0, 0, 30001, AVAILABILITY"
+  })
+  void checksFleetRecovery(
+      long plannerMillis, long membersMillis, long missesMillis, Promise expected)
+      throws IOException {
+    writer.writeEvent(
+        new Event.FleetRecovery(
+            "fault",
+            0,
+            1000,
+            1,
+            plannerMillis * 1000,
+            membersMillis * 1000,
+            missesMillis * 1000,
+            0.001));
+    assertViolation(expected);
+  }
+
   private void writePointerDamage(int segmentIndex) {
     writer.writeEvent(new Event.PointerDamage(segmentIndex, 20_000_000, 30_000_000));
   }
