@@ -1,0 +1,101 @@
+import io.roost.client.RoostClient;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Queries the segments of upgrade-readers and verifies each answer, until standard input ends. */
+public class VerifyLoad {
+  private static final String EXPRESSION = "changing EXCLUDING large";
+  private static final long CHANGING_ID_LIMIT = 8_400_000;
+  private static final long LARGE_ID_LIMIT = 600_000_000;
+  private static final long LARGE_STRIDE = 15;
+
+  private final RoostClient client;
+  private final Random random = new Random();
+  private final Map<String, Long> countByResult = new ConcurrentSkipListMap<>();
+  private final Phaser pendingQueries = new Phaser(1);
+
+  private VerifyLoad(RoostClient client) {
+    this.client = client;
+  }
+
+  public static void main(String[] addresses) throws IOException {
+    try (RoostClient client = RoostClient.connect(addresses)) {
+      var load = new VerifyLoad(client);
+      try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+        var sender = timer.scheduleAtFixedRate(load::sendQuery, 0, 500, TimeUnit.MICROSECONDS);
+        System.in.readAllBytes();
+        if (sender.isDone()) {
+          throw new AssertionError("sendQuery failed", sender.exceptionNow());
+        }
+      }
+      load.pendingQueries.arriveAndAwaitAdvance();
+      System.out.println(load.countByResult + "; readers: " + client.getReaders().size());
+      if (!load.countByResult.keySet().stream().allMatch(result -> result.endsWith(" exact"))) {
+        System.exit(1);
+      }
+    }
+  }
+
+  private void sendQuery() {
+    int choice = random.nextInt(1000);
+    long[] ids = random.longs(100, 0, CHANGING_ID_LIMIT).toArray();
+    long largeId = random.nextLong(LARGE_ID_LIMIT);
+    if (choice == 0) {
+      recordResult(
+          "count",
+          client
+              .countAsync(EXPRESSION)
+              .thenApply(
+                  result -> result.getValue() == countMembers(result.getVersion("changing"))));
+    } else if (choice < 10) {
+      recordResult(
+          "batch",
+          client
+              .containsEachAsync(EXPRESSION, ids)
+              .thenApply(result -> isExact(result.getVersion("changing"), ids, result.getValue())));
+    } else if (choice < 500) {
+      recordResult(
+          "check",
+          client
+              .containsAsync(EXPRESSION, ids[0])
+              .thenApply(result -> isExact(result.getVersion("changing"), ids, result.getValue())));
+    } else {
+      recordResult(
+          "check",
+          client
+              .containsAsync("large", largeId)
+              .thenApply(result -> result.getValue() == (largeId % LARGE_STRIDE == 0)));
+    }
+  }
+
+  private void recordResult(String kind, CompletableFuture<Boolean> verification) {
+    pendingQueries.register();
+    verification.whenComplete((isExact, failure) -> {
+      String result = failure != null ? failure.getMessage() : isExact ? "exact" : "wrong";
+      countByResult.merge(kind + " " + result, 1L, Long::sum);
+      pendingQueries.arriveAndDeregister();
+    });
+  }
+
+  /** A version of {@code changing} holds the multiples of this power of two. */
+  private static long getStride(long version) {
+    return 2L << (version % 3);
+  }
+
+  private static long countMembers(long version) {
+    return CHANGING_ID_LIMIT / getStride(version) / LARGE_STRIDE * (LARGE_STRIDE - 1);
+  }
+
+  private static boolean isExact(long version, long[] ids, boolean... answers) {
+    long stride = getStride(version);
+    return IntStream.range(0, answers.length)
+        .allMatch(i -> answers[i] == (ids[i] % stride == 0 && ids[i] % LARGE_STRIDE != 0));
+  }
+}
