@@ -64,6 +64,7 @@ record FleetObserver(Testbed testbed) {
     long membersMicros = 0;
     long missesMicros = 0;
     long elapsedMicros;
+    List<Float> missShares = new ArrayList<>();
     Sample previous = readSample();
     do {
       Thread.sleep(SAMPLE_INTERVAL);
@@ -76,7 +77,8 @@ record FleetObserver(Testbed testbed) {
       if (Math.min(previous.completeCount(), sample.completeCount()) < testbed.readers.size()) {
         membersMicros = elapsedMicros;
       }
-      if (sample.getMissShare(previous) > maxMissShare) {
+      missShares.add((float) sample.getMissShare(previous));
+      if (missShares.getLast() > maxMissShare) {
         missesMicros = elapsedMicros;
       }
       previous = sample;
@@ -92,7 +94,8 @@ record FleetObserver(Testbed testbed) {
             plannerMicros,
             membersMicros,
             missesMicros,
-            maxMissShare));
+            maxMissShare,
+            missShares));
   }
 
   private Sample readSample() throws InterruptedException {

@@ -129,6 +129,7 @@ public sealed interface Event {
    * @param plannerMicros the delay until the same reader was the only planner
    * @param membersMicros the delay until every reader listed all members
    * @param missesMicros the delay until the share of misses was at most {@code maxMissShare}
+   * @param missShares the share of misses in each sample after the end
    */
   record FleetRecovery(
       String faultName,
@@ -138,6 +139,7 @@ public sealed interface Event {
       long plannerMicros,
       long membersMicros,
       long missesMicros,
-      double maxMissShare)
+      double maxMissShare,
+      List<Float> missShares)
       implements Event {}
 }

@@ -389,7 +389,8 @@ class TraceCheckerTest {
             plannerMillis * 1000,
             membersMillis * 1000,
             missesMillis * 1000,
-            0.001));
+            0.001,
+            List.of()));
     assertViolation(expected);
   }
 
