@@ -10,6 +10,7 @@ import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Response;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
+import io.roost.protocol.RoostException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class QueryLoad {
   private final TraceWriter trace;
   private final AtomicLongArray publishedVersions;
   private final SplittableRandom random;
+  private volatile boolean allowsConnectFailures;
 
   public QueryLoad(
       List<ManagedProcess> readers,
@@ -54,6 +56,11 @@ public final class QueryLoad {
     this.trace = trace;
     this.publishedVersions = publishedVersions;
     this.random = new SplittableRandom(seed);
+  }
+
+  /** Lets a new client fail to connect, for a scenario that stops or floods all readers at once. */
+  public void allowConnectFailures() {
+    allowsConnectFailures = true;
   }
 
   /**
@@ -95,6 +102,10 @@ public final class QueryLoad {
           try (var phase = new TaskGroup()) {
             startClient(phase, connectToFleet(true), CHECK_KINDS, mix, 0.2 * checksPerSecond, 2048);
             tasks.awaitStop(Duration.ofSeconds(8));
+          } catch (RoostException failure) {
+            if (!allowsConnectFailures || !failure.getCode().isRetryable()) {
+              throw failure;
+            }
           }
         });
   }

@@ -281,6 +281,7 @@ public final class FaultRun {
   /** Publishes only during a fault, so that later misses are the fault's. */
   private void runFleetFaults(TaskGroup load) throws IOException, InterruptedException {
     var fleetObserver = new FleetObserver(testbed);
+    queries.allowConnectFailures();
     startCachedChecks(load);
     Thread.sleep(WARM_UP_DURATION);
     double maxMissShare = fleetObserver.measureMissShare(RECOVERY_DURATION) + MISS_SHARE_MARGIN;
@@ -292,6 +293,9 @@ public final class FaultRun {
     do {
       Collections.shuffle(faults, random);
       for (var fault : faults) {
+        if (load.awaitStop(Duration.ZERO)) {
+          return; // Closing the group throws the failure that stopped it.
+        }
         FaultAction action = testbed.nameFault(fault.getKey(), fault.getValue());
         Duration duration = Duration.ofMillis(random.nextInt(6000, 10_000));
         try (var publishing = new TaskGroup()) {
