@@ -153,8 +153,11 @@ public final class FaultRun {
       var fleetRandom = new SplittableRandom(settings.seed() + 2);
       List<FaultAction> readerFaults =
           new ArrayList<>(new ReaderFaults(testbed, queries, random.split()).listFaults());
+      // These faults determine the length of a short run, in which some hit the planner anyway.
+      if (settings.duration().toSeconds() >= 60) {
       readerFaults.addAll(
           nameFaults(new FleetFaults(testbed, queries, fleetRandom.split()).listProcessFaults()));
+      }
       startFaults(faults, "reader-faults", () -> {}, readerFaults);
       startFaults(
           faults,
