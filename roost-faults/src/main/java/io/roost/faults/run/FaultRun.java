@@ -155,8 +155,8 @@ public final class FaultRun {
           new ArrayList<>(new ReaderFaults(testbed, queries, random.split()).listFaults());
       // These faults determine the length of a short run, in which some hit the planner anyway.
       if (settings.duration().toSeconds() >= 60) {
-      readerFaults.addAll(
-          nameFaults(new FleetFaults(testbed, queries, fleetRandom.split()).listProcessFaults()));
+        readerFaults.addAll(
+            nameFaults(new FleetFaults(testbed, queries, fleetRandom.split()).listProcessFaults()));
       }
       startFaults(faults, "reader-faults", () -> {}, readerFaults);
       startFaults(
