@@ -30,6 +30,9 @@ Each figure is from one run, and no memory-only run was made beside them.
 | `send` on the disks of that run | Cut off before its report. Its last three 10 s windows had a p99 of 2.2-2.7 ms, with 0.02-0.08% of checks over 10 ms. |
 | `flat` on the same disks, with JVMs that were still compiling | p99 18-27 ms, with 1-3 MB of store reads per 10 s between republishes. The cold count took 1.69 s and read nothing from the store. |
 | The same run, after SIGKILL of all readers | Over 99% of checks failed for the remaining 33 s. The readers completed no warm-up round under the load, and the member list took 52 s to reach 8. |
+| SIGKILL of all readers at 4,000 checks/s | 24% of checks still failed 30-40 s later. The member list took 20 s after the port opened to reach 4 readers, and 53 s to reach 8. Until then readers own partitions that are on other disks. |
+| SIGKILL of a single reader on two cores: 2,000 segments, 200 checks/s | Over the 45 s around it, 43.5% of checks read the disk and 0.045% the store. |
+| `flat` with disks of a quarter of the data, seconds 45-70, still short of CPU | Per check, 3.2% disk reads and 1.3% store reads; p99 424 ms. The disks were still exchanging data at 51 MB/s. |
 | `flat` with disks of half the data | Cut off while still short of CPU |
 
 ## What went wrong
@@ -39,7 +42,7 @@ Each figure is from one run, and no memory-only run was made beside them.
   its disk just before it builds each reply. That removed the GETs but is slow: three readers on two cores took 5.2 s at the median, and one of four
   counts read 21% of its operands from the store. One reader with everything on its own disk took 0.88 s. Placing large segments by id range would avoid the transfer.
 - **4 MiB for the tier was a guess.** The first run exceeded the memory limit by 0.4 MiB, and the second by 14 MiB despite 8 MiB. Readers without a disk
-  exceeded it by up to 16 MiB at that time. With 14 MiB more for the JVM, the peak was 490 of 512 MiB.
+  exceeded it by up to 16 MiB at that time. With 14 MiB more for the JVM, the peak was 495 of 512 MiB.
 - **The filler was not cheap.** With disks of half the data and a cold JVM, it used 7.2 s of CPU in under a minute. Stack samples showed the ranking of
   40,000 segments, and eviction, whose order was sorted again after every directory read. It is now sorted per plan and per new version, and ranking is limited to
   5% of the time. The gain was not measured.
