@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,9 @@ public final class Fleet implements AutoCloseable {
   /** How long the planner or the clients get to notice a change of state. */
   private static final Duration NOTICE_DELAY = Duration.ofSeconds(1);
 
+  /** A report in flight, the one that announces the drain, and one after the planner's tick. */
+  private static final int DRAIN_REPORT_COUNT = 3;
+
   private static final int MAX_REPORTED_SEGMENT_COUNT = 3000;
 
   /** Set in the incarnation of a reader that compares object ids. Release f3adcc0 never sets it. */
@@ -69,6 +73,7 @@ public final class Fleet implements AutoCloseable {
   private final PeerMessenger messenger;
   private final PlannerClient plannerClient;
   private final PeerMessageHandler messageHandler;
+  private final AtomicLong planCount = new AtomicLong();
   private final PeriodicTasks tasks = new PeriodicTasks();
   private final Set<Long> unreachableIncarnations = ConcurrentHashMap.newKeySet();
 
@@ -168,8 +173,9 @@ public final class Fleet implements AutoCloseable {
     advanceState(MemberState.DRAINING);
     if (!getMembers().equals(List.of(self))) {
       long startNanos = System.nanoTime();
+      long minPlanCount = planCount.get() + DRAIN_REPORT_COUNT;
       Thread.sleep(NOTICE_DELAY.plus(REPORT_INTERVAL));
-      while (isHandoverPending()
+      while ((planCount.get() < minPlanCount || isHandoverPending())
           && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()
           && System.nanoTime() - lastPlanNanos < PLANNER_TIMEOUT.toNanos()) {
         Thread.sleep(REPORT_INTERVAL.dividedBy(4));
@@ -293,6 +299,7 @@ public final class Fleet implements AutoCloseable {
     }
     started.handover().acceptPlan(plan);
     lastPlan = plan;
+    planCount.incrementAndGet();
     lastPlanNanos = System.nanoTime();
     for (Member suspect : plan.suspects()) {
       var _ =
