@@ -44,6 +44,9 @@ public final class ReaderWarmUp {
   private final AtomicInteger completedRoundCount = new AtomicInteger();
   private final boolean isTraining;
 
+  /** Ends the rounds even if a library has cleared the interrupt status. */
+  private volatile boolean isCancelled;
+
   /**
    * A training run has time for many first reads of segments, and for its readers to form a fleet.
    */
@@ -89,6 +92,7 @@ public final class ReaderWarmUp {
       try {
         rounds.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
+        isCancelled = true;
         rounds.cancel(true);
       }
     } finally {
@@ -123,6 +127,9 @@ public final class ReaderWarmUp {
                 .setCheckTimeout(CLIENT_TIMEOUT)
                 .connect()) {
           do {
+            if (isCancelled) {
+              return;
+            }
             traffic.sendRound(client, reader);
           } while (completedRoundCount.incrementAndGet() < roundCount
               && getCompletedRoundCount() % ROUNDS_PER_CLIENT != 0);
