@@ -58,15 +58,6 @@ public final class Chunks {
     return count;
   }
 
-  /** Writes the chunk's ids to {@code ids} from {@code start} on and returns the end index. */
-  public static int extractIds(int key, long[] words, int[] ids, int start) {
-    int end = start;
-    for (int i = 0; i < WORD_COUNT; i++) {
-      end = extractWordIds((key << 16) + i * Long.SIZE, words[i], ids, end);
-    }
-    return end;
-  }
-
   static int extractWordIds(int baseId, long word, int[] ids, int start) {
     int end = start;
     for (long remaining = word; remaining != 0; remaining &= remaining - 1) {

@@ -244,7 +244,7 @@ final class CatalogState {
         && confirmedAt.isYoungerThan(FRESHNESS_MILLIS, Timestamp.read(time));
   }
 
-  /** Lists the newest versions. That ends their deferrals, since the caller has now seen them. */
+  /** Lists the newest versions, and leaves their deferrals in effect. */
   synchronized List<SegmentVersion> listLatestVersions(
       String prefix, String startAfter, int limit) {
     if (!confirmedAt.isYoungerThan(FRESHNESS_MILLIS, Timestamp.read(time))) {
