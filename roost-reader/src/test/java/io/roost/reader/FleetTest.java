@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.client.RoostClient;
 import io.roost.protocol.Member;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,7 +48,9 @@ final class FleetTest {
   @Test
   void aReaderLoadsWhatTheFleetUsedWithoutAnyTraffic() throws InterruptedException {
     ReaderServer first = fleet.startReader();
-    assertAllAnswers(first);
+    // The first save may precede the end of the rate interval that counts these checks.
+    sendChecksAndAwaitSave(first);
+    sendChecksAndAwaitSave(first);
     ReaderServer second = fleet.startReader();
     waitForMembers(first, second);
 
@@ -72,6 +76,16 @@ final class FleetTest {
         };
 
     assertAllAnswers(fleet.startReader());
+  }
+
+  private void sendChecksAndAwaitSave(ReaderServer reader) {
+    Optional<String> previousEtag = readAssignmentEtag();
+    assertAllAnswers(reader);
+    waitUntil(() -> !readAssignmentEtag().equals(previousEtag));
+  }
+
+  private Optional<String> readAssignmentEtag() {
+    return fleet.store.get("members/assignment").map(StoredObject::etag);
   }
 
   private static void waitForCachedSegments(ReaderServer reader) {

@@ -104,12 +104,22 @@ final class ReaderFleet implements AutoCloseable {
   }
 
   ReaderServer startReader(ConnectionOptions peerOptions, SslContext tlsContext) {
-    return startReader(
-        new ReaderSettings(
-            new HostPort("127.0.0.1", 0), null, null, "", MEMORY, 1, peerOptions, tlsContext));
+    return startReader(createSettings(peerOptions, tlsContext));
   }
 
   ReaderServer startReader(ReaderSettings settings) {
+    ReaderServer reader = createReader(settings);
+    waitUntil(reader::isReady);
+    return reader;
+  }
+
+  static ReaderSettings createSettings(ConnectionOptions peerOptions, SslContext tlsContext) {
+    return new ReaderSettings(
+        new HostPort("127.0.0.1", 0), null, null, "", MEMORY, 1, peerOptions, tlsContext);
+  }
+
+  /** Starts a reader without waiting until it is ready. */
+  ReaderServer createReader(ReaderSettings settings) {
     var reader =
         new ReaderServer(
             settings,
@@ -126,7 +136,6 @@ final class ReaderFleet implements AutoCloseable {
                   }
                 });
     readers.add(reader);
-    waitUntil(reader::isReady);
     return reader;
   }
 

@@ -46,7 +46,8 @@ class TokenRotationTest {
     List<String> warnings = new CopyOnWriteArrayList<>();
     try (var fleet = new ReaderFleet()) {
       ReaderServer peer = fleet.startReader(new ConnectionOptions("old-secret", null), null);
-      fleet.startReader(new ConnectionOptions(Tokens.of("new-secret"), null, warnings::add), null);
+      var options = new ConnectionOptions(Tokens.of("new-secret"), null, warnings::add);
+      fleet.createReader(ReaderFleet.createSettings(options, null));
       waitUntil(() -> !warnings.isEmpty());
       assertThat(warnings.getFirst())
           .contains(peer.getAddress() + " rejected")

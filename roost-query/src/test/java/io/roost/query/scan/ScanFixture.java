@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ abstract class ScanFixture {
 
   final long seed = Long.getLong("roost.seed", ThreadLocalRandom.current().nextLong());
   final Random random = new Random(seed);
+  final AtomicLong admissionClockNanos = new AtomicLong();
   final FakeStorage storage = new FakeStorage();
   final List<SentPart> sentParts = new CopyOnWriteArrayList<>();
   volatile PeerBehavior peerBehavior = (_, execution) -> execution.get();
@@ -84,7 +86,7 @@ abstract class ScanFixture {
           member.id(),
           new ScanService(
               settings,
-              new AdmissionController(limits, System::nanoTime),
+              new AdmissionController(limits, admissionClockNanos::get),
               storage,
               storage,
               createFleet(member)));

@@ -16,6 +16,7 @@ import io.roost.query.scan.result.ExportSink;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +191,7 @@ class ScanServiceTest extends ScanFixture {
         IntStream.range(0, 30)
             .mapToObj(i -> service.count(query, new IdRange(i, Ids.MAX_ID)))
             .toList();
+    admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
     assertFailure(counts.getLast(), ErrorCode.OVERLOADED);
     storage.gate.complete(null);
 
