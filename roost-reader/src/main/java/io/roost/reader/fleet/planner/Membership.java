@@ -90,8 +90,8 @@ final class Membership {
       entry.silentTicks++;
       entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
     }
-    // An outage of the store itself moves no data.
-    if (2 * listMembers(entry -> entry.staleTicks > 0).size() > entries.size()) {
+    // A store that fails or throttles several readers would fail their successors too.
+    if (listMembers(entry -> entry.staleTicks > 0).size() > 1 + entries.size() / 100) {
       entries.values().forEach(entry -> entry.staleTicks = 0);
     }
     int suspectCount = listSuspects().size();

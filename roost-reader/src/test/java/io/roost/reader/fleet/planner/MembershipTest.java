@@ -60,9 +60,9 @@ final class MembershipTest {
 
   @Test
   void removesAReaderThatAloneHasLostTheStore() {
-    fleet.staleMembers.addAll(fleet.reportingMembers);
+    fleet.staleMembers.addAll(fleet.reportingMembers.subList(0, 3));
     fleet.runSeconds(10);
-    fleet.staleMembers.subList(1, 12).clear();
+    fleet.staleMembers.subList(1, 3).clear();
     fleet.runSeconds(1);
     assertThat(fleet.getServingMembers()).hasSize(12);
 
