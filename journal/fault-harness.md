@@ -256,3 +256,49 @@ of 40,000 requests from two threads failed. The API now serializes a copy. The t
 The same command passed at 3ca2a50 with no violation: 52.5 million verified answers, 3,973 acknowledged publishes,
 visibility within 1,733 ms, and a peak RSS of 483 of 512 MiB. It passed again at 3030271, after a change to the
 client's timeout code: 51.5 million answers, 3,736 publishes, 1,747 ms and 483 MiB.
+
+## Fleet faults
+
+The planner, copies and peer fills needed faults of their own, and a measure of recovery.
+
+- **A split needs each connection's source**, but all come from 127.0.0.1. Reading `/proc/net/tcp6` took 0.55 s on the busy
+  machine. Instead, readers advertise `localhost` and each resolves it to another loopback address, which has its own proxy.
+- **Two planners** come from isolating the planner for 2 s and deleting the lease every 100 ms. Up to three were seen.
+- **Recovery is measured only when faults do not overlap**, in the `fleet` scenario. A condition must hold for 6 s. A restart
+  ends when the readers are ready. Publishes stop with the fault, because each causes misses of its own.
+
+Every run below was on 4-6 cores of a machine with a load average above 100. The last two used only the C1 compiler.
+
+| `bin/roost fault-test` arguments | Result |
+| --- | --- |
+| `--duration 45s --rate 3000`, at cd03ea0 | **Failed**: a client could not connect, because no reader answered in 5 s. Restarts took 23-84 s, and 68,837 of 513,699 queries were answered. None was wrong. |
+| The same with the fleet faults | Passed: 599,394 answers, 752 publishes, visibility within 1,663 ms, peak RSS 452 MiB. 389,518 queries got `reader_unavailable`. |
+| `--scenario fleet --rate 2000 --seed 11` | Passed: 917,354 answers and 1,115 publishes |
+
+The failures look like CPU starvation, since they came while JVMs were starting. No run on free cores has confirmed that.
+
+| Fault | Seconds to one planner | To all members | To 0.1% misses | Failed queries of routing clients |
+| --- | ---: | ---: | ---: | ---: |
+| Split, three kinds | 0-1.9 | 0 | 0 | 0 |
+| Two planners | 2.2 | 0 | 1.1 | 0 |
+| Planner killed | 0 | 0 | 0 | 0 |
+| Planner paused | 2.1 | 4.2 | 1.1 | 0 |
+| A start with the clock 30 days ahead | 0 | 0 | 0 | 0 |
+| A damaged object, six kinds | 0-1.6 | 0 | 0-1.1 | 0 |
+| The same across a restart of all readers | 0 | 0-1.4 | 0-1.8 | 20-54% |
+| Overload | 0 | 0 | 0 | 41% |
+
+The first `fleet` run reported that misses never recovered after a restart. Its load had most likely stopped: a new client
+cannot connect while every reader is down, and a sample without probes counts as all misses. That scenario now lets a connection fail.
+
+Reading the lease code found that a clock error of 5 s made two planners overwrite each other forever. 6fb5703 fixed it.
+
+af42b1c removed the counter of copy loads, and with it that part of the `outage` rule. The rule again shows only that no check
+waits for the store after an outage, and not that readers fetch nothing.
+
+### Rolling upgrade
+
+`tools/compatibility/upgrade-readers` ran twice, with 2,000 queries a second from each client. Neither run had a wrong answer,
+and **both failed**. In the first, beside another fault run, 13,712 queries of f3adcc0's client and 11,339 of the new one failed
+at unrecorded times. In the second, 1,752 and 1,727 of 200,000 failed, all in the clients' first 15 s, against cold readers of
+f3adcc0. None failed after that, through the four replacements.

@@ -1,4 +1,5 @@
 import io.roost.client.RoostClient;
+import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Random;
@@ -17,6 +18,7 @@ public class VerifyLoad {
   private static final long LARGE_STRIDE = 15;
 
   private final RoostClient client;
+  private final long startNanos = System.nanoTime();
   private final Random random = new Random();
   private final Map<String, Long> countByResult = new ConcurrentSkipListMap<>();
   private final Phaser pendingQueries = new Phaser(1);
@@ -78,10 +80,16 @@ public class VerifyLoad {
   private void recordResult(String kind, CompletableFuture<Boolean> verification) {
     pendingQueries.register();
     verification.whenComplete((isExact, failure) -> {
-      String result = failure != null ? failure.getMessage() : isExact ? "exact" : "wrong";
+      String result = failure != null ? describeFailure(failure) : isExact ? "exact" : "wrong";
       countByResult.merge(kind + " " + result, 1L, Long::sum);
       pendingQueries.arriveAndDeregister();
     });
+  }
+
+  private String describeFailure(Throwable failure) {
+    long startSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) / 5 * 5;
+    return "%s at %d-%d s"
+        .formatted(RoostException.from(failure).getCode(), startSeconds, startSeconds + 5);
   }
 
   /** A version of {@code changing} holds the multiples of this power of two. */
