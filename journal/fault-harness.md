@@ -275,7 +275,8 @@ Every run below was on 4-6 cores of a machine with a load average above 100. The
 | The same with the fleet faults | Passed: 599,394 answers, 752 publishes, visibility within 1,663 ms, peak RSS 452 MiB. 389,518 queries got `reader_unavailable`. |
 | `--scenario fleet --rate 2000 --seed 11` | Passed: 917,354 answers and 1,115 publishes |
 
-The failures look like CPU starvation, since they came while JVMs were starting. No run on free cores has confirmed that.
+The failures look like CPU starvation, since they came while JVMs were starting. On 13 free cores,
+`--tls --duration 100s --rate 15000 --seed 2` passed with 1,792,031 answers, 56,304 `reader_unavailable` and a peak RSS of 472 MiB.
 
 | Fault | Seconds to one planner | To all members | To 0.1% misses | Failed queries of routing clients |
 | --- | ---: | ---: | ---: | ---: |
@@ -295,6 +296,9 @@ Reading the lease code found that a clock error of 5 s made two planners overwri
 
 af42b1c removed the counter of copy loads, and with it that part of the `outage` rule. The rule again shows only that no check
 waits for the store after an outage, and not that readers fetch nothing.
+
+**Even that rule failed at 70afc05.** In `--scenario outage --duration 20s --rate 2000 --seed 3`, the three outages under load were
+followed by 5, 6 and 0 misses. The new failover code lacks the two rules of [Outages](#outages), which is the likely cause.
 
 ### Rolling upgrade
 
