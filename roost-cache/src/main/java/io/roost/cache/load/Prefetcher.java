@@ -171,17 +171,20 @@ public final class Prefetcher {
   }
 
   /**
-   * Reads a missed page together with its neighbours, if checks would soon miss those too. Queued
-   * misses outrank prefetches, so a cold reader would otherwise load hot data a page at a time.
+   * Reads a missed page together with the neighbours that are worth prefetching. Misses outrank
+   * prefetches, so a store that limits requests would otherwise fill a cache a page at a time.
    */
   public void extendMiss(CachedVersion version, int entry) {
     if (!version.table.needsRead(entry) || version.isDerivable || backoffs.containsKey(version)) {
       return;
     }
-    int minRank = Math.max(MIN_URGENT_RANK, getMinRank(Role.REPLICA));
+    int minRank = Math.max(rateLimit.allowsRead() ? 1 : MIN_URGENT_RANK, getMinRank(Role.REPLICA));
     int firstEntry = findExtensionEnd(version, entry, -1, minRank);
     int lastEntry = findExtensionEnd(version, entry, 1, minRank);
     if (firstEntry < lastEntry) {
+      if (rateLimit.allowsRead()) {
+        rateLimit.recordRead(version.table.getRangeLength(firstEntry, lastEntry));
+      }
       var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
     }
   }
