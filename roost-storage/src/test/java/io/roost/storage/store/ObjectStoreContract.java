@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -150,6 +151,11 @@ abstract class ObjectStoreContract {
     return 1010;
   }
 
+  /** An {@link UploadStream} creates its multipart upload in the background. */
+  void waitForPendingUpload() {
+    waitUntil(() -> !store.listUploads("").isEmpty());
+  }
+
   @Test
   void storeClockStampsObjects() {
     Instant before = store.getStoreTime();
@@ -164,6 +170,7 @@ abstract class ObjectStoreContract {
     byte[] content = createContent(2 * UploadStream.PART_LENGTH + 123);
     try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
       upload.write(content);
+      waitForPendingUpload();
       assertThat(store.get("data/large")).isEmpty();
       assertThat(store.listUploads("data/"))
           .extracting(PendingUpload::key)

@@ -39,6 +39,7 @@ class ShardedObjectStoreTest extends ObjectStoreContract {
     byte[] content = createContent(UploadStream.PART_LENGTH + 1);
     try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
       upload.write(content);
+      waitForPendingUpload();
       String uploadId = store.listUploads("").getFirst().uploadId();
       upload.complete();
       store.abortUpload("data/large", uploadId);
