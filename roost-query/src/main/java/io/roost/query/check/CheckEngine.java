@@ -3,8 +3,10 @@ package io.roost.query.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.cache.SegmentCache;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
@@ -13,6 +15,7 @@ import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
+import io.roost.storage.SegmentVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -132,6 +135,25 @@ public final class CheckEngine {
    */
   public Map<List<String>, Integer> drainForwardedCounts() {
     return forwardedCounts.drainCounts();
+  }
+
+  /**
+   * Readers stop and resume at different instants around a store outage. One that loaded what a
+   * replica then refuses would read from the store what that replica has cached.
+   */
+  @Nullable RoostException findOutageRefusal(SegmentVersion version, int id) {
+    LocalAssignment assignment = cache.getAssignment();
+    if (assignment == null
+        || !resolver.isNearOutage()
+        || assignment
+                .getRoles(version.segment(), version.chooseLayout())
+                .getRole(id >>> 16, id >>> 16)
+            == LocalAssignment.Role.REPLICA) {
+      return null;
+    }
+    return new RoostException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "the readers that cache " + version.segment() + " are affected by a store outage");
   }
 
   PeerRouter getRouter(boolean mayForward) {

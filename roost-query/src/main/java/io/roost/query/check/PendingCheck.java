@@ -354,7 +354,7 @@ final class PendingCheck {
   }
 
   private void loadCell(int row, int segmentIndex) {
-    if (!needsLoad(row, segmentIndex) || !admitMiss()) {
+    if (!needsLoad(row, segmentIndex) || !admitMiss(row, segmentIndex)) {
       return;
     }
     registerReplyCallback(
@@ -417,9 +417,11 @@ final class PendingCheck {
    * Returns whether a load may start. A refusal takes effect like a failed request, once the window
    * is filled, so that the other operands can decide the check whatever their order.
    */
-  private boolean admitMiss() {
-    RoostException refusal =
-        engine.admission.findMissRefusal(estimateBytes(expression, ids.length));
+  private boolean admitMiss(int row, int segmentIndex) {
+    RoostException refusal = engine.findOutageRefusal(versions.getVersion(segmentIndex), ids[row]);
+    if (refusal == null) {
+      refusal = engine.admission.findMissRefusal(estimateBytes(expression, ids.length));
+    }
     if (refusal != null) {
       registerReplyCallback(
           1, CompletableFuture.failedFuture(refusal), _ -> {}, error -> failure = error);

@@ -44,6 +44,9 @@ final class CatalogState {
 
   static final long MAX_DEFERRAL_MILLIS = 1700;
 
+  /** Readers notice the start or the end of an outage well within this time of each other. */
+  private static final long OUTAGE_SKEW_MILLIS = 1000;
+
   private static final int MAX_DEFERRAL_COUNT = 4096;
   private static final int RETRY_AFTER_MILLIS = 100;
 
@@ -66,6 +69,8 @@ final class CatalogState {
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
   private volatile Timestamp storeReachedAt = Timestamp.NEVER;
+
+  private volatile Timestamp storeRegainedAt = Timestamp.NEVER;
 
   CatalogState(TimeSource time, VersionListener listener, long maxTableBytes) {
     this.known = new KnownVersions(maxTableBytes);
@@ -274,7 +279,16 @@ final class CatalogState {
     return storeReachedAt.isYoungerThan(FRESHNESS_MILLIS, now);
   }
 
+  boolean isNearOutage(Timestamp now) {
+    return !storeReachedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now)
+        || storeRegainedAt.isYoungerThan(OUTAGE_SKEW_MILLIS, now);
+  }
+
   private synchronized void recordStoreAccess(Timestamp sentAt) {
+    Timestamp now = Timestamp.read(time);
+    if (!storeReachedAt.equals(Timestamp.NEVER) && !isStoreReachable(now)) {
+      storeRegainedAt = now;
+    }
     storeReachedAt = storeReachedAt.selectLater(sentAt);
   }
 

@@ -126,6 +126,11 @@ public final class VersionResolver implements AutoCloseable {
     return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
   }
 
+  /** Returns whether a store outage may be starting, or has ended within the last second. */
+  public boolean isNearOutage() {
+    return state.isNearOutage(Timestamp.read(time));
+  }
+
   /**
    * Throws {@code store_unavailable} if new requests are refused for an outage. An answer that has
    * waited since its resolution must pass this test before it is sent.

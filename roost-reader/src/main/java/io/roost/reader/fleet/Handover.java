@@ -1,5 +1,7 @@
 package io.roost.reader.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
@@ -9,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,8 @@ final class Handover {
   /** A change that arrives this shortly before a new save id may be newer than the saved rate. */
   private static final long SAVE_NANOS = 1_500_000_000;
 
+  private static final long MAX_PAUSE_NANOS = 400_000_000;
+  private static final int PAUSES_PER_SAVE = 40;
   private static final int MAX_CHANGE_COUNT = 8192;
 
   private record RateChange(SegmentRate rate, long receivedNanos) {}
@@ -39,6 +45,7 @@ final class Handover {
   private volatile long loadingTopologyId;
   private volatile long warmTopologyId;
   private long appliedSaveId;
+  private long appliedNanos = System.nanoTime();
 
   Handover(
       ObjectStore store,
@@ -89,7 +96,20 @@ final class Handover {
       return;
     }
     Set<String> savedHotSegments = new HashSet<>();
-    var _ = SavedAssignment.read(store, rates -> applySlice(rates, savedHotSegments));
+    // All readers get new rates at once, and a burst of work on each would delay checks.
+    long pauseNanos =
+        Math.min(MAX_PAUSE_NANOS, (System.nanoTime() - appliedNanos) / PAUSES_PER_SAVE);
+    appliedNanos = System.nanoTime();
+    var _ =
+        SavedAssignment.read(
+            store,
+            rates -> {
+              applySlice(rates, savedHotSegments);
+              if (requireNonNull(latestPlan).assignment().target().topology().getId()
+                  == loadingTopologyId) {
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNanos + 1));
+              }
+            });
     hotSegments.addAll(savedHotSegments);
     hotSegments.removeIf(
         segment -> !savedHotSegments.contains(segment) && !changes.containsKey(segment));
