@@ -1,5 +1,6 @@
 package io.roost.query.check;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +11,11 @@ import io.roost.cache.SegmentCache;
 import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget;
 import io.roost.query.check.PeerRouter.Peer;
@@ -390,6 +395,27 @@ class CheckEngineTest {
   }
 
   @Test
+  void onlyAReplicaLoadsPagesAroundAStoreOutage() {
+    var replica = new Member("replica", new HostPort("127.0.0.1", 1), 1);
+    var other = new Member("other", new HostPort("127.0.0.1", 2), 2);
+    Assignment assignment = Assignment.createDefault(List.of(replica), 0);
+    assignCache(new LocalAssignment(assignment, other));
+    fixture.advanceMillis(1000);
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+
+    fixture.advanceMillis(1000);
+    fixture.resolver.pollCatalog();
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+    assignCache(new LocalAssignment(assignment, replica));
+    assertThat(checkIds("a", 1)).containsExactly(true);
+
+    assignCache(new LocalAssignment(assignment, other));
+    fixture.advanceMillis(1000);
+    fixture.resolver.pollCatalog();
+    assertThat(checkIds("b", 2)).containsExactly(true);
+  }
+
+  @Test
   void explainsEveryOperandEvenIfTheFirstDecides() {
     Explanation explanation =
         engine.explain(this, engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
@@ -403,6 +429,11 @@ class CheckEngineTest {
     return pending == null
         ? Arrays.copyOf(checker.getMembers(), ids.length)
         : pending.orTimeout(2, TimeUnit.MINUTES).join().members();
+  }
+
+  private void assignCache(LocalAssignment assignment) {
+    cache.setAssignment(assignment);
+    waitUntil(() -> assignment.equals(cache.getAssignment()));
   }
 
   private void assignOwner(String segment, Peer peer) {
