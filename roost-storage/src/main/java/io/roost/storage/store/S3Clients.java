@@ -44,27 +44,36 @@ final class S3Clients {
   private S3Clients() {}
 
   static ObjectStore open(StoreLocation location, int maxConnections, Duration timeout) {
-    if (location.endpoints().isEmpty()) {
-      return openEndpoint(location, null, maxConnections, timeout);
+    List<URI> endpoints = location.endpoints();
+    Region region = resolveRegion(!endpoints.isEmpty());
+    boolean isLoopback =
+        !endpoints.isEmpty()
+            && endpoints.stream().map(URI::getHost).allMatch(ProxyRoutePlanner::isLoopback);
+    // The shards share the credentials, because each instance has a thread.
+    var credentials =
+        new StoreCredentials(
+            CredentialSources.selectSource(location, isLoopback),
+            StoreCredentials.REFRESH_INTERVAL);
+    if (endpoints.isEmpty()) {
+      return openEndpoint(location, null, region, credentials, maxConnections, timeout);
     }
     List<ObjectStore> shards = new ArrayList<>();
-    for (URI endpoint : location.endpoints()) {
-      shards.add(openEndpoint(location, endpoint, maxConnections, timeout));
+    for (URI endpoint : endpoints) {
+      shards.add(openEndpoint(location, endpoint, region, credentials, maxConnections, timeout));
     }
     return shards.size() == 1 ? shards.getFirst() : new ShardedObjectStore(shards);
   }
 
   private static ObjectStore openEndpoint(
-      StoreLocation location, @Nullable URI endpoint, int maxConnections, Duration timeout) {
-    boolean isLoopback = endpoint != null && ProxyRoutePlanner.isLoopback(endpoint.getHost());
-    Region region = resolveRegion(endpoint != null);
+      StoreLocation location,
+      @Nullable URI endpoint,
+      Region region,
+      StoreCredentials credentials,
+      int maxConnections,
+      Duration timeout) {
     var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
     var addresses = new AddressRotation(InetAddress::getAllByName, System::nanoTime);
-    var credentials =
-        new StoreCredentials(
-            CredentialSources.selectSource(location, isLoopback),
-            StoreCredentials.REFRESH_INTERVAL);
     Apache5HttpClient.Builder http =
         proxies
             .createClientBuilder()
