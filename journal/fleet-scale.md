@@ -235,3 +235,37 @@ does the same, so keeping the list on a tie would fix only one case, and would k
 
 Membership and freshness scale to 1,000. The last three rows do not: they need directories from peers, narrower colocated
 ranges and a second level of count coordinators.
+
+## Step 4: one reader per machine, with the planner
+
+Each machine has 4 cores and runs a reader of 4 GiB, a store shard and a driver at 1,500 checks/s. Each row is one run.
+
+### 24 machines, 4,800 segments
+
+| Commit | Result | What followed |
+| --- | --- | --- |
+| 3b7c2a0 | 69% of the first 30 s's checks failed, and failures lasted 50 s. Caches were 48% full after 228 s, with 1.5% misses. Two stalling readers changed nothing. | A reader managed about 300 GETs/s, queued misses starved prefetch, and a miss read one page. Misses now also read their hot neighbours. Prefetch at 12 MB/s became four times as fast while misses are high. |
+| fd0e019 with those changes | 14% failed, for 19 s. With full caches: p99 16.8 ms against an echo of 13.6 ms, 0.54% misses. Republishing read up to 1.29x. Peak RSS passed the limit by under 1 MiB. | Bulk fills got a window and longer timeouts. The warm-up leaked two fetch pools. |
+
+Killing two readers raised p99 to 74 ms, in bursts every 2 s for 16 s. The first guess was the handover. But the echo
+rose too, and only the two drivers beside the killed readers were slow (p99 169-179 ms, against 17-19 ms on three others). Those
+VMs presumably stall while they return 4 GiB of freed memory to their host. On this layout, a pause shows the loss of a reader
+better than a kill does.
+
+### 200 machines
+
+The total limit of 20,000 GET/s was enforced as 100 GET/s on each shard, which is harsher than one shared limit.
+
+| Commit | Result |
+| --- | --- |
+| 0e92ce8, twice | Lost to a script error: the shard of `guard/` was limited too, so most catalog polls were throttled. It still showed that the planner removed up to 27 readers for being stale, which cannot help when the store throttles everybody. It now removes a stale reader only if hardly any other is stale. One stale reader refused a million requests in about a minute, because clients retry `store_unavailable` without backoff. |
+| 74df8be | With the four metadata shards exempt. Misses used the whole request budget. Prefetch kept 2 connections, and one sampled reader had cached 310 MB after 105 s. Stopped. |
+| e930534 | A miss reads every neighbour that is worth prefetching, up to 12 pages on each side. A sampled reader had 1.5 GB after 135 s, and the fleet was 95% full after 355 s. Figures: [benchmarks](../docs/benchmarks.md#separate-machines). |
+
+The last run is invalid, because peak RSS reached 4,132 MiB. A reader had a credentials thread for each shard of each of
+its four store clients. With 200 endpoints on one machine, sharing them took an idle reader from 840 threads and 556 MiB to 45 threads
+and 477 MiB. The run has not been repeated since.
+
+Still open: half of the first 30 s's checks fail on a first start, against 9% for f3adcc0 without a total limit. Until the
+first rules serve, each global segment lies on a few readers, the machines' CPUs are saturated, and 60,000 cold checks a second
+compete for 20,000 GETs. Counts take 432 ms at the median and 2.7 s at p99.
