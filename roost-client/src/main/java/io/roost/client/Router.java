@@ -71,7 +71,15 @@ final class Router {
 
   /** Installs the assignment of the first seed that answers. Fails if every seed fails. */
   CompletableFuture<Assignment> loadAssignment(Duration timeout) {
-    return fetchAssignment(seeds, timeout);
+    long startNanos = nanoClock.getAsLong();
+    return fetchAssignment(seeds, timeout)
+        .exceptionallyCompose(failure -> {
+          // A silent connection is closed before a long timeout ends. A refusal takes no time.
+          Duration elapsed = Duration.ofNanos(nanoClock.getAsLong() - startNanos);
+          return elapsed.compareTo(REFRESH_TIMEOUT) > 0 && elapsed.compareTo(timeout) < 0
+              ? loadAssignment(timeout.minus(elapsed))
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 
   List<Member> getMembers() {

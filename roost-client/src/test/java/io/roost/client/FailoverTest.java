@@ -46,6 +46,17 @@ class FailoverTest {
   }
 
   @Test
+  void connectReplacesASilentConnectionWithinItsTimeout() {
+    try (var reader = new FakeReader("reader-2")) {
+      reader.ignoresNextConnection = true;
+      try (var connected =
+          reader.createClientBuilder().setConnectTimeout(Duration.ofSeconds(50)).connect()) {
+        assertThat(connected.contains(segment, 42).getValue()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void routesToTheDiscoveredOwner() throws InterruptedException {
     client.contains(segment, 42);
     assertThat(owner.checks.take().firstId()).isEqualTo(42);

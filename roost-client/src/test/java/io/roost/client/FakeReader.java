@@ -47,6 +47,7 @@ final class FakeReader implements AutoCloseable {
   final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
   volatile Fault fault = Fault.NONE;
   volatile Assignment assignment = Assignment.EMPTY;
+  volatile boolean ignoresNextConnection;
   volatile long version = 1;
   volatile String token = "";
 
@@ -62,7 +63,10 @@ final class FakeReader implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new RequestHandler());
+                    if (!ignoresNextConnection) {
+                      channel.pipeline().addLast(new RequestHandler());
+                    }
+                    ignoresNextConnection = false;
                   }
                 })
             .bind("127.0.0.1", 0)
