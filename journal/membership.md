@@ -57,3 +57,19 @@ and clients reconnected and accepted its answers. `AddressReuseTest` got a wrong
 
 The cost is that a client cannot use a restarted reader until another member or a seed names the new incarnation.
 The incarnation is part of the member list hash, so the next reply triggers that refresh.
+
+## One member list
+
+Private opinions made clients alternate between placements after a split, and cost 100 probes/s on every reader. The planner now
+keeps the only list.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| Readers call the planner, whose address comes from the bucket | The planner pushes assignments | A client that holds only the read token could push one that names its own server. |
+| A dead reader stays in the serving placement until its successors are warm | Remove it at once | Callers avoid it anyway, and joining, draining and dying then share one path. |
+| The planner probes registered readers that do not report | Separate fleets during an upgrade | The last old reader, or the first new one, would attract every client. |
+| A restarted planner serves no saved member before it answers | Serve the saved list | In a copied bucket, those members belong to the original. |
+
+Two first versions were wrong. A lease counted as free once it looked 5 s old, so a clock skew left two planners for good; a reader
+now tries the holder first. And the planner removed every reader that had lost the store, which took 27 of 200 readers out
+while the store was throttling all of them.

@@ -84,3 +84,49 @@ No answer was wrong or stale, and no check failed after the warm-up.
 | Misses, %; the lowest possible is 0.347 | 0.440, 0.443, 0.438 | 0.437, 0.438, 0.439 |
 | Bytes read of a republished global segment over its size, at most | 24.5, 25.6, 25.4 | 25.2, 24.5, 25.4 |
 | Reader CPU per check, µs | 174, 183, 191 | 173, 174, 185 |
+
+## An assignment instead of a formula
+
+The table above shows the formula's limits: its partitions are wider than `rack`'s whole id space, and one owner puts every
+slow reader in the tail. Placement became data that one planner computes from fleet-wide rates.
+
+### One round trip for an expression
+
+| Design | Where it wins | Why it loses elsewhere |
+| --- | --- | --- |
+| Copy the shared operands to every reader, and leave the audience where its name puts it | `rack`: the two shared operands have 2.7 MB. 99.99% of checks took one round trip, and a new campaign needs no planning. | At `full` they have 430 MB, a ninth of every cache, and a republish would move 65 GB (calculated). |
+| Place all operands by id range alone | `full`: 0.008 peer requests per check on 200 machines, against 0.23 | At `rack` a page spans 4 to 250 range slots, so most readers would hold every audience (calculated). |
+
+Both are built, and the planner chooses by size. Its evidence is the checks that were forwarded. That evidence disappears once
+the operands are colocated, so a rule stays while its segment is hot. The first version ranked operands by rate, and copied an
+audience to every reader, because all rates are equal while they ramp up. It now ranks them by how many forwarded checks name them.
+
+Range slots are in a table and not hashed: 313 slots with three replicas give each of 200 readers 4.7, and hashing would give
+the busiest about twice that (calculated).
+
+### Who rates and places
+
+The rival, in which each first replica decides on its own copies, was not built again. f3adcc0's `HotCopies` was of that kind, and its
+figures are above. A reader that holds a two-hundredth of a segment cannot rate it, and clients cannot learn 200 readers' decisions
+cheaply. The long tail keeps a local part: listing 20,000 second copies would make the assignment large, so each standby picks
+its own by the planner's rates, and callers only know its rank.
+
+### The share for copies
+
+`roost bench-cache --scale rack --cache 170MiB --seed 83 --copy-share PERCENT --warm-up 100 --duration 60`, one run each. The
+lowest possible miss ratio without copies is 0.390%.
+
+| Share | Misses | Checks on data with one copy | Inside their zone | Busiest reader over the mean |
+| ---: | ---: | ---: | ---: | ---: |
+| 2% | 0.506% | 10.1% | 64.4% | 2.26 |
+| 10% | 0.515% | 3.5% | 87.9% | 1.39 |
+| 30% | 0.665% | 1.7% | 91.9% | 1.32 |
+
+10% stays. With `--scale full --readers 1000` at the same total rate, 99.0% of checks took one round trip and 94.9% stayed in
+their zone, but the busiest reader had 1.86 times the mean.
+
+### Rates that arrive all at once
+
+On one machine, the first valid `rack` run (74df8be, 21 cores) had a p99 of 23-219 ms in two of every three 10 s windows, and the
+delay was the driver's own lag. Every 15 s, all 24 readers applied 40,000 rates at the same moment. Each now pauses for a random
+time between slices. In the next run (32 cores, so not the same conditions) the undisturbed windows had 1.1-4.0 ms.
