@@ -246,7 +246,7 @@ Each machine has 4 cores and runs a reader of 4 GiB, a store shard and a driver 
 | --- | --- | --- |
 | 3b7c2a0 | 69% of the first 30 s's checks failed, and failures lasted 50 s. Caches were 48% full after 228 s, with 1.5% misses. Two stalling readers changed nothing. | A reader managed about 300 GETs/s, queued misses starved prefetch, and a miss read one page. Misses now also read their hot neighbours. Prefetch at 12 MB/s became four times as fast while misses are high. |
 | fd0e019 with those changes | 14% failed, for 19 s. With full caches: p99 16.8 ms against an echo of 13.6 ms, 0.54% misses. Republishing read up to 1.29x. Peak RSS passed the limit by under 1 MiB. | Bulk fills got a window and longer timeouts. The warm-up leaked two fetch pools. |
-| fb1985b | 17% failed. With full caches: p99 10.0 ms, 0.54% misses, peak RSS 4,039 MiB. Then all readers got SIGTERM and were started 22 s later under the full rate: 19 were ready after 14-21 s and five only after 35 s, and checks failed for about 45 s. Versions that lived through that were read 10-25 times. | Open. The five match the join timeout, so no planner had admitted them in time. A reader that has not joined serves clients as the replica of everything, which is the suspected cause of the reads and of the overload. |
+| fb1985b | 17% failed. With full caches: p99 10.0 ms, 0.54% misses, peak RSS 4,039 MiB. Then all readers got SIGTERM and were started 22 s later under the full rate: 19 were ready after 14-21 s and five only after 35 s, and checks failed for about 45 s. Versions that lived through that were read 10-25 times. | Open. The five missed the first member list, and then waited 15 s for a warm handover that an overloaded fleet could not finish. A reader that has not joined serves clients as the replica of everything, which is the suspected cause of the reads and of the overload. |
 
 Killing two readers raised p99 to 74 ms, in bursts every 2 s for 16 s. The first guess was the handover. But the echo
 rose too, and only the two drivers beside the killed readers were slow (p99 169-179 ms, against 17-19 ms on three others). Those

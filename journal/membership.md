@@ -71,5 +71,6 @@ keeps the only list.
 | A restarted planner serves no saved member before it answers | Serve the saved list | In a copied bucket, those members belong to the original. |
 
 Two first versions were wrong. A lease counted as free once it looked 5 s old, so a clock skew left two planners for good; a reader
-now tries the holder first. And the planner removed every reader that had lost the store, which took 27 of 200 readers out
+now tries the holder first. That was not enough: the fault harness then showed readers with skewed clocks taking the lease from
+each other every 2 s, because a new planner's first refusal, or an old failure, counted as unreachable. A refusal now counts only after 10 s. And the planner removed every reader that had lost the store, which took 27 of 200 readers out
 while the store was throttling all of them.

@@ -114,7 +114,14 @@ public final class ManagedProcess {
 
   /** Sends SIGKILL and waits for the exit. */
   public synchronized void kill() {
-    process.destroyForcibly().onExit().join();
+    killProcess(process);
+  }
+
+  /** After an exit, {@link Process#onExit} would wait for any process that reuses the pid. */
+  private static void killProcess(Process target) {
+    if (target.isAlive()) {
+      target.destroyForcibly().onExit().join();
+    }
   }
 
   /** Sends SIGTERM and waits for the exit. Kills a service that has not drained after 90 s. */
@@ -125,7 +132,7 @@ public final class ManagedProcess {
         .onExit()
         .completeOnTimeout(stopping, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .join();
-    stopping.destroyForcibly().onExit().join();
+    killProcess(stopping);
   }
 
   /** Stops the service if it is running, starts it and waits until it is ready. */

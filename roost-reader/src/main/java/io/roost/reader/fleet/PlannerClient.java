@@ -19,6 +19,8 @@ final class PlannerClient implements AutoCloseable {
   private final Supplier<PlannerService> serviceFactory;
   private @Nullable Registration planner;
   private @Nullable Registration unreachable;
+  private @Nullable Registration failedPlanner;
+  private long firstFailureNanos;
   private volatile @Nullable PlannerService service;
   private volatile boolean isClosed;
 
@@ -50,19 +52,21 @@ final class PlannerClient implements AutoCloseable {
             ? planner
             : lease.findPlanner(!report.status().isDraining(), unreachable).orElse(null);
     planner = null;
+    unreachable = null;
     if (target == null) {
       return null;
     }
     if (registry.isSelf(target)) {
+      failedPlanner = null;
       return startService().handleReport(report);
     }
     try {
       byte[] reply = messenger.sendMessage(target, report.encode()).join();
       planner = target;
-      unreachable = null;
+      failedPlanner = null;
       return PlanMessage.decode(reply, known);
     } catch (CompletionException failure) {
-      unreachable = target;
+      recordFailure(target, RoostException.from(failure).getCode());
       LOGGER.debug("The planner {} did not accept a report", target.address(), failure);
       if (RoostException.from(failure).getCode() == ErrorCode.INVALID_ARGUMENT) {
         registry.renewRegistration();
@@ -88,6 +92,18 @@ final class PlannerClient implements AutoCloseable {
   public void close() {
     isClosed = true;
     stopService();
+  }
+
+  /** A reader that has just taken the lease refuses reports until it has read the saved rates. */
+  private void recordFailure(Registration target, ErrorCode code) {
+    if (!target.equals(failedPlanner)) {
+      failedPlanner = target;
+      firstFailureNanos = System.nanoTime();
+    }
+    if (code == ErrorCode.READER_UNAVAILABLE
+        || System.nanoTime() - firstFailureNanos > 2 * PlannerLease.DURATION.toNanos()) {
+      unreachable = target;
+    }
   }
 
   private PlannerService startService() {
