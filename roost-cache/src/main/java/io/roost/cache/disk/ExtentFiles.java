@@ -148,6 +148,9 @@ final class ExtentFiles {
 
   /** Creates the extent's file and adds it to the index. Returns whether that succeeded. */
   boolean writeExtent(Extent extent, MemorySegment bytes) {
+    if (!isWritable) {
+      return false;
+    }
     try (FileChannel file = opener.openFile(getPath(extent), CREATE_NEW, WRITE, DIRECT)) {
       for (int position = 0; position < extent.length; position += WRITE_BUFFER_BYTES) {
         int length = Math.min(WRITE_BUFFER_BYTES, extent.length - position);
@@ -171,6 +174,9 @@ final class ExtentFiles {
     try {
       if (Files.isRegularFile(getPath(extent), NOFOLLOW_LINKS)) {
         Files.deleteIfExists(getPath(extent));
+      } else {
+        // The file may have been renamed, in which case no space was freed.
+        isWritable = false;
       }
     } catch (IOException failure) {
       stopWrites(failure);
