@@ -148,9 +148,6 @@ final class ExtentFiles {
 
   /** Creates the extent's file and adds it to the index. Returns whether that succeeded. */
   boolean writeExtent(Extent extent, MemorySegment bytes) {
-    if (!isWritable) {
-      return false;
-    }
     try (FileChannel file = opener.openFile(getPath(extent), CREATE_NEW, WRITE, DIRECT)) {
       for (int position = 0; position < extent.length; position += WRITE_BUFFER_BYTES) {
         int length = Math.min(WRITE_BUFFER_BYTES, extent.length - position);
