@@ -87,12 +87,13 @@ final class AvailabilityChecker {
           Objects.requireNonNull(cacheChangeByOutage.get(statistics.injection.name()));
       report.addMeasurement(
           statistics.injection.name(),
-          "last answer received after %d ms, every reader answered %d ms after the end, %d cached bytes lost, %d misses"
+          "last answer received after %d ms, every reader answered %d ms after the end, %d cached bytes lost, %d misses, %d fetches"
               .formatted(
                   statistics.lastAnswerMicros / 1000,
                   recoveryMicros / 1000,
                   cache.lostBytes(),
-                  cache.missCount()));
+                  cache.missCount(),
+                  cache.fetchCount()));
       if (recoveryMicros > QueryChecker.FRESHNESS_MICROS) {
         report.addViolation(
             Promise.AVAILABILITY, "reads resumed over 2 s after an outage", statistics.injection);
@@ -104,6 +105,10 @@ final class AvailabilityChecker {
       if (cache.missCount() > 0) {
         report.addViolation(
             Promise.AVAILABILITY, "warm caches missed after an outage", statistics.injection);
+      }
+      if (cache.fetchCount() > 0) {
+        report.addViolation(
+            Promise.AVAILABILITY, "warm caches fetched data after an outage", statistics.injection);
       }
     }
     for (FaultStatistics statistics : degradations) {

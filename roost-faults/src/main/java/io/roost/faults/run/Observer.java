@@ -1,5 +1,6 @@
 package io.roost.faults.run;
 
+import io.roost.devstore.StoreStatistics;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.faults.load.HttpCalls;
 import io.roost.faults.load.TaskGroup;
@@ -35,6 +36,7 @@ final class Observer {
   private static final Pattern PEAK_MEMORY = Pattern.compile("VmHWM:\\s+(\\d+) kB");
   private static final String CACHED_BYTES = "roost_cache_used_bytes";
   static final String CACHE_MISSES = "roost_cache_misses_total";
+  private static final String FILL_REQUESTS = "roost_fill_requests_total";
   private static final Pattern SOURCE_VERSION = Pattern.compile("(\\S+)@(\\d+)");
   private static final Pattern MEMORY_ERROR = Pattern.compile("OutOf\\w*MemoryError");
 
@@ -115,6 +117,7 @@ final class Observer {
   void recordCacheChange(String outageName, TaskGroup.Task outageAndRecovery)
       throws IOException, InterruptedException {
     long initialMissCount = countMisses();
+    long initialFetchCount = countFetches();
     long[] peakBytes = readMetric(CACHED_BYTES);
     var lostBytes = new AtomicLong();
     try (var sampling = new TaskGroup()) {
@@ -131,7 +134,19 @@ final class Observer {
       outageAndRecovery.run();
     }
     long missCount = countMisses() - initialMissCount;
-    testbed.trace.writeEvent(new Event.CacheChange(outageName, lostBytes.get(), missCount));
+    long fetchCount = countFetches() - initialFetchCount;
+    testbed.trace.writeEvent(
+        new Event.CacheChange(outageName, lostBytes.get(), missCount, fetchCount));
+  }
+
+  /** Counts the readers' data requests to the store and to peers, background ones included. */
+  private long countFetches() throws IOException, InterruptedException {
+    StoreStatistics dataRequests =
+        testbed.storeControl.getStatistics().filterByKeyPrefix(ObjectKey.PREFIX);
+    return LongStream.of(readMetric(FILL_REQUESTS)).sum()
+        + testbed.readers.stream()
+            .mapToLong(reader -> dataRequests.filterByClient(reader.getName()).getRequestCount())
+            .sum();
   }
 
   private long countMisses() throws IOException, InterruptedException {

@@ -119,8 +119,10 @@ public sealed interface Event {
    * The caches from before an outage until after the recovery.
    *
    * @param lostBytes the most by which any reader's cached bytes fell below an earlier sample
+   * @param fetchCount the readers' data requests to the store and to peers
    */
-  record CacheChange(String outageName, long lostBytes, long missCount) implements Event {}
+  record CacheChange(String outageName, long lostBytes, long missCount, long fetchCount)
+      implements Event {}
 
   /**
    * A fault, and the delays from its end to the first sample from which a condition stayed true.

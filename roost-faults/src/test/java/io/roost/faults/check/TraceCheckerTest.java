@@ -116,15 +116,17 @@ class TraceCheckerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "31900, 0, 0,",
-    "32001, 0, 0, AVAILABILITY",
-    "31900, 1, 0, AVAILABILITY",
-    "31900, 0, 1, AVAILABILITY"
+    "31900, 0, 0, 0,",
+    "32001, 0, 0, 0, AVAILABILITY",
+    "31900, 1, 0, 0, AVAILABILITY",
+    "31900, 0, 1, 0, AVAILABILITY",
+    "31900, 0, 0, 1, AVAILABILITY"
   })
-  void checksRecovery(long firstAnswerMillis, long lostBytes, long missCount, Promise expected)
+  void checksRecovery(
+      long firstAnswerMillis, long lostBytes, long missCount, long fetchCount, Promise expected)
       throws IOException {
     writeFault(Event.Effect.OUTAGE, Trace.ANY_READER);
-    writer.writeEvent(new Event.CacheChange("fault", lostBytes, missCount));
+    writer.writeEvent(new Event.CacheChange("fault", lostBytes, missCount, fetchCount));
     writeAnswer(firstAnswerMillis, createQuery(Operand.Constraint.NONE, 0), 2, 2);
     assertViolation(expected);
   }
