@@ -49,7 +49,7 @@ final class PublishChecker {
     report.addMeasurement(
         "Saved loads",
         TraceChecker.countByKey(
-            loads.stream().filter(load -> stored.findVersion(load) != null).toList(),
+            loads.stream().filter(load -> !stored.findVersions(load).isEmpty()).toList(),
             Event.Load::kind));
     report.addMeasurement(
         "Publish attempts",
@@ -104,9 +104,8 @@ final class PublishChecker {
 
   private void checkAcknowledgement(Event.Attempt attempt) {
     Event.Load load = attempt.load();
-    Long storedVersion = stored.findVersion(load);
     long version = attempt.response().value();
-    if (storedVersion == null || storedVersion != version) {
+    if (!stored.findVersions(load).contains(version)) {
       report.addViolation(Promise.P1, "acknowledged load is not in the history", attempt);
     }
     VersionKey base =
@@ -126,7 +125,14 @@ final class PublishChecker {
       return false;
     }
     SegmentHistory history = histories.get(load.segmentIndex());
-    Long storedVersion = stored.findVersion(load);
+    Long storedVersion = stored.findVersions(load).stream().findFirst().orElse(null);
+    if (storedVersion != null
+        && history
+            .findCurrentVersions(attempt.startMicros(), attempt.endMicros())
+            .anyMatch(
+                current -> current > storedVersion && history.isUndone(storedVersion, current))) {
+      return true;
+    }
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
       return storedVersion == null
           && history.getStartMicros(load.baseVersion() + 1) <= attempt.endMicros();

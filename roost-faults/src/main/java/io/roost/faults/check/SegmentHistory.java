@@ -4,7 +4,10 @@ import io.roost.faults.model.Content;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,13 @@ final class SegmentHistory {
 
   private final Set<Long> skippedVersions = new HashSet<>();
 
+  private final NavigableMap<Long, Long> targetByRollback = new TreeMap<>();
+
+  /** Returns the caller's load id. The history shows an addition that was applied again as ID~V. */
+  static String parseLoadId(String storedLoadId) {
+    return storedLoadId.replaceFirst("~.*", "");
+  }
+
   void appendVersion(@Nullable Content content, long startMicros) {
     versions.add(new Version(content, startMicros));
     acknowledgementMicros.add(NEVER);
@@ -34,6 +44,24 @@ final class SegmentHistory {
   void skipVersion(long startMicros) {
     appendVersion(null, startMicros);
     skippedVersions.add((long) getLatestVersion());
+  }
+
+  /** Records that the latest version is a rollback to the earlier {@code targetVersion}. */
+  void markRollback(long targetVersion) {
+    targetByRollback.put((long) getLatestVersion(), targetVersion);
+  }
+
+  /**
+   * Returns whether {@code version} is no ancestor of the equal or later {@code currentVersion}.
+   */
+  boolean isUndone(long version, long currentVersion) {
+    long ancestor = currentVersion;
+    for (var rollback = targetByRollback.floorEntry(ancestor);
+        rollback != null && rollback.getKey() > version;
+        rollback = targetByRollback.floorEntry(ancestor)) {
+      ancestor = rollback.getValue();
+    }
+    return ancestor < version;
   }
 
   boolean isSkipped(long version) {
@@ -65,6 +93,21 @@ final class SegmentHistory {
   /** Returns when {@code version} or a later one was first acknowledged. */
   long getAcknowledgementMicros(long version) {
     return version > getLatestVersion() ? NEVER : acknowledgementMicros.get((int) version);
+  }
+
+  /** Returns the versions that can have been current within an interval. */
+  LongStream findCurrentVersions(long startMicros, long endMicros) {
+    return LongStream.rangeClosed(
+        findAcknowledgedVersion(startMicros), findStartedVersion(endMicros));
+  }
+
+  /** Returns the highest version that can have existed at {@code timeMicros}. */
+  long findStartedVersion(long timeMicros) {
+    int version = 0;
+    while (version < getLatestVersion() && getStartMicros(version + 1L) <= timeMicros) {
+      version++;
+    }
+    return version;
   }
 
   /** Returns the highest version that was acknowledged before {@code timeMicros}, or 0. */

@@ -33,7 +33,7 @@ final class StoredHistories {
   private final Map<String, List<Event.Attempt>> attemptsByLoadId;
   private final List<SegmentHistory> histories = new ArrayList<>();
   private final List<Queue<Event.StoredVersion>> pendingVersions = new ArrayList<>();
-  private final Map<String, Long> versionByLoadId = new HashMap<>();
+  private final Map<String, List<Long>> versionsByLoadId = new HashMap<>();
 
   StoredHistories(
       List<Event.StoredVersion> versions,
@@ -61,9 +61,9 @@ final class StoredHistories {
     return histories;
   }
 
-  /** Returns the version that {@code load} won, or null. */
-  @Nullable Long findVersion(Event.Load load) {
-    return versionByLoadId.get(load.loadId());
+  /** Returns the versions that {@code load} won, in ascending order. */
+  List<Long> findVersions(Event.Load load) {
+    return versionsByLoadId.getOrDefault(load.loadId(), List.of());
   }
 
   private void appendVersions(Segment segment, long lastVersion) {
@@ -77,6 +77,7 @@ final class StoredHistories {
     SegmentHistory history = histories.get(stored.segmentIndex());
     List<List<Event.Attempt>> loads =
         stored.loadIds().stream()
+            .map(SegmentHistory::parseLoadId)
             .map(loadId -> attemptsByLoadId.getOrDefault(loadId, List.of()))
             .toList();
     boolean isSuccessor = stored.version() == history.getLatestVersion() + 1L;
@@ -95,6 +96,10 @@ final class StoredHistories {
       checkWinner(stored, loadAttempts);
     }
     history.appendVersion(content, startMicros);
+    Event.Load load = loads.getFirst().getFirst().load();
+    if (load.kind() == Event.LoadKind.ROLLBACK) {
+      history.markRollback(load.argument());
+    }
   }
 
   private void checkWinner(Event.StoredVersion stored, List<Event.Attempt> loadAttempts) {
@@ -102,9 +107,17 @@ final class StoredHistories {
     if (stored.loadIds().size() > 1 && !load.canRebase()) {
       report.addViolation(Promise.P3, "a combined load has a base or does not only add", stored);
     }
-    if (versionByLoadId.putIfAbsent(load.loadId(), stored.version()) != null) {
+    SegmentHistory history = histories.get(stored.segmentIndex());
+    List<Long> wonVersions =
+        versionsByLoadId.computeIfAbsent(load.loadId(), _ -> new ArrayList<>());
+    if (!wonVersions.stream()
+        .allMatch(version ->
+            load.canRebase()
+                && version < stored.version()
+                && history.isUndone(version, stored.version() - 1))) {
       report.addViolation(Promise.P3, "one load id won two versions", stored);
     }
+    wonVersions.add(stored.version());
     if (load.baseVersion() != Event.Load.UNNAMED_BASE
         && stored.version() != load.baseVersion() + 1) {
       report.addViolation(

@@ -347,6 +347,29 @@ class TraceCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ADD, 2,", "ADD, 3, P3", "REMOVE, 2, P3"})
+  void onlyAnUndoneAdditionWinsAgain(Event.LoadKind kind, long targetVersion, Promise expected)
+      throws IOException {
+    writeAttempt(writeLoadAndRollback(kind, targetVersion), 5, 40_000, Outcome.SUCCESS);
+    writer.writeEvent(new Event.StoredVersion(0, 5, List.of("third~3"), Map.of()));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REMOVE, 2, 29000,",
+    "REMOVE, 2, 28999, P3",
+    "REMOVE, 3, 40000, P3",
+    "ADD, 2, 40000, P3"
+  })
+  void onlyARepeatOfAnotherUndoneLoadConflicts(
+      Event.LoadKind kind, long targetVersion, long startMillis, Promise expected)
+      throws IOException {
+    writeAttempt(writeLoadAndRollback(kind, targetVersion), 0, startMillis, Outcome.CONFLICT);
+    assertViolation(expected);
+  }
+
   @Test
   void rejectsALoadIdThatWonTwoVersions() throws IOException {
     var load = new Event.Load(0, "add", Event.Load.UNNAMED_BASE, Event.LoadKind.ADD, 3, null);
@@ -394,6 +417,20 @@ class TraceCheckerTest {
             0.001,
             List.of()));
     assertViolation(expected);
+  }
+
+  /** Returns the load of version 3. Version 4 is a rollback that is sent at 30,000 ms. */
+  private Event.Load writeLoadAndRollback(Event.LoadKind kind, long targetVersion) {
+    var load = new Event.Load(0, "third", Event.Load.UNNAMED_BASE, kind, 3, null);
+    writeAttempt(load, 3, 20_000, Outcome.SUCCESS);
+    writeAttempt(
+        new Event.Load(0, "rollback", 3, Event.LoadKind.ROLLBACK, targetVersion, null),
+        4,
+        30_000,
+        Outcome.SUCCESS);
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of("third"), Map.of()));
+    writer.writeEvent(new Event.StoredVersion(0, 4, List.of("rollback"), Map.of()));
+    return load;
   }
 
   private void writePointerDamage(int segmentIndex) {
