@@ -25,7 +25,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queries a fleet of readers. Thread-safe; an application needs one instance.
+ * Queries the readers of the first store that it reaches. Thread-safe; an application needs one
+ * instance.
  *
  * <pre>{@code
  * try (RoostClient client = RoostClient.connect("127.0.0.1:7400")) {
@@ -46,7 +47,7 @@ public final class RoostClient implements AutoCloseable {
 
   RoostClient(RoostClientBuilder settings) {
     eventLoops = Transports.createEventLoopGroup("roost-client", settings.threadCount);
-    pool = new ConnectionPool(eventLoops, settings.createConnectionOptions());
+    pool = ConnectionPool.createBoundToFirstStore(eventLoops, settings.createConnectionOptions());
     tracker = new SegmentTracker(settings.sendsLastSeenVersions);
     var router = new Router(pool, settings, System::nanoTime);
     dispatcher = new QueryDispatcher(router, settings);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client's view of the fleet. It is only a hint, since any reader answers any query. The seed
  * addresses serve when no advertised address does, as behind a load balancer or after every member
- * has restarted. Only seeds are trusted by address alone. Thread-safe.
+ * has restarted. Thread-safe.
  */
 final class Router {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);

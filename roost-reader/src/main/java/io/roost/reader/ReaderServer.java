@@ -33,10 +33,12 @@ import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.ScanRunner;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
@@ -115,11 +117,15 @@ public final class ReaderServer implements AutoCloseable {
     closeActions.push(fetcher::close);
     var peerConnections = new ConnectionPool(eventLoops, settings.peerOptions());
     closeActions.push(peerConnections::close);
+    ObjectStore fleetStore = openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT);
+    var storeIdentity = new StoreIdentity(fleetStore);
+    closeActions.push(storeIdentity::close);
+    storeIdentity.startRefreshing();
     var fleet =
         new Fleet(
             settings.createMember(listener.getPort()),
             memory.cacheBytes(),
-            openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT),
+            fleetStore,
             peerConnections);
     closeActions.push(fleet::close);
 
@@ -214,6 +220,7 @@ public final class ReaderServer implements AutoCloseable {
         admission,
         fills,
         fleet,
+        storeIdentity,
         settings.createToken(),
         requestMetrics,
         monitor,
@@ -276,6 +283,10 @@ public final class ReaderServer implements AutoCloseable {
 
   Fleet getFleet() {
     return services.fleet();
+  }
+
+  List<String> getStoreIds() {
+    return services.storeIdentity().getIds();
   }
 
   ReaderStatistics getStatistics() {

@@ -2,14 +2,22 @@ package io.roost.reader;
 
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.connection.UnreachableException;
 import io.roost.protocol.HostPort;
+import io.roost.storage.StoreIdentity;
+import io.roost.storage.store.StoreException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new process listens at the address of a reader that has stopped without draining. */
 class AddressReuseTest {
@@ -50,6 +58,71 @@ class AddressReuseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clientAcceptsNoAnswerFromASeedOfAnotherStore(boolean canReadStoreId) {
+    ReaderServer seed = fleet.startReader();
+    if (!canReadStoreId) {
+      foreignFleet.storeHook = AddressReuseTest::failStoreIdRequest;
+    }
+    try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
+      seed.close();
+      startReader(foreignFleet, seed.getAddress());
+
+      assertStoreMismatch(client);
+    }
+  }
+
+  @Test
+  void clientBindsOnceItsReaderHasReadTheStoreId() {
+    fleet.storeHook = AddressReuseTest::failStoreIdRequest;
+    ReaderServer seed = fleet.startReader();
+    try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
+      assertAllAnswers(client);
+      fleet.storeHook = _ -> {};
+      waitUntil(() -> !seed.getStoreIds().isEmpty());
+      assertAllAnswers(client);
+
+      seed.close();
+      startReader(foreignFleet, seed.getAddress());
+
+      assertStoreMismatch(client);
+    }
+  }
+
+  @Test
+  void clientUsesAReaderThatStartedWhileTheStoreIdWasDeleted() {
+    ReaderServer seed = fleet.startReader();
+    var runningServer = new StoreIdentity(fleet.store);
+    runningServer.refreshIds();
+    try (RoostClient client = connectClient(seed)) {
+      seed.close();
+      fleet.store.delete(StoreIdentity.KEY);
+      startReader(fleet, seed.getAddress());
+      runningServer.refreshIds();
+
+      assertAllAnswers(client);
+    }
+  }
+
+  @Test
+  void httpRequestForAnotherStoreIsRefused() throws Exception {
+    ReaderServer reader = fleet.startReader();
+    String storeId = reader.getStoreIds().getFirst();
+    String foreignId = foreignFleet.startReader().getStoreIds().getFirst();
+    var api = new DocumentedApi(reader, "");
+
+    for (String target :
+        List.of("/v1/contains?id=1&q=s0", "/v1/export?q=s0", "/v1/segments/none")) {
+      for (String clientId : Arrays.asList(null, storeId, foreignId)) {
+        api.storeId = clientId;
+        int expectedStatus = foreignId.equals(clientId) ? 503 : target.endsWith("none") ? 404 : 200;
+        var response = api.sendRequest("GET", target, "", expectedStatus);
+        assertThat(response.headers().allValues("Roost-Store-Id")).containsExactly(storeId);
+      }
+    }
+  }
+
   @Test
   void clientFollowsARestartOfEveryReader() {
     ReaderServer seed = fleet.startReader();
@@ -62,6 +135,18 @@ class AddressReuseTest {
       startReader(fleet, other.getAddress());
       assertAllAnswers(client);
     }
+  }
+
+  private static void failStoreIdRequest(String key) {
+    if (key.equals(StoreIdentity.KEY)) {
+      throw new StoreException(StoreException.Kind.THROTTLED, "injected failure of " + key);
+    }
+  }
+
+  private static void assertStoreMismatch(RoostClient client) {
+    assertThatThrownBy(() -> client.contains("s0", 1))
+        .isInstanceOf(UnreachableException.class)
+        .hasMessageContaining("this client is bound to store");
   }
 
   private static void assertAllAnswers(RoostClient client) {

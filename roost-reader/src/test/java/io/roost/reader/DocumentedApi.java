@@ -26,6 +26,9 @@ final class DocumentedApi {
   private final HostPort address;
   private final String token;
 
+  /** The {@code Roost-Store-Id} of the following requests, or null. */
+  String storeId;
+
   DocumentedApi(ReaderServer reader, String token) {
     this.address = reader.getAddress();
     this.token = token;
@@ -46,6 +49,9 @@ final class DocumentedApi {
         HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
+    }
+    if (storeId != null) {
+      request.header("Roost-Store-Id", storeId);
     }
     var response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     assertThat(response.statusCode())

@@ -22,6 +22,7 @@ import io.roost.query.scan.plan.ScanQuery;
 import io.roost.reader.peer.Peers;
 import io.roost.storage.SegmentVersion;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -116,12 +117,14 @@ class PeerCallTest {
       Frames.writeRequest(output, 2, Requests.createContains(query.withAcknowledgement(), 2));
       output.readBytes(socket.getOutputStream(), output.readableBytes());
 
-      var input =
-          Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(2 * Frames.HEADER_LENGTH));
+      InputStream input = socket.getInputStream();
+      var helloHeader = Unpooled.wrappedBuffer(input.readNBytes(Frames.HEADER_LENGTH));
+      input.skipNBytes(Frames.getPayloadLength(helloHeader, 0));
+      var header = Unpooled.wrappedBuffer(input.readNBytes(Frames.HEADER_LENGTH));
       storeAvailability.complete(true);
 
-      assertThat(Frames.getRequestId(input, Frames.HEADER_LENGTH)).isEqualTo(2);
-      assertThat(Frames.isAcknowledgement(input, Frames.HEADER_LENGTH)).isTrue();
+      assertThat(Frames.getRequestId(header, 0)).isEqualTo(2);
+      assertThat(Frames.isAcknowledgement(header, 0)).isTrue();
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one process. Thread-safe. The caller owns the event loop group. */
 public final class ConnectionPool implements AutoCloseable {
@@ -19,17 +20,31 @@ public final class ConnectionPool implements AutoCloseable {
 
   private final List<ConnectionScheduler> schedulers = new ArrayList<>();
   private final ConnectionOptions options;
+  private final @Nullable StoreBinding storeBinding;
   private final FleetLatency fleetLatency = new FleetLatency();
   private final Map<Key, ReaderEndpoint> endpoints = new ConcurrentHashMap<>();
   private final AtomicInteger createdCount = new AtomicInteger();
 
+  /** Creates a pool that ignores store ids, for a reader, which names its peers' incarnations. */
   public ConnectionPool(EventLoopGroup group, ConnectionOptions options) {
+    this(group, options, null);
+  }
+
+  private ConnectionPool(
+      EventLoopGroup group, ConnectionOptions options, @Nullable StoreBinding storeBinding) {
     group.forEach(
         executor -> schedulers.add(new ConnectionScheduler((EventLoop) executor, fleetLatency)));
     this.options = options;
+    this.storeBinding = storeBinding;
   }
 
-  /** Returns an endpoint that trusts whichever process listens at {@code address}. */
+  /** Returns a pool whose connections fail unless they reach the same store as the first one. */
+  public static ConnectionPool createBoundToFirstStore(
+      EventLoopGroup group, ConnectionOptions options) {
+    return new ConnectionPool(group, options, new StoreBinding());
+  }
+
+  /** Returns an endpoint for whichever process listens at {@code address}. */
   public ReaderEndpoint getEndpoint(HostPort address) {
     return getEndpoint(address, Member.ANY_INCARNATION);
   }
@@ -57,7 +72,13 @@ public final class ConnectionPool implements AutoCloseable {
     int defaultIndex = Math.floorMod(createdCount.getAndIncrement(), schedulers.size());
     var detector = new FailureDetector(fleetLatency, System.nanoTime());
     return new ReaderEndpoint(
-        key.address(), key.incarnation(), options, detector, schedulers, defaultIndex);
+        key.address(),
+        key.incarnation(),
+        options,
+        storeBinding,
+        detector,
+        schedulers,
+        defaultIndex);
   }
 
   /** Closes all connections asynchronously. Calls in flight and later calls fail. */

@@ -190,8 +190,20 @@ final class ReaderConnection {
     } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
       fail(Requests.readError(input));
     } else if (requestId == CONTROL_REQUEST_ID) {
-      handleControlReply();
+      String mismatch = isEstablished ? null : findStoreMismatch(input);
+      if (mismatch == null) {
+        handleControlReply();
+      } else {
+        fail(createError(mismatch));
+      }
     }
+  }
+
+  /** The reply to HELLO precedes all others. From a reader of release b4ced8b it is empty. */
+  private @Nullable String findStoreMismatch(ByteBuf helloReply) {
+    return endpoint.storeBinding == null || !helloReply.isReadable()
+        ? null
+        : endpoint.storeBinding.bindOrDescribeMismatch(Requests.readStoreIds(helloReply));
   }
 
   private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {

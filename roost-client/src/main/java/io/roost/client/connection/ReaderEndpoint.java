@@ -24,6 +24,7 @@ public final class ReaderEndpoint implements Endpoint {
 
   final ConnectionOptions options;
   final long incarnation;
+  final @Nullable StoreBinding storeBinding;
 
   private final HostPort address;
   private final ReaderConnection[] connections;
@@ -38,12 +39,14 @@ public final class ReaderEndpoint implements Endpoint {
       HostPort address,
       long incarnation,
       ConnectionOptions options,
+      @Nullable StoreBinding storeBinding,
       FailureDetector failureDetector,
       List<ConnectionScheduler> schedulers,
       int defaultConnectionIndex) {
     this.address = address;
     this.incarnation = incarnation;
     this.options = options;
+    this.storeBinding = storeBinding;
     this.failureDetector = failureDetector;
     this.defaultConnectionIndex = defaultConnectionIndex;
     this.connections =

@@ -31,7 +31,15 @@ public final class ReplyWriter {
     return new ReplyWriter(epoch, true);
   }
 
-  /** Answers HELLO or PING. */
+  /** Answers HELLO. {@code storeIds} is empty while the reader has not read them. */
+  public void writeHello(ByteBuf output, int requestId, List<String> storeIds) {
+    int frameOffset = beginReply(output, requestId);
+    output.writeShortLE(storeIds.size());
+    storeIds.forEach(storeId -> Frames.writeString(output, storeId));
+    Frames.endFrame(output, frameOffset);
+  }
+
+  /** Answers PING. */
   public void writeEmpty(ByteBuf output, int requestId) {
     Frames.endFrame(output, beginReply(output, requestId));
   }

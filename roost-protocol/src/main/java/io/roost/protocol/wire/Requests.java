@@ -169,6 +169,15 @@ public final class Requests {
     };
   }
 
+  /** Decodes the payload of the reply to HELLO. */
+  public static List<String> readStoreIds(ByteBuf payload) {
+    List<String> storeIds = new ArrayList<>();
+    for (int count = payload.readUnsignedShortLE(); count > 0; count--) {
+      storeIds.add(Frames.readString(payload));
+    }
+    return storeIds;
+  }
+
   /** Decodes the payload of an {@link FrameType#ERROR} frame. */
   public static RoostException readError(ByteBuf payload) {
     ErrorCode[] codes = ErrorCode.values();

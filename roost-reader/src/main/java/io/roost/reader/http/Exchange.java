@@ -22,6 +22,7 @@ import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
+import io.roost.storage.StoreIdentity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -31,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -58,6 +60,7 @@ final class Exchange {
   private final List<Runnable> cleanups = new ArrayList<>(2);
   private Operation operation = Operation.OTHER;
   private boolean isStreaming;
+  private @Nullable String storeId;
 
   Exchange(Connection connection, ReaderServices services, HttpRequest request, Runnable onEnd) {
     this.connection = connection;
@@ -66,6 +69,13 @@ final class Exchange {
     this.isKeepAlive = HttpUtil.isKeepAlive(request) && !services.monitor().isDraining();
     this.isHead = request.method().equals(HttpMethod.HEAD);
     cleanups.add(onEnd);
+  }
+
+  /** Names the store in the response. Throws if {@code request} is for another store. */
+  void identifyStore(StoreIdentity identity, HttpRequest request) {
+    String clientId = request.headers().get(HttpResponses.STORE_ID_HEADER);
+    storeId = identity.selectId(clientId);
+    StoreIdentity.checkClientId(clientId, storeId);
   }
 
   /** Runs {@code cleanup} when the response has ended or the client has left. */
@@ -122,6 +132,7 @@ final class Exchange {
     head.headers().add(HttpHeaderNames.CONTENT_TYPE, contentType);
     HttpUtil.setTransferEncodingChunked(head, true);
     HttpUtil.setKeepAlive(head, isKeepAlive);
+    addStoreId(head);
     return head;
   }
 
@@ -187,7 +198,14 @@ final class Exchange {
     }
   }
 
+  private void addStoreId(HttpResponse response) {
+    if (storeId != null) {
+      response.headers().add(HttpResponses.STORE_ID_HEADER, storeId);
+    }
+  }
+
   private void writeFullResponse(FullHttpResponse response) {
+    addStoreId(response);
     HttpUtil.setKeepAlive(response.headers(), version, isKeepAlive);
     if (isHead) {
       response.content().clear();

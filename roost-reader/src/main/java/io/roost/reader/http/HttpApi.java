@@ -119,6 +119,7 @@ public final class HttpApi {
       String path = parameters.getPath();
       if (!path.equals("/healthz") && !path.equals("/readyz")) {
         services.token().authenticate(request.head());
+        exchange.identifyStore(services.storeIdentity(), request.head());
       }
       HttpMethod method = request.head().method();
       Route route =

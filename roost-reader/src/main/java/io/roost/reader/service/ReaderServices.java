@@ -6,6 +6,7 @@ import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
 import io.roost.reader.fleet.Fleet;
 import io.roost.server.AccessToken;
+import io.roost.storage.StoreIdentity;
 import java.util.concurrent.Executor;
 
 /**
@@ -21,6 +22,7 @@ public record ReaderServices(
     AdmissionController admission,
     PeerFills fills,
     Fleet fleet,
+    StoreIdentity storeIdentity,
     AccessToken token,
     RequestMetrics requestMetrics,
     ReaderMonitor monitor,

@@ -50,6 +50,7 @@ final class NativeSession implements Session {
   private int hitCount;
   private int pendingReplyCount;
   private boolean isPeer;
+  private boolean hasSentStoreIds;
 
   /** The rest of a frame that was refused before it was complete. */
   private int remainingSkipBytes;
@@ -63,8 +64,8 @@ final class NativeSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
-    if (grant != null && !grant.isValid()) {
-      // Without an error reply the client retries, on a new connection with its current token.
+    if (grant != null && (!grant.isValid() || hasUnsentStoreIds())) {
+      // Without an error reply the client retries, on a new connection with a new HELLO.
       input.skipBytes(input.readableBytes());
       connection.closeAfterFlush();
       return;
@@ -127,7 +128,13 @@ final class NativeSession implements Session {
     if (grant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }
-    replies.writeEmpty(connection.getOutput(), frame.getRequestId());
+    List<String> storeIds = services.storeIdentity().getIds();
+    hasSentStoreIds = !storeIds.isEmpty();
+    replies.writeHello(connection.getOutput(), frame.getRequestId(), storeIds);
+  }
+
+  private boolean hasUnsentStoreIds() {
+    return !hasSentStoreIds && !services.storeIdentity().getIds().isEmpty();
   }
 
   private void handleRequest(RequestFrame frame, ByteBuf input) {

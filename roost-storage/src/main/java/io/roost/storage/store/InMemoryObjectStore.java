@@ -38,6 +38,11 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return "memory://";
+  }
+
+  @Override
   public synchronized Optional<StoredObject> get(String key) {
     return Optional.ofNullable(objects.get(key)).map(InMemoryObjectStore::copyObject);
   }

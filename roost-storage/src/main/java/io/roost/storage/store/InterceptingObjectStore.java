@@ -46,6 +46,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return delegate.getUrl();
+  }
+
+  @Override
   public Optional<StoredObject> get(String key) {
     return intercept(Operation.GET, key, () -> delegate.get(key));
   }

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * applied later. Keys are relative to the store's configured prefix.
  */
 public interface ObjectStore extends AutoCloseable {
+  /** Returns the bucket and prefix as a URL, which is the same through every endpoint. */
+  String getUrl();
+
   /** Reads a whole object onto the heap. Returns empty if {@code key} does not exist. */
   Optional<StoredObject> get(String key);
 

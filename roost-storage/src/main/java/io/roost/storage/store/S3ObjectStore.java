@@ -63,6 +63,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return location.toString();
+  }
+
+  @Override
   public Optional<StoredObject> get(String key) {
     return readObject(key, null) instanceof StoredObject object
         ? Optional.of(object)

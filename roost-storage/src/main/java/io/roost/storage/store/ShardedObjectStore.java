@@ -52,6 +52,11 @@ final class ShardedObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return shards.getFirst().getUrl();
+  }
+
+  @Override
   public Optional<StoredObject> get(String key) {
     return getPrimary(key).get(key).map(object -> appendStripes(key, object));
   }

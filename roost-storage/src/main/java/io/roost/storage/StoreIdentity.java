@@ -1,0 +1,178 @@
+package io.roost.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The ids by which clients recognize one store, as a reader or writer knows them. Thread-safe.
+ *
+ * <p>{@link #KEY} holds a grow-only set of random nonces, normally one. Every server merges the
+ * nonces that it knows into the key, which restores a deleted or corrupt key. A server that starts
+ * before that creates a second nonce, and from then on all servers accept both.
+ *
+ * <p>An id is a nonce and a hash of the store's URL, so a copy of the bucket has other ids.
+ * Invariant: every id that {@link #getIds} returns has been stored.
+ */
+public final class StoreIdentity implements AutoCloseable {
+  /** Under the only prefix that readers may write. */
+  public static final String KEY = "members/store-id";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+  private static final int NONCE_LENGTH = 2 * Long.BYTES;
+
+  private final ObjectStore store;
+  private final Thread refreshThread =
+      Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
+  private volatile List<String> ids = List.of();
+  private volatile boolean isClosed;
+
+  public StoreIdentity(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Calls {@link #refreshIds} in the background until {@link #close}. */
+  public void startRefreshing() {
+    refreshThread.start();
+  }
+
+  /** Returns the ids, of which new clients get the first. Empty until a refresh has succeeded. */
+  public List<String> getIds() {
+    return ids;
+  }
+
+  /** Returns the id to report to a client that is bound to {@code clientId}, or to none if null. */
+  public @Nullable String selectId(@Nullable String clientId) {
+    List<String> current = ids;
+    if (clientId != null && current.contains(clientId)) {
+      return clientId;
+    }
+    return current.isEmpty() ? null : current.getFirst();
+  }
+
+  /**
+   * Throws {@code store_unavailable} if the client is bound to another id than {@code selectedId},
+   * the result of {@link #selectId}.
+   */
+  public static void checkClientId(@Nullable String clientId, @Nullable String selectedId) {
+    if (clientId != null && !clientId.equals(selectedId)) {
+      throw new RoostException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The request is for store %s, but this server %s"
+              .formatted(
+                  Arguments.quoteValue(clientId),
+                  selectedId == null ? "has not read " + KEY : "serves store " + selectedId));
+    }
+  }
+
+  /**
+   * Reads the key, and creates or restores it if necessary. Blocks, and fails if the store does.
+   */
+  public void refreshIds() {
+    while (true) {
+      Optional<StoredObject> object = store.get(KEY);
+      if (object.isPresent() && decodeNonces(object.get()).isEmpty()) {
+        // Only the response may have been corrupt.
+        object = store.get(KEY);
+      }
+      List<String> stored = object.map(StoreIdentity::decodeNonces).orElse(List.of());
+      List<String> merged = mergeNonces(getNonces(), stored);
+      if (merged.isEmpty()) {
+        merged = List.of(HexFormat.of().toHexDigits(StorageEnvironment.SYSTEM.random().nextLong()));
+      }
+      if (stored.containsAll(merged)) {
+        addNonces(stored);
+        return;
+      }
+      WriteCondition condition =
+          object
+              .map(StoredObject::etag)
+              .map(WriteCondition::ifMatch)
+              .orElse(WriteCondition.IF_ABSENT);
+      if (store.tryPut(KEY, encodeNonces(merged), condition, StoreRetrier.NONE)) {
+        addNonces(merged);
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    refreshThread.interrupt();
+  }
+
+  private List<String> getNonces() {
+    return ids.stream().map(id -> id.substring(0, NONCE_LENGTH)).toList();
+  }
+
+  private synchronized void addNonces(List<String> stored) {
+    String urlHash = computeChecksum(store.getUrl());
+    ids = mergeNonces(stored, getNonces()).stream().map(nonce -> nonce + "-" + urlHash).toList();
+  }
+
+  private void refreshUntilClosed() {
+    int failureCount = 0;
+    while (!isClosed) {
+      Duration delay = REFRESH_INTERVAL;
+      try {
+        refreshIds();
+        failureCount = 0;
+      } catch (RuntimeException failure) {
+        RoostException error = RoostException.from(failure);
+        if (++failureCount == 2 && !isClosed) {
+          LOGGER.warn("Cannot read or write {}: {}", KEY, error.getMessage());
+        }
+        if (error.getCode().isRetryable()) {
+          delay = StoreRetrier.computeBackoff(failureCount, StorageEnvironment.SYSTEM.random());
+        }
+      }
+      try {
+        Thread.sleep(delay);
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  private static List<String> mergeNonces(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+
+  private static byte[] encodeNonces(List<String> nonces) {
+    String text = String.join(" ", nonces);
+    return (text + " " + computeChecksum(text)).getBytes(UTF_8);
+  }
+
+  /** Returns no nonces if {@code object} is corrupt. */
+  private static List<String> decodeNonces(StoredObject object) {
+    List<String> nonces =
+        Stream.of(new String(object.content(), UTF_8).split(" "))
+            .filter(field -> field.matches("[0-9a-f]{" + NONCE_LENGTH + "}"))
+            .toList();
+    return Arrays.equals(encodeNonces(nonces), object.content()) ? nonces : List.of();
+  }
+
+  private static String computeChecksum(String text) {
+    var checksum = new CRC32C();
+    checksum.update(text.getBytes(UTF_8));
+    return HexFormat.of().toHexDigits((int) checksum.getValue());
+  }
+}

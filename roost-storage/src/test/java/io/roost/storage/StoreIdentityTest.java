@@ -1,0 +1,140 @@
+package io.roost.storage;
+
+import static io.roost.storage.StoreIdentity.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class StoreIdentityTest {
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+
+  @Test
+  void idSurvivesTheLossOfTheCatalogAndACollection() {
+    new CatalogWriter(store, StorageEnvironment.SYSTEM).rebuildCatalog();
+    List<String> ids = loadIdentity(store).getIds();
+
+    store.list("catalog/").forEach(object -> store.delete(object.key()));
+    new CatalogWriter(store, StorageEnvironment.SYSTEM).rebuildCatalog();
+    new GarbageCollector(store, CollectorOptions.DEFAULT, StorageEnvironment.SYSTEM)
+        .collectGarbage();
+
+    assertThat(loadIdentity(store).getIds()).hasSize(1).isEqualTo(ids);
+    assertThat(loadIdentity(new InMemoryObjectStore()).getIds()).doesNotContainAnyElementsOf(ids);
+  }
+
+  @Test
+  void copyOfTheBucketHasAnotherId() {
+    List<String> ids = loadIdentity(store).getIds();
+    var copy =
+        new InterceptingObjectStore(store) {
+          @Override
+          public String getUrl() {
+            return "s3://copy/";
+          }
+
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            return request.get();
+          }
+        };
+
+    assertThat(loadIdentity(copy).getIds()).hasSize(1).doesNotContainAnyElementsOf(ids);
+  }
+
+  @Test
+  void loserOfACreationRaceAdoptsTheWinnersId() {
+    var winner = new StoreIdentity(store);
+
+    StoreIdentity loser = loadIdentity(interceptWrites(winner::refreshIds));
+
+    assertThat(loser.getIds()).hasSize(1).isEqualTo(winner.getIds());
+  }
+
+  @Test
+  void serverWithoutWritePermissionHasNoIdUntilAnotherCreatesIt() {
+    var readOnly =
+        new StoreIdentity(
+            interceptWrites(() -> {
+              throw new StoreException(StoreException.Kind.REJECTED, "access is denied");
+            }));
+    assertThatThrownBy(readOnly::refreshIds).isInstanceOf(StoreException.class);
+    assertThat(readOnly.getIds()).isEmpty();
+
+    List<String> ids = loadIdentity(store).getIds();
+    readOnly.refreshIds();
+
+    assertThat(readOnly.getIds()).isEqualTo(ids);
+  }
+
+  @Test
+  void runningServerRestoresTheKeyAfterAnyDamage() {
+    StoreIdentity running = loadIdentity(store);
+    byte[] original = readContent();
+    List<byte[]> corruptContents = new ArrayList<>(List.of(new byte[0]));
+    for (int bit = 0; bit < Byte.SIZE * original.length; bit++) {
+      corruptContents.add(original.clone());
+      corruptContents.getLast()[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+    }
+
+    for (byte[] content : corruptContents) {
+      store.put(KEY, content, WriteCondition.NONE);
+      running.refreshIds();
+      assertThat(readContent()).isEqualTo(original);
+    }
+    store.delete(KEY);
+    running.refreshIds();
+    assertThat(readContent()).isEqualTo(original);
+  }
+
+  @Test
+  void bothIdsAreValidIfAServerStartsBeforeTheKeyIsRestored() {
+    StoreIdentity running = loadIdentity(store);
+    String firstId = running.selectId(null);
+    store.delete(KEY);
+    StoreIdentity started = loadIdentity(store);
+    String secondId = started.selectId(null);
+
+    running.refreshIds();
+    started.refreshIds();
+
+    for (StoreIdentity identity : List.of(running, started, loadIdentity(store))) {
+      assertThat(identity.getIds()).containsExactly(firstId, secondId);
+      assertThat(identity.selectId(secondId)).isEqualTo(secondId);
+      assertThat(identity.selectId("unknown")).isEqualTo(firstId);
+    }
+  }
+
+  private byte[] readContent() {
+    return store.get(KEY).orElseThrow().content();
+  }
+
+  private ObjectStore interceptWrites(Runnable beforeWrite) {
+    return new InterceptingObjectStore(store) {
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        if (operation == Operation.PUT) {
+          beforeWrite.run();
+        }
+        return request.get();
+      }
+    };
+  }
+
+  private static StoreIdentity loadIdentity(ObjectStore source) {
+    var identity = new StoreIdentity(source);
+    identity.refreshIds();
+    return identity;
+  }
+}
