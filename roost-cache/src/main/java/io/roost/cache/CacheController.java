@@ -179,6 +179,14 @@ final class CacheController {
     }
   }
 
+  void setMemoryLimit(long byteCount) {
+    long initialBytes = queue.getCachedBytes();
+    queue.setMemoryLimit(byteCount);
+    if (queue.getCachedBytes() < initialBytes) {
+      versions.prefetcher.allowRefill(initialBytes - queue.getCachedBytes());
+    }
+  }
+
   void runMaintenance(long probeCount, long missCount) {
     probes.drainPages(counter::countNewProbes);
     clock.advanceTick(probeCount > 0);

@@ -51,6 +51,8 @@ public final class SegmentCache {
   private final ProbeBuffer probes;
   private long lastHitCount;
   private long lastMissCount;
+  private volatile long memoryLimitBytes;
+  private long appliedMemoryLimitBytes = Long.MAX_VALUE;
 
   private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
       ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
@@ -75,10 +77,12 @@ public final class SegmentCache {
   public SegmentCache(
       CacheSettings settings, PageStore store, PageSource pageSource, Executor executor) {
     this.store = store;
+    memoryLimitBytes = settings.dataBytes();
     cacheThread =
         task ->
             executor.execute(() -> {
               synchronized (controllerLock) {
+                applyMemoryLimit();
                 task.run();
               }
             });
@@ -324,6 +328,28 @@ public final class SegmentCache {
       lastMissCount += newMissCount;
       controller.runMaintenance(newHitCount + newMissCount, newMissCount);
     });
+  }
+
+  /**
+   * Limits the memory for pages to {@code byteCount} or to {@link CacheSettings#dataBytes},
+   * whichever is less. The cache thread returns the rest to the kernel before any queued task.
+   */
+  public void setMemoryLimit(long byteCount) {
+    memoryLimitBytes = byteCount;
+    cacheThread.execute(() -> {});
+  }
+
+  private void applyMemoryLimit() {
+    long limitBytes = memoryLimitBytes;
+    if (limitBytes != appliedMemoryLimitBytes) {
+      appliedMemoryLimitBytes = limitBytes;
+      controller.setMemoryLimit(limitBytes);
+    }
+  }
+
+  /** Returns about how much of the process's resident memory holds pages or their garbage. */
+  public long getResidentBytes() {
+    return store.getResidentBytes();
   }
 
   public CacheStatistics getStatistics() {

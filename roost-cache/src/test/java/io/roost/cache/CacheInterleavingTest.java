@@ -93,7 +93,7 @@ class CacheInterleavingTest {
 
   private void applyRareOperation(SegmentVersion version, RoaringBitmap expected) {
     SegmentCache cache = fixture.cache;
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0 -> cache.onDelete(version.segment());
       case 1, 2 -> cache.onNewVersion(version);
       case 3, 4 -> requests.add(cache.getDirectory(version));
@@ -118,6 +118,7 @@ class CacheInterleavingTest {
         fixture.runTasks();
         answer.cancel(false);
       }
+      case 10 -> cache.setMemoryLimit(1L << random.nextInt(16, 26));
       default -> requests.add(fixture.applyRate(version, random.nextFloat(100)));
     }
   }

@@ -60,6 +60,27 @@ class CachePolicyTest {
   }
 
   @Test
+  void reloadsItsBestPagesAfterShrinkingAndTheRestAfterGrowing() {
+    fixture = new CacheFixture(16 << 20, 1 << 20);
+    SegmentVersion large = addObject("large", 1, 4_000_000);
+    SegmentVersion small = addObject("small", 1, 1_000_000);
+    runTicks(300, large);
+    runTicks(300, large, small);
+
+    fixture.cache.setMemoryLimit(4 << 20);
+    fixture.runTasks();
+    assertThat(fixture.listCachedKeys(small)).isEmpty();
+    runTicks(1);
+    assertThat(runTicks(10, small)).isZero();
+    assertThat(runTicks(30, large)).isPositive();
+    assertThat(fixture.cache.getResidentBytes()).isLessThanOrEqualTo(4 << 20);
+
+    fixture.cache.setMemoryLimit(Long.MAX_VALUE);
+    runTicks(100, small);
+    assertThat(runTicks(100, large, small)).isZero();
+  }
+
+  @Test
   void fillsAPopularSegmentInFewReads() {
     assertThat(runTicks(500, addObject("a", 1, 1_000_000))).isLessThan(5);
     assertThat(fixture.readCount).isLessThan(10);

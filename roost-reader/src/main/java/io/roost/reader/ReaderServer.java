@@ -17,6 +17,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
+import io.roost.query.memory.MemoryMonitor;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.execution.ScanSettings;
@@ -149,6 +150,8 @@ public final class ReaderServer implements AutoCloseable {
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
             disk.wrapSource(fills.getPageSource()));
     scheduleMaintenance(cache, fills);
+    var memoryMonitor = new MemoryMonitor(memory, cache);
+    closeActions.push(memoryMonitor::close);
     ExecutorService deriverThread =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("roost-deriver").daemon().factory());
@@ -199,6 +202,7 @@ public final class ReaderServer implements AutoCloseable {
             () ->
                 new ReaderStatistics(
                     cache.getStatistics(),
+                    memoryMonitor.getStatistics(),
                     resolver.getStatistics(),
                     checks.getStatistics(),
                     fetcher.getStatistics(),
@@ -224,6 +228,7 @@ public final class ReaderServer implements AutoCloseable {
         settings.createToken(),
         requestMetrics,
         monitor,
+        memoryMonitor,
         startBackgroundThread());
   }
 
@@ -269,6 +274,14 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(executor::shutdownNow);
     return executor;
+  }
+
+  /**
+   * Starts to shrink the cache whenever the process nears the memory limit. Call it only if this
+   * reader has the process to itself.
+   */
+  public void enforceMemoryLimit() {
+    services.memoryMonitor().startSampling();
   }
 
   /** Returns the address that peers and clients use. */

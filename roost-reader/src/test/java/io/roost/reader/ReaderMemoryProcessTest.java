@@ -1,27 +1,40 @@
 package io.roost.reader;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.protocol.HostPort;
+import io.roost.query.memory.ResidentMemory;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.BitSetUtil;
 
 /** Overloads a reader with TLS on both sides, through {@code bin/roost}, which must be built. */
 @EnabledIfEnvironmentVariable(named = "ROOST_TEST_MEMORY", matches = "1")
@@ -37,9 +50,17 @@ class ReaderMemoryProcessTest {
       TextSocket.encodeCommand(
           Stream.concat(Stream.of("SMISMEMBER", "vip"), IDS.stream()).toArray(String[]::new));
 
+  /** The segment {@code dense} has a random half of these ids. At 256 MiB it exceeds the cache. */
+  private static final long DENSE_ID_LIMIT = 1L << 31;
+
+  private static final int CLIENT_COUNT = 16;
+
   @TempDir private static Path directory;
   private static LocalCluster cluster;
   private static SSLContext clientTls;
+
+  private final LongAdder answerCount = new LongAdder();
+  private volatile boolean isLoadStopped;
 
   @BeforeAll
   static void startStore() throws Exception {
@@ -51,9 +72,12 @@ class ReaderMemoryProcessTest {
     cluster.setEnvironment("AWS_CA_BUNDLE", certificate.certificateFile().toString());
     cluster.setEnvironment("ROOST_WARM_UP", "5");
     cluster.startStore(directory.resolve("data"), LocalCluster.ANY_PORT, List.of("--latency", "0"));
-    Path input = Files.writeString(directory.resolve("vip.txt"), MEMBER_ID + "\n");
+    publishFile("vip", Files.writeString(directory.resolve("vip.txt"), MEMBER_ID + "\n"));
+  }
+
+  private static void publishFile(String segment, Path input) throws Exception {
     Process publisher =
-        cluster.createCommand("publisher", List.of("publish", "vip", input.toString())).start();
+        cluster.createCommand("publisher", List.of("publish", segment, input.toString())).start();
     assertThat(publisher.waitFor()).isZero();
   }
 
@@ -65,11 +89,7 @@ class ReaderMemoryProcessTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void refusesBatchesWithinMemoryLimit(boolean hasShenandoah) throws Exception {
-    Path jdk = Path.of(System.getProperty("java.home"));
-    cluster.setEnvironment(
-        "JAVA_HOME", (hasShenandoah ? jdk : createJdkWithoutShenandoah(jdk)).toString());
-    ManagedProcess reader =
-        cluster.startReaders(1, List.of("--memory-limit", "512MiB", "--id", "reader")).getFirst();
+    ManagedProcess reader = startReader(hasShenandoah);
     List<TextSocket> sockets = new ArrayList<>();
     try {
       while (sockets.size() < CONNECTION_COUNT) {
@@ -80,7 +100,7 @@ class ReaderMemoryProcessTest {
         assertThat(sendBatches(sockets)).isBetween(1, CONNECTION_COUNT - 1);
       }
       double unusedCacheBytes =
-          readMetric(reader, "roost_cache_capacity_bytes")
+          readMetric(reader, "roost_memory_max_cache_limit_bytes")
               - readMetric(reader, "roost_cache_used_bytes");
       assertThat(readMetric(reader, "roost_memory_peak_resident_bytes") + unusedCacheBytes)
           .isLessThan(512 << 20);
@@ -91,6 +111,92 @@ class ReaderMemoryProcessTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void shrinksFullCacheForUnbudgetedNativeMemory() throws Exception {
+    long[] words = new SplittableRandom(1).longs(DENSE_ID_LIMIT / Long.SIZE).toArray();
+    Path input = directory.resolve("dense.roaring");
+    try (var output =
+        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(input)))) {
+      BitSetUtil.bitmapOf(words).serialize(output);
+    }
+    publishFile("dense", input);
+    ManagedProcess reader = startReader(/* hasShenandoah= */ true);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Void>> clients =
+          IntStream.range(0, CLIENT_COUNT)
+              .mapToObj(seed -> executor.submit(() -> verifyAnswers(reader, words, seed)))
+              .toList();
+      try {
+        waitUntil(() -> isCacheFull(reader));
+        NativeAllocationAgent.allocateIn(reader.getPid(), 60, Duration.ofSeconds(30), directory);
+        // The burst finds nothing free but the monitor's margin.
+        waitUntil(() -> isCacheFull(reader));
+        NativeAllocationAgent.allocateIn(reader.getPid(), 15, Duration.ofMillis(100), directory);
+        answerCount.reset();
+        waitUntil(() -> answerCount.sum() > 10 * CLIENT_COUNT && isCacheFull(reader));
+      } finally {
+        isLoadStopped = true;
+        for (Future<Void> client : clients) {
+          client.get();
+        }
+      }
+      assertThat(ResidentMemory.read(ProcessHandle.of(reader.getPid()).orElseThrow()).peakBytes())
+          .isBetween(448L << 20, 512L << 20);
+      assertThat(readMetric(reader, "roost_memory_reclaimed_bytes_total")).isPositive();
+      assertThat(reader.getLogFile()).content().doesNotContain("\tat ");
+    } finally {
+      reader.kill();
+    }
+  }
+
+  /** Sends batches and range counts on {@code dense}, whose bits are {@code words}. */
+  private Void verifyAnswers(ManagedProcess reader, long[] words, int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    try (var socket =
+        new TextSocket(new Socket(), HostPort.parse(reader.getAddress()), clientTls)) {
+      while (!isLoadStopped) {
+        long[] ids = random.longs(50, 0, DENSE_ID_LIMIT).toArray();
+        String header =
+            socket.executeCommand(
+                Stream.concat(
+                        Stream.of("SMISMEMBER", "dense"),
+                        LongStream.of(ids).mapToObj(Long::toString))
+                    .toArray(String[]::new));
+        assertThat(header).isEqualTo("*" + ids.length);
+        for (long id : ids) {
+          assertThat(socket.readLine()).isEqualTo(":" + ((words[(int) (id >>> 6)] >>> id) & 1));
+        }
+        int firstWord = random.nextInt(words.length);
+        int endWord = Math.min(firstWord + 100_000, words.length);
+        long expectedCount =
+            IntStream.range(firstWord, endWord).map(i -> Long.bitCount(words[i])).sum();
+        assertThat(
+                socket.executeCommand(
+                    "BITCOUNT",
+                    "dense",
+                    Long.toString(8L * firstWord),
+                    Long.toString(8L * endWord - 1)))
+            .isEqualTo(":" + expectedCount);
+        answerCount.increment();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isCacheFull(ManagedProcess reader) {
+    return readMetric(reader, "roost_cache_used_bytes")
+        > 0.98 * readMetric(reader, "roost_cache_capacity_bytes");
+  }
+
+  private static ManagedProcess startReader(boolean hasShenandoah) throws IOException {
+    Path jdk = Path.of(System.getProperty("java.home"));
+    cluster.setEnvironment(
+        "JAVA_HOME", (hasShenandoah ? jdk : createJdkWithoutShenandoah(jdk)).toString());
+    return cluster
+        .startReaders(1, List.of("--memory-limit", "512MiB", "--id", "reader"))
+        .getFirst();
   }
 
   /** Has a partial batch on all sockets at once, and returns how many batches were answered. */
@@ -116,7 +222,7 @@ class ReaderMemoryProcessTest {
     return answeredCount;
   }
 
-  private static double readMetric(ManagedProcess reader, String name) throws IOException {
+  private static double readMetric(ManagedProcess reader, String name) {
     try (var page = reader.getUri().resolve("/metrics").toURL().openStream()) {
       return new String(page.readAllBytes(), UTF_8)
           .lines()
@@ -124,6 +230,8 @@ class ReaderMemoryProcessTest {
           .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
           .findFirst()
           .orElseThrow();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -3,6 +3,7 @@ package io.roost.bench.simulator;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.memory.StoredPage;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 
 /** A page store that holds no bytes, so that terabytes of cache can be simulated. */
 record SizeOnlyStore(long capacityBytes) implements PageStore {
@@ -10,6 +11,14 @@ record SizeOnlyStore(long capacityBytes) implements PageStore {
   public long getCapacityBytes() {
     return capacityBytes;
   }
+
+  @Override
+  public long getResidentBytes() {
+    return 0;
+  }
+
+  @Override
+  public void setMemoryLimit(long byteCount, Consumer<StoredPage> evictPage) {}
 
   @Override
   public void addPage(StoredPage page, MemorySegment source, long offset) {}

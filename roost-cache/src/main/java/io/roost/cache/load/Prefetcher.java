@@ -200,7 +200,7 @@ public final class Prefetcher {
     return end;
   }
 
-  /** Quickly reloads the pages that two versions of a segment have displaced. */
+  /** Quickly reloads the pages that a segment's second version or a resize has displaced. */
   public void allowRefill(long freedBytes) {
     rateLimit.allowRefill(MAX_COMPRESSION_RATIO * freedBytes);
     index.listVersions().forEach(this::considerVersion);

@@ -11,10 +11,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Off-heap page storage of a fixed size, read without locks or atomic writes.
+ * Off-heap page storage, read without locks or atomic writes.
  *
  * <p>Memory is cut into regions that are filled by bumping an offset. One region is always empty.
  * When the open region is full, the live pages of the region with the most garbage move into the
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * overwritten, and a location value carries its region's generation, so it does not recur. A reader
  * loads the location, reads the bytes, and accepts the result only if the location is still the
  * same. Otherwise it may have read recycled memory, and discards the result or the exception.
+ *
+ * <p>The arena shrinks by evicting the pages of its last regions and returning their memory to the
+ * kernel. For a reader that is an overwrite with zeros, which the invariant covers.
  */
 public final class PageArena implements PageStore {
   private static final int ADDRESS_BITS = 40;
@@ -46,6 +50,21 @@ public final class PageArena implements PageStore {
     Region(long address) {
       this.address = address;
     }
+
+    void evictPages(Consumer<StoredPage> evictPage) {
+      while (!pages.isEmpty()) {
+        evictPage.accept(pages.getLast());
+      }
+      startGeneration();
+    }
+
+    /** Call once no page has a location in this region. */
+    void startGeneration() {
+      pages.clear();
+      usedBytes = 0;
+      liveBytes = 0;
+      generation++;
+    }
   }
 
   private static final ThreadLocal<EliasFano> DECODERS = ThreadLocal.withInitial(EliasFano::new);
@@ -58,6 +77,12 @@ public final class PageArena implements PageStore {
   private final Region[] regions;
   private Region openRegion;
   private Region emptyRegion;
+
+  /** The regions from this index on are released. */
+  private volatile int activeRegionCount;
+
+  /** The end of the written memory. Regions are first opened in address order. */
+  private volatile long residentBytes;
 
   public PageArena(long byteCount) {
     if (byteCount < 2 * MIN_REGION_BYTES || byteCount > ADDRESS_MASK) {
@@ -75,12 +100,42 @@ public final class PageArena implements PageStore {
     }
     openRegion = regions[0];
     emptyRegion = regions[1];
+    activeRegionCount = regions.length;
   }
 
   /** Within this capacity some region always has room for the largest page once compacted. */
   @Override
   public long getCapacityBytes() {
-    return (regions.length - 1L) * (regionBytes - Page.MAX_LENGTH);
+    return (activeRegionCount - 1L) * (regionBytes - Page.MAX_LENGTH);
+  }
+
+  @Override
+  public long getResidentBytes() {
+    return residentBytes;
+  }
+
+  @Override
+  public void setMemoryLimit(long byteCount, Consumer<StoredPage> evictPage) {
+    int regionCount = Math.clamp(byteCount / regionBytes, 2, regions.length);
+    if (regionCount == activeRegionCount) {
+      return;
+    }
+    long endAddress = (long) regionCount * regionBytes;
+    for (int i = regionCount; i < activeRegionCount; i++) {
+      regions[i].evictPages(evictPage);
+    }
+    if (emptyRegion.address >= endAddress) {
+      emptyRegion = regions[regionCount - 1];
+      emptyRegion.evictPages(evictPage);
+    }
+    if (openRegion.address >= endAddress || openRegion.address == emptyRegion.address) {
+      openRegion = regions[emptyRegion.address == 0 ? 1 : 0];
+    }
+    activeRegionCount = regionCount;
+    // Orders the changes of locations before the release of their memory.
+    VarHandle.fullFence();
+    OffHeapMemory.retainPrefix(memory, endAddress);
+    residentBytes = Math.min(getResidentBytes(), endAddress);
   }
 
   @Override
@@ -244,11 +299,15 @@ public final class PageArena implements PageStore {
     openRegion.pages.add(page);
     openRegion.usedBytes += page.getCachedLength();
     openRegion.liveBytes += page.getCachedLength();
+    if (getNextAddress() > residentBytes) {
+      residentBytes = getNextAddress();
+    }
   }
 
   private void compactEmptiestRegion() {
     Region source = openRegion;
-    for (Region region : regions) {
+    for (int i = 0; i < activeRegionCount; i++) {
+      Region region = regions[i];
       if (region.liveBytes < source.liveBytes && region.address != emptyRegion.address) {
         source = region;
       }
@@ -262,9 +321,6 @@ public final class PageArena implements PageStore {
           memory, page.location & ADDRESS_MASK, memory, getNextAddress(), page.getCachedLength());
       commitPage(page);
     }
-    source.pages.clear();
-    source.usedBytes = 0;
-    source.liveBytes = 0;
-    source.generation++;
+    source.startGeneration();
   }
 }

@@ -1,6 +1,7 @@
 package io.roost.cache.memory;
 
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,16 @@ public interface PageStore {
 
   /** Returns the largest sum of {@link StoredPage#getCachedLength} that the store can hold. */
   long getCapacityBytes();
+
+  /** Returns about how much memory the store occupies, garbage included. */
+  long getResidentBytes();
+
+  /**
+   * Changes the capacity so that the store occupies at most {@code byteCount}, within its minimum
+   * and its initial size. {@code evictPage} gets each page in the released memory, and must call
+   * {@link #removePage}. The remaining pages may exceed the new capacity.
+   */
+  void setMemoryLimit(long byteCount, Consumer<StoredPage> evictPage);
 
   /** Stores the verified page at {@code offset} of {@code source}. The caller has made room. */
   void addPage(StoredPage page, MemorySegment source, long offset);

@@ -30,6 +30,7 @@ public final class EvictionQueue {
   private final AtomicLong pageCount = new AtomicLong();
   private final AtomicLong evictionCount = new AtomicLong();
   private long standbyBytes;
+  private double standbyShare;
   private long maxStandbyBytes;
 
   public EvictionQueue(PageStore store) {
@@ -42,7 +43,18 @@ public final class EvictionQueue {
   }
 
   public void setStandbyShare(double share) {
+    standbyShare = share;
     maxStandbyBytes = (long) (share * store.getCapacityBytes());
+  }
+
+  /**
+   * Resizes the store. The pages in released memory are evicted whatever their rank, because moving
+   * them would first compact many regions.
+   */
+  public void setMemoryLimit(long byteCount) {
+    store.setMemoryLimit(byteCount, page -> evictPage((CachedPage) page));
+    setStandbyShare(standbyShare);
+    evictUntilFree(0, /* isStandby= */ false);
   }
 
   /** Returns the lowest rank at which {@code byteCount} more bytes can enter. */
@@ -78,17 +90,21 @@ public final class EvictionQueue {
     if (rank < findAdmissionRank(length, isStandby)) {
       return;
     }
+    evictUntilFree(length, isStandby);
+    store.addPage(page, source, offset);
+    page.setCached(true);
+    linkPage(page, getListIndex(rank, isStandby));
+    cachedBytes.addAndGet(length);
+    pageCount.incrementAndGet();
+  }
+
+  private void evictUntilFree(int length, boolean isStandby) {
     while (getFreeBytes() < length) {
       boolean evictsStandby = standbyBytes + (isStandby ? length : 0) > maxStandbyBytes;
       evictPage(
           Objects.requireNonNull(
               heads[(evictsStandby ? usedStandbyLists : usedLists).nextSetBit(0)]));
     }
-    store.addPage(page, source, offset);
-    page.setCached(true);
-    linkPage(page, getListIndex(rank, isStandby));
-    cachedBytes.addAndGet(length);
-    pageCount.incrementAndGet();
   }
 
   /** Frees a page that is no longer needed, which counts as no eviction. */

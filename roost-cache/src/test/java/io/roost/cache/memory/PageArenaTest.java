@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PageArenaTest {
   private static final int ID_COUNT = 4 << 16;
@@ -29,6 +31,10 @@ class PageArenaTest {
       return new Sample(
           divisor, page, object.getBytes().asSlice(directory.getOffset(0), page.storedLength));
     }
+
+    boolean isStored() {
+      return page.location != StoredPage.NO_LOCATION;
+    }
   }
 
   /** A thread that sees a page record before its constructor's writes reads default values. */
@@ -43,9 +49,11 @@ class PageArenaTest {
     assertThat(arena.probe(first.page, 30)).isEqualTo(PageStore.PRESENT);
   }
 
-  @Test
-  void readersNeverUseRecycledMemory() {
-    var arena = new PageArena(384 << 10);
+  @ParameterizedTest(name = "resizes: {1}")
+  @CsvSource({"384, false", "1024, true"})
+  void readersNeverUseRecycledOrReleasedMemory(int sizeKibibytes, boolean resizes) {
+    int arenaBytes = sizeKibibytes << 10;
+    var arena = new PageArena(arenaBytes);
     List<Sample> samples = IntStream.range(2, 40).mapToObj(Sample::create).toList();
     try (var executor = Executors.newFixedThreadPool(2)) {
       var readers =
@@ -53,32 +61,43 @@ class PageArenaTest {
               CompletableFuture.runAsync(() -> verifyReads(arena, samples, 1), executor),
               CompletableFuture.runAsync(() -> verifyReads(arena, samples, 2), executor));
       var random = new SplittableRandom(0);
-      long cachedBytes = 0;
       while (!readers.isDone()) {
         Sample sample = samples.get(random.nextInt(samples.size()));
-        if (sample.page.location != StoredPage.NO_LOCATION) {
+        if (resizes && random.nextInt(50) == 0) {
+          arena.setMemoryLimit(random.nextInt(arenaBytes), arena::removePage);
+        } else if (sample.isStored()) {
           arena.removePage(sample.page);
-          cachedBytes -= sample.page.cachedLength;
-        } else if (cachedBytes + sample.page.cachedLength <= arena.getCapacityBytes()) {
+        } else if (sumStoredBytes(samples) + sample.page.cachedLength <= arena.getCapacityBytes()) {
           arena.addPage(sample.page, sample.bytes, 0);
-          cachedBytes += sample.page.cachedLength;
         }
       }
       assertThat(readers).isCompleted();
     }
   }
 
+  private static long sumStoredBytes(List<Sample> samples) {
+    return samples.stream()
+        .filter(Sample::isStored)
+        .mapToLong(sample -> sample.page.cachedLength)
+        .sum();
+  }
+
   private static void verifyReads(PageArena arena, List<Sample> samples, long seed) {
     var random = new SplittableRandom(seed);
     MemorySegment copy = MemorySegment.ofArray(new byte[Page.MAX_LENGTH]);
+    byte[] results = new byte[1];
     for (int hitCount = 0; hitCount < 1_000_000; ) {
       Sample sample = samples.get(random.nextInt(samples.size()));
       int id = random.nextInt(ID_COUNT);
-      byte result = arena.probe(sample.page, id);
-      if (result == PageStore.NOT_CACHED) {
+      if (random.nextBoolean()) {
+        results[0] = arena.probe(sample.page, id);
+      } else {
+        arena.probeAll(new StoredPage[] {sample.page}, new int[] {id}, 1, results);
+      }
+      if (results[0] == PageStore.NOT_CACHED) {
         continue;
       }
-      assertThat(result == PageStore.PRESENT).isEqualTo(id % sample.divisor == 0);
+      assertThat(results[0] == PageStore.PRESENT).isEqualTo(id % sample.divisor == 0);
       if (++hitCount % 200 == 0 && arena.copyPage(sample.page, copy)) {
         assertThat(copy.asSlice(0, sample.bytes.byteSize()).mismatch(sample.bytes)).isEqualTo(-1);
       }

@@ -126,6 +126,7 @@ final class ReaderCommand implements Callable<Integer> {
       ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds));
     }
     var server = new ReaderServer(settings, diskSettings, location::open);
+    server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(
         "Serving {} on {} with {} MiB of cache in {} MiB",

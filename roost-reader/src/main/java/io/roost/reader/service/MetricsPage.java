@@ -14,6 +14,7 @@ import io.roost.cache.peer.FillStatistics;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.memory.MemoryPlan;
+import io.roost.query.memory.MemoryStatistics;
 import io.roost.query.memory.ResidentMemory;
 import io.roost.query.scan.ScanStatistics;
 import io.roost.query.version.VersionStatistics;
@@ -45,6 +46,7 @@ final class MetricsPage {
     addGauge("roost_cache_used_bytes", "Cached data", cache.cachedBytes());
     addGauge("roost_cache_capacity_bytes", "Memory for cached data", cache.capacityBytes());
     addGauge("roost_cache_metadata_bytes", "Heap of the cache's index", cache.metadataBytes());
+    addMemoryStatistics(statistics.memory());
 
     VersionStatistics versions = statistics.versions();
     addGauge("roost_segments", "Segments in the catalog", versions.segmentCount());
@@ -83,6 +85,23 @@ final class MetricsPage {
     addGauge("roost_scans_reserved_bytes", "Memory that scans hold", scans.reservedBytes());
     addCounter("roost_scans_refused", "Scans refused as overloaded", scans.refusedCount());
     addGauge("roost_connections", "Open inbound connections", statistics.connectionCount());
+  }
+
+  private void addMemoryStatistics(MemoryStatistics memory) {
+    addGauge(
+        "roost_memory_cache_limit_bytes",
+        "Memory that the cache may use now",
+        memory.cacheLimitBytes());
+    addGauge(
+        "roost_memory_max_cache_limit_bytes",
+        "Memory that the cache may use at most",
+        memory.maxCacheLimitBytes());
+    addCounter(
+        "roost_memory_reclaimed_bytes", "Reductions of the cache's limit", memory.reclaimedBytes());
+    addGauge(
+        "roost_memory_max_growth_bytes",
+        "Largest growth of resident memory outside the cache between two samples",
+        memory.maxGrowthBytes());
   }
 
   private void addFetchStatistics(FetchStatistics fetches) {

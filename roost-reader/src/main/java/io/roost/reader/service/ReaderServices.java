@@ -2,6 +2,7 @@ package io.roost.reader.service;
 
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
+import io.roost.query.memory.MemoryMonitor;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
 import io.roost.reader.fleet.Fleet;
@@ -26,4 +27,5 @@ public record ReaderServices(
     AccessToken token,
     RequestMetrics requestMetrics,
     ReaderMonitor monitor,
+    MemoryMonitor memoryMonitor,
     Executor background) {}

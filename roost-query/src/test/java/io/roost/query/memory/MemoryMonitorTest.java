@@ -1,0 +1,59 @@
+package io.roost.query.memory;
+
+import static io.roost.query.memory.MemoryMonitor.MARGIN_BYTES;
+import static io.roost.query.memory.MemoryMonitor.WINDOW_SAMPLE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.cache.CacheSettings;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.memory.PageArena;
+import org.junit.jupiter.api.Test;
+
+class MemoryMonitorTest {
+  private static final long MIB = 1 << 20;
+  private static final long CACHE_BYTES = 128 * MIB;
+  private static final MemoryPlan PLAN =
+      MemoryPlan.create(512 * MIB, 112 * MIB, 12 * MIB, CACHE_BYTES);
+
+  private final SegmentCache cache =
+      new SegmentCache(
+          CacheSettings.of(CACHE_BYTES, MIB), new PageArena(CACHE_BYTES), null, Runnable::run);
+  private final MemoryMonitor monitor = new MemoryMonitor(PLAN, cache);
+
+  @Test
+  void shrinksAnEmptyCacheWithTheFirstSampleThatLeavesTooLittle() {
+    assertThat(recordSamples(1, 0)).isEqualTo(128);
+    assertThat(recordSamples(1, 40)).isEqualTo(88);
+    assertThat(cache.getStatistics().capacityBytes()).isBetween(80 * MIB, 88 * MIB);
+    assertThat(monitor.getStatistics())
+        .isEqualTo(new MemoryStatistics(88 * MIB, CACHE_BYTES, 40 * MIB, 40 * MIB));
+  }
+
+  @Test
+  void growsByHalfOfWhatStayedFreeForAWholeWindow() {
+    assertThat(recordSamples(1, 80)).isEqualTo(48);
+    assertThat(recordSamples(2 * WINDOW_SAMPLE_COUNT - 2, 16)).isEqualTo(48);
+    assertThat(recordSamples(1, 0)).isEqualTo(80);
+    assertThat(recordSamples(WINDOW_SAMPLE_COUNT, 0)).isEqualTo(104);
+  }
+
+  @Test
+  void returnsFromTheMinimumToThePlannedSizeAndNoFurther() {
+    long initialCapacityBytes = cache.getStatistics().capacityBytes();
+    assertThat(recordSamples(1, 1000)).isZero();
+    assertThat(cache.getStatistics().capacityBytes()).isBetween(1L, MIB);
+    assertThat(recordSamples(10 * WINDOW_SAMPLE_COUNT, -50)).isEqualTo(128);
+    assertThat(cache.getStatistics().capacityBytes()).isEqualTo(initialCapacityBytes);
+  }
+
+  /**
+   * Records samples with which a full cache would use {@code excessMib} of the margin. Returns the
+   * cache's limit in MiB.
+   */
+  private long recordSamples(int sampleCount, long excessMib) {
+    for (int i = 0; i < sampleCount; i++) {
+      monitor.recordSample(PLAN.limitBytes() - MARGIN_BYTES - CACHE_BYTES + excessMib * MIB, 0);
+    }
+    return monitor.getStatistics().cacheLimitBytes() / MIB;
+  }
+}
