@@ -282,6 +282,7 @@ paths:
           description: The number of lines to discard at the start of a text, CSV or TSV body.
           schema: {type: integer, format: int32, minimum: 0, default: 0}
         - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/start_version"}
         - {$ref: "#/components/parameters/load_id"}
         - name: mode
           in: query
@@ -289,6 +290,7 @@ paths:
           schema: {enum: [replace, add, remove], default: replace}
         - {$ref: "#/components/parameters/expect_rows"}
         - {$ref: "#/components/parameters/allow_empty"}
+        - {$ref: "#/components/parameters/allow_removals"}
         - {$ref: "#/components/parameters/override_policy"}
         - {$ref: "#/components/parameters/dry_run"}
         - {$ref: "#/components/parameters/source"}
@@ -310,6 +312,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/name"}
         - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/start_version"}
         - {$ref: "#/components/parameters/load_id"}
         - {$ref: "#/components/parameters/override_policy"}
         - {$ref: "#/components/parameters/source"}
@@ -328,11 +331,13 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/name"}
         - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/start_version"}
         - {$ref: "#/components/parameters/load_id"}
         - {$ref: "#/components/parameters/override_policy"}
         - {$ref: "#/components/parameters/source"}
         - {$ref: "#/components/parameters/expect_rows"}
         - {$ref: "#/components/parameters/allow_empty"}
+        - {$ref: "#/components/parameters/allow_removals"}
         - {$ref: "#/components/parameters/dry_run"}
       requestBody:
         required: true
@@ -359,6 +364,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/name"}
         - {$ref: "#/components/parameters/base"}
+        - {$ref: "#/components/parameters/start_version"}
         - {$ref: "#/components/parameters/load_id"}
         - {$ref: "#/components/parameters/override_policy"}
         - {$ref: "#/components/parameters/source"}
@@ -369,6 +375,34 @@ paths:
           schema: {$ref: "#/components/schemas/Version"}
       responses:
         "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/version:
+    get:
+      tags: [writer]
+      operationId: getVersion
+      summary: Read a segment's version from the store, for start_version
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - name: age_ms
+          in: query
+          description: Selects the version that was current this long before the request, by the publishers' clocks.
+          schema: {type: integer, format: int64, minimum: 0, default: 0}
+      responses:
+        "200":
+          description: The version, which may be a tombstone, or 0 for a segment that has none.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [segment, version]
+                properties:
+                  segment: {type: string}
+                  version: {type: integer, format: int64, minimum: 0}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/history:
     get:
@@ -512,12 +546,22 @@ components:
     base:
       name: base
       in: query
-      description: The version to replace, or 0 for a new or deleted segment. Default is the current one.
+      description: The version to replace, or 0 for a new or deleted segment. It waives the guard of allow_removals.
       schema: {type: integer, format: int64, minimum: 0}
+    start_version:
+      name: start_version
+      in: query
+      description: The version before the caller read its input. Retries must repeat it. Default is the version when the writer reads the request.
+      schema: {type: integer, format: int64, minimum: 0}
+    allow_removals:
+      name: allow_removals
+      in: query
+      description: Let a replacement drop ids although the segment has had an addition since the last load with this option.
+      schema: {type: boolean, default: false}
     load_id:
       name: load_id
       in: query
-      description: Repeating a load id that won returns its original version.
+      description: Repeating a load id that won returns its original version, unless a rollback has undone that.
       schema: {type: string, minLength: 1, maxLength: 256}
     expect_rows:
       name: expect_rows

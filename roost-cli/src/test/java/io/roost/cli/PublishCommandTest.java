@@ -84,6 +84,30 @@ class PublishCommandTest {
   }
 
   @Test
+  void anExportThatPredatesAnAdditionNeedsAllowRemovalsForThatSegment() throws IOException {
+    Path export = writeFile("export/a.txt", "1").getParent();
+    writeFile("export/b.txt", "1");
+    Path additions = writeFile("additions/a.txt", "2").getParent();
+    writeFile("additions/b.txt", "2");
+    runCommand(0, "publish-all", export);
+    assertThat(runCommand(0, "publish-all --add", additions)).contains("a\t2\t2", "b\t2\t2");
+
+    assertThat(runCommand(4, "publish-all", export)).contains("2 of 2 segments failed");
+    assertThat(runCommand(2, "publish-all --allow-removals a,typo", export)).contains("typo");
+    runCommand(2, "publish-all --add --allow-removals a", export);
+    assertThat(runCommand(4, "publish-all --allow-removals a", export))
+        .contains("a\t3\t1", "b: guard_refused");
+    runCommand(4, "publish b", export.resolve("b.txt"));
+    assertThat(runCommand(0, "publish b --allow-removals", export.resolve("b.txt")))
+        .contains("b\t3\t1");
+    assertThat(runCommand(0, "history b")).contains("allow_removals=true").doesNotContain("links");
+
+    runCommand(0, "publish-all --add", additions);
+    assertThat(runCommand(0, "publish-all", export, "--allow-removals"))
+        .contains("a\t5\t1", "b\t5\t1");
+  }
+
+  @Test
   void anUnfinishedExportFailsOnlyItsOwnSegment() throws IOException {
     writeFile("a.txt", "1");
     writeFile("b/part-0.csv", "1");

@@ -6,8 +6,11 @@ import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.UpdateBatch;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.KeyCreatingObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -17,6 +20,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -38,10 +43,18 @@ final class ReleasedBucket {
   private ReleasedBucket() {}
 
   public static void main(String[] arguments) throws IOException {
-    writeArchive(new InMemoryObjectStore(), Path.of(arguments[0] + "-s3.zip"));
+    writeArchive(
+        new InMemoryObjectStore(),
+        Path.of(arguments[0] + "-s3.zip"),
+        ReleasedBucket::publishSegments);
     writeArchive(
         new KeyCreatingObjectStore(new InMemoryObjectStore()),
-        Path.of(arguments[0] + "-minio.zip"));
+        Path.of(arguments[0] + "-minio.zip"),
+        ReleasedBucket::publishSegments);
+    writeArchive(
+        new InMemoryObjectStore(),
+        Path.of(arguments[0] + "-updates.zip"),
+        ReleasedBucket::publishUpdates);
   }
 
   /** Returns a store with the archive's objects and its kind of conditional writes. */
@@ -77,14 +90,35 @@ final class ReleasedBucket {
         .withNote("ticket", "é" + version);
   }
 
-  private static void writeArchive(ObjectStore store, Path file) throws IOException {
-    publishSegments(store);
+  private static void writeArchive(ObjectStore store, Path file, Consumer<ObjectStore> publish)
+      throws IOException {
+    publish.accept(store);
     new GarbageCollector(store, CollectorOptions.DEFAULT).collectGarbage();
     try (var archive = new ZipOutputStream(Files.newOutputStream(file))) {
       for (ObjectSummary object : store.list("")) {
         archive.putNextEntry(new ZipEntry(object.key()));
         store.openStream(object.key()).transferTo(archive);
       }
+    }
+  }
+
+  /** Version N from 2 to 40 adds the ids N and -N, and version 41 rolls back to version 39. */
+  private static void publishUpdates(ObjectStore store) {
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("opted-out", IdSet.of(1));
+      IntFunction<PendingUpdate> factory =
+          id -> {
+            PendingUpdate update =
+                publisher.beginUpdate("opted-out", LoadOptions.DEFAULT.withLoadId("add-" + id));
+            update.setChange(IdUpdate.of(IdSet.of(id), null));
+            return update;
+          };
+      for (int version = 2; version <= 40; version++) {
+        UpdateBatch batch = publisher.createBatch(factory.apply(version));
+        var _ = batch.tryAdd(factory.apply(-version));
+        batch.publishUpdates(() -> {});
+      }
+      publisher.rollBackSegment("opted-out", 39, LoadOptions.DEFAULT);
     }
   }
 

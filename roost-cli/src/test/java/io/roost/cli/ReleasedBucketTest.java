@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the buckets that each release wrote with {@link ReleasedBucket}. */
 @ParameterizedClass
-@ValueSource(strings = {"f3adcc0-s3.zip", "f3adcc0-minio.zip"})
+@ValueSource(
+    strings = {"f3adcc0-s3.zip", "f3adcc0-minio.zip", "b4ced8b-s3.zip", "b4ced8b-minio.zip"})
 @Timeout(60)
 class ReleasedBucketTest {
   private final ObjectStore store;

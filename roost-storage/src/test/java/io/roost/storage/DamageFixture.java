@@ -33,7 +33,9 @@ public abstract class DamageFixture extends StorageFixture {
     for (int index = 0; index < count; index++) {
       int version = pointerCopies.size() + 1;
       publisher.publishSegment(
-          "vip", IdSet.of(version), LoadOptions.DEFAULT.withLoadId("load-" + version));
+          "vip",
+          IdSet.of(version),
+          LoadOptions.DEFAULT.withLoadId("load-" + version).withAllowRemovals(true));
       pointerCopies.put(version, store.get(POINTER_KEY).orElseThrow().content());
     }
   }

@@ -49,7 +49,12 @@ final class MemoryBudget {
   }
 
   Reservation createReservation() {
-    return new Reservation();
+    return createReservation(() -> {});
+  }
+
+  /** As above, and runs {@code beforeWait} when the reservation must wait for a larger class. */
+  Reservation createReservation(Runnable beforeWait) {
+    return new Reservation(beforeWait);
   }
 
   /** The estimated memory of one load. Thread-safe. */
@@ -57,10 +62,15 @@ final class MemoryBudget {
     private static final long BYTES_PER_CHUNK = 64;
     private static final long BYTES_PER_ROW = 8;
 
+    private final Runnable beforeWait;
     private long bufferBytes = 1 << 20;
     private long totalRowCount;
     private int classIndex;
     private int reservedRewriteBytes;
+
+    private Reservation(Runnable beforeWait) {
+      this.beforeWait = beforeWait;
+    }
 
     /**
      * Reserves the memory to download {@code source} and to upload a changed copy. Call it once.
@@ -94,7 +104,11 @@ final class MemoryBudget {
         requiredIndex++;
       }
       if (requiredIndex > classIndex) {
-        Permits.acquirePermits(permits[requiredIndex], 1, timeout, bytes + " bytes of memory");
+        Semaphore classPermits = permits[requiredIndex];
+        if (classPermits.hasQueuedThreads() || !classPermits.tryAcquire()) {
+          beforeWait.run();
+          Permits.acquirePermits(classPermits, 1, timeout, bytes + " bytes of memory");
+        }
         releaseClass();
         classIndex = requiredIndex;
       }

@@ -101,7 +101,8 @@ public final class QueryLoad {
     Pointer target = metadata.readPointer(SegmentNames.checkName(segment)).pointer();
     LoadOptions annotated =
         options
-            .withBaseVersion(Objects.requireNonNullElse(options.baseVersion(), target.getVersion()))
+            .withStartVersion(
+                Objects.requireNonNullElse(options.startVersion(), target.getVersion()))
             .withNote(SegmentLoader.QUERY_NOTE, query);
     Optional<VersionRecord> published =
         Optional.ofNullable(options.loadId())

@@ -68,7 +68,7 @@ public final class SegmentLoader {
     if (request.change() instanceof SegmentChange.Update change
         && change.removed() == null
         && request.options().baseVersion() == null) {
-      return publishInOrder(request);
+      return publishInOrder(request, createQueueEntry(request.segment(), () -> {}));
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
@@ -85,7 +85,7 @@ public final class SegmentLoader {
       }
       Content content = readContent(request, load, reservation);
       checkRowCount(request, content.rowCount());
-      if (load.getPolicy().maxRemovedShare() < 1) {
+      if (load.needsBaseForGuards()) {
         reserveBase(load, reservation);
       }
       return load.publishIds(content.ids(), content.derivation());
@@ -93,39 +93,57 @@ public final class SegmentLoader {
   }
 
   /**
-   * As {@link #publishSegment}, but a removal that names no base is queued with the additions. Its
-   * base is the version that is current when it leaves the queue, so additions cannot starve it.
+   * Returns the entry for one queued load. Enqueue it when the load's request is complete, or else
+   * the load is enqueued after its input has been read.
+   *
+   * @param callerCheck runs before each attempt that removes ids without a named base, and throws
+   *     to drop the load
    */
-  public VersionRecord publishInOrder(LoadRequest request) {
+  public SegmentQueues.Entry createQueueEntry(String segment, Runnable callerCheck) {
+    return queues.createEntry(segment, callerCheck);
+  }
+
+  /**
+   * As {@link #publishSegment}, but a removal that names no base is queued with the additions. It
+   * conflicts only with those of its own ids, so a stream of additions cannot starve it.
+   */
+  public VersionRecord publishInOrder(LoadRequest request, SegmentQueues.Entry entry) {
     if (!(request.change() instanceof SegmentChange.Update change)
         || request.options().baseVersion() != null) {
+      entry.close();
       return publishSegment(request);
     }
-    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+    // The memory that this load would wait for may belong to a load that is queued behind it.
+    try (MemoryBudget.Reservation reservation = budget.createReservation(entry::dequeue)) {
       PendingUpdate update = publisher.beginUpdate(request.segment(), request.options());
       UpdateInput input = readUpdate(change, observeRead(reservation));
       checkRowCount(request, input.rowCount());
       update.setChange(input.update());
-      return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
+      update.setRemovalPrecondition(entry.callerCheck);
+      return entry.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
     }
   }
 
-  /** Queues {@link Publisher#rollBackSegment} with the segment's additions. */
-  public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
-    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      return queues.runLoad(
-          segment,
-          () -> publisher.rollBackSegment(segment, version, options, reservation::reserveRewrite));
-    }
+  /** Queues a rollback with the segment's updates. */
+  public VersionRecord rollBackSegment(
+      SegmentQueues.Entry entry, long version, LoadOptions options) {
+    return publishAfterUpdates(
+        entry,
+        options,
+        load -> {
+          try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+            return load.publishRollback(version, reservation::reserveRewrite);
+          }
+        });
   }
 
-  /** Queues {@link Publisher#deleteSegment} with the segment's additions. */
-  public VersionRecord deleteSegment(String segment, LoadOptions options) {
-    return queues.runLoad(segment, () -> publisher.deleteSegment(segment, options));
+  /** Queues a deletion with the segment's updates. */
+  public VersionRecord deleteSegment(SegmentQueues.Entry entry, LoadOptions options) {
+    return publishAfterUpdates(entry, options, Load::publishTombstone);
   }
 
   /** Returns the number of loads that wait for earlier loads of their segment. */
-  public int getQueuedCount() {
+  public long getQueuedCount() {
     return queues.getWaitingCount();
   }
 
@@ -134,7 +152,12 @@ public final class SegmentLoader {
    */
   public LoadPreview previewSegment(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      Load load = publisher.beginLoad(request.segment(), request.options());
+      // An update is built on the current version, whichever version it started at.
+      LoadOptions options =
+          request.change() instanceof SegmentChange.Update
+              ? request.options().withStartVersion(null)
+              : request.options();
+      Load load = publisher.beginLoad(request.segment(), options);
       Content content = readContent(request, load, reservation);
       reserveBase(load, reservation);
       IdSet ids = content.ids();
@@ -151,6 +174,18 @@ public final class SegmentLoader {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private VersionRecord publishAfterUpdates(
+      SegmentQueues.Entry entry, LoadOptions options, Function<Load, VersionRecord> publish) {
+    Function<Load, VersionRecord> attempt =
+        load -> {
+          if (options.baseVersion() == null && !load.isRepeated()) {
+            entry.callerCheck.run();
+          }
+          return publish.apply(load);
+        };
+    return entry.runLoad(() -> publisher.publishAfterUpdates(entry.segment, options, attempt));
   }
 
   private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {

@@ -9,10 +9,11 @@ import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.UpdateBatch;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -21,22 +22,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs each segment's loads in arrival order, and combines consecutive updates. Thread-safe.
  *
+ * <p>A load is enqueued when its request is complete. It then reads the store and parses its input
+ * in parallel with the others, none of which overtakes it.
+ *
  * <p>This is a group commit. The thread of the oldest entry is the segment's leader. If its load is
- * an update, it also publishes those that follow it, up to the first that its batch does not take.
+ * an update, it also publishes those that follow it, up to the first that is not parsed yet or that
+ * its batch does not take.
  */
-final class SegmentQueues {
-  /**
-   * A waiting load.
-   *
-   * @param isLeader completes with false when a leader's batch takes {@code update}
-   */
-  private record Entry(@Nullable PendingUpdate update, CompletableFuture<Boolean> isLeader) {}
-
+public final class SegmentQueues {
   private final Publisher publisher;
   private final Duration timeout;
 
-  /** A segment has a queue while it has a leader. Guarded by {@code this}. */
-  private final Map<String, Queue<Entry>> queues = new HashMap<>();
+  /** Holds no empty queue. Guarded by {@code this}, as the entries' mutable fields are. */
+  private final Map<String, SequencedSet<Entry>> queues = new HashMap<>();
 
   /** Creates queues in which a load that has waited for {@code timeout} is refused. */
   SegmentQueues(Publisher publisher, Duration timeout) {
@@ -44,79 +42,130 @@ final class SegmentQueues {
     this.timeout = timeout;
   }
 
-  /** Publishes {@code update}. Only a leader runs {@code reserveMemory}. */
-  VersionRecord publishUpdate(PendingUpdate update, Runnable reserveMemory) {
-    String segment = update.getSegment();
-    if (awaitLeadership(segment, update)) {
-      try {
-        reserveMemory.run();
-        UpdateBatch batch = publisher.createBatch(update);
-        batch.publishUpdates(() -> fillBatch(segment, batch));
-      } finally {
-        releaseLeadership(segment);
+  Entry createEntry(String segment, Runnable callerCheck) {
+    return new Entry(segment, callerCheck);
+  }
+
+  /** Returns the number of loads that wait only for earlier ones. */
+  synchronized long getWaitingCount() {
+    return queues.values().stream()
+        .flatMap(queue -> queue.stream().skip(1))
+        .filter(entry -> entry.isReady)
+        .count();
+  }
+
+  /** One load's position in its segment's queue. Later loads wait until it is closed. */
+  public final class Entry implements AutoCloseable {
+    /** Throws if nobody waits for the load's result any more. */
+    final Runnable callerCheck;
+
+    final String segment;
+
+    /** Completes with false when a leader's batch takes {@code update}. */
+    private final CompletableFuture<Boolean> isLeader = new CompletableFuture<>();
+
+    private @Nullable PendingUpdate update;
+    private boolean isReady;
+    private boolean isClosed;
+
+    private Entry(String segment, Runnable callerCheck) {
+      this.segment = segment;
+      this.callerCheck = callerCheck;
+    }
+
+    /** Appends this entry unless it is queued or closed. It does not block. */
+    public void enqueue() {
+      synchronized (SegmentQueues.this) {
+        if (!isClosed) {
+          queues.computeIfAbsent(segment, _ -> new LinkedHashSet<>()).add(this);
+          notifyLeader();
+        }
       }
     }
-    return update.awaitResult();
-  }
 
-  /** Runs {@code load} after the earlier loads of {@code segment}, and before the later ones. */
-  VersionRecord runLoad(String segment, Supplier<VersionRecord> load) {
-    var _ = awaitLeadership(segment, null);
-    try {
-      return publisher.runWithLock(segment, load);
-    } finally {
-      releaseLeadership(segment);
-    }
-  }
-
-  synchronized int getWaitingCount() {
-    return queues.values().stream().mapToInt(Queue::size).sum();
-  }
-
-  private boolean awaitLeadership(String segment, @Nullable PendingUpdate update) {
-    var entry = new Entry(update, new CompletableFuture<>());
-    Queue<Entry> queue;
-    synchronized (this) {
-      queue = queues.putIfAbsent(segment, new ArrayDeque<>());
-      if (queue == null) {
-        return true;
-      }
-      queue.add(entry);
-    }
-    var _ =
-        entry
-            .isLeader()
-            .copy()
-            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-            .join();
-    synchronized (this) {
-      if (!entry.isLeader().isDone()) {
-        queue.remove(entry);
-        throw new RoostException(
-            ErrorCode.OVERLOADED,
-            "the load waited %d ms for earlier loads of %s".formatted(timeout.toMillis(), segment));
+    /** Lets later loads overtake this one, which is appended again when it is ready. */
+    void dequeue() {
+      synchronized (SegmentQueues.this) {
+        SequencedSet<Entry> queue = queues.get(segment);
+        if (queue != null && queue.remove(this)) {
+          notifyLeader();
+        }
       }
     }
-    return entry.isLeader().join();
-  }
 
-  private synchronized void fillBatch(String segment, UpdateBatch batch) {
-    Queue<Entry> queue = requireNonNull(queues.get(segment));
-    while (!queue.isEmpty()) {
-      PendingUpdate next = queue.element().update();
-      if (next == null || !batch.tryAdd(next)) {
-        return;
+    @Override
+    public void close() {
+      synchronized (SegmentQueues.this) {
+        isClosed = true;
+        dequeue();
       }
-      queue.remove().isLeader().complete(false);
     }
-  }
 
-  private synchronized void releaseLeadership(String segment) {
-    Entry next = requireNonNull(queues.get(segment)).poll();
-    if (next == null) {
-      queues.remove(segment);
-    } else {
-      next.isLeader().complete(true);
+    /** Publishes {@code pending}. Only a leader runs {@code reserveMemory}. */
+    VersionRecord publishUpdate(PendingUpdate pending, Runnable reserveMemory) {
+      try (this) {
+        if (awaitLeadership(pending)) {
+          reserveMemory.run();
+          UpdateBatch batch = publisher.createBatch(pending);
+          batch.publishUpdates(() -> fillBatch(batch));
+        }
+      }
+      return pending.awaitResult();
+    }
+
+    /** Runs {@code load} after the earlier loads of the segment, and before the later ones. */
+    VersionRecord runLoad(Supplier<VersionRecord> load) {
+      try (this) {
+        var _ = awaitLeadership(null);
+        return load.get();
+      }
+    }
+
+    private boolean awaitLeadership(@Nullable PendingUpdate pending) {
+      synchronized (SegmentQueues.this) {
+        update = pending;
+        isReady = true;
+        enqueue();
+      }
+      var _ =
+          isLeader
+              .copy()
+              .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+      synchronized (SegmentQueues.this) {
+        if (!isLeader.isDone()) {
+          dequeue(); // Under the lock, so that no batch takes a refused update.
+          throw new RoostException(
+              ErrorCode.OVERLOADED,
+              "the load waited %d ms for earlier loads of %s"
+                  .formatted(timeout.toMillis(), segment));
+        }
+      }
+      return isLeader.join();
+    }
+
+    private void fillBatch(UpdateBatch batch) {
+      synchronized (SegmentQueues.this) {
+        Iterator<Entry> followers = requireNonNull(queues.get(segment)).iterator();
+        followers.next();
+        while (followers.hasNext()) {
+          Entry next = followers.next();
+          if (next.update == null || !batch.tryAdd(next.update)) {
+            return;
+          }
+          followers.remove();
+          next.isLeader.complete(false);
+        }
+      }
+    }
+
+    private void notifyLeader() {
+      SequencedSet<Entry> queue = requireNonNull(queues.get(segment));
+      if (queue.isEmpty()) {
+        queues.remove(segment);
+      } else if (queue.getFirst().isReady) {
+        queue.getFirst().isLeader.complete(true);
+      }
     }
   }
 }

@@ -30,6 +30,6 @@ public final class LoadFlags {
   boolean overridePolicy;
 
   public LoadOptions createLoadOptions(String source) {
-    return new LoadOptions(baseVersion, loadId, source, notes, false, overridePolicy);
+    return new LoadOptions(baseVersion, null, loadId, source, notes, false, overridePolicy, false);
   }
 }

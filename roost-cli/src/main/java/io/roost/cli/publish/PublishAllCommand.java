@@ -38,11 +38,26 @@ import picocli.CommandLine.Parameters;
     name = "publish-all",
     description = "Publish each file of a directory as the segment named by its stem, in parallel.")
 final class PublishAllCommand extends LoadCommand {
+  private static final String ALL_SEGMENTS = "*";
+
   @Parameters(
       index = "0",
       paramLabel = "DIRECTORY",
       description = "One file, or one subdirectory of parts, per segment.")
   String directory = "";
+
+  @Option(names = "--add", description = "Add each file's ids to its segment, which must exist.")
+  boolean isAddition;
+
+  @Option(
+      names = "--allow-removals",
+      paramLabel = "NAME",
+      arity = "0..1",
+      split = ",",
+      fallbackValue = ALL_SEGMENTS,
+      description =
+          "Let these segments, or all without a NAME, drop ids although they have had additions.")
+  List<String> removalSegments = new ArrayList<>();
 
   @Option(
       names = "--load-id",
@@ -69,6 +84,9 @@ final class PublishAllCommand extends LoadCommand {
   @Override
   protected int executeCommand(ObjectStore store) {
     Arguments.checkRange("--parallelism", parallelism, 1, 512);
+    if (isAddition && !removalSegments.isEmpty()) {
+      throw Arguments.createError("pass only one of --add and --allow-removals");
+    }
     List<LoadRequest> requests = createRequests();
     try (var progress =
             new ProgressLine(String.format(Locale.ROOT, "of %,d segments", requests.size()));
@@ -134,12 +152,25 @@ final class PublishAllCommand extends LoadCommand {
         throw Arguments.createError(
             "%s and %s both name the segment %s".formatted(duplicate, path, segment));
       }
-      var options =
-          new LoadOptions(
-              null, loadId, path.toString(), Map.of(), inputFlags.allowEmpty, overridePolicy);
-      requests.add(
-          new LoadRequest(
-              segment, new SegmentChange.Replace(createSource(path, inputOptions)), options, null));
+      LoadOptions options =
+          LoadOptions.DEFAULT
+              .withLoadId(loadId)
+              .withSource(path.toString())
+              .withAllowEmpty(inputFlags.allowEmpty)
+              .withOverridePolicy(overridePolicy)
+              .withAllowRemovals(
+                  removalSegments.contains(segment) || removalSegments.contains(ALL_SEGMENTS));
+      IdSource source = createSource(path, inputOptions);
+      SegmentChange change =
+          isAddition ? new SegmentChange.Update(source, null) : new SegmentChange.Replace(source);
+      requests.add(new LoadRequest(segment, change, options, null));
+    }
+    for (String segment : removalSegments) {
+      if (!segment.equals(ALL_SEGMENTS) && !pathsBySegment.containsKey(segment)) {
+        throw Arguments.createError(
+            "--allow-removals names %s, but DIRECTORY has no input for that segment"
+                .formatted(Arguments.quoteValue(segment)));
+      }
     }
     return requests;
   }

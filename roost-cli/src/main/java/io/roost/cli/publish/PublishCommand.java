@@ -60,6 +60,12 @@ final class PublishCommand extends LoadCommand {
       description = "Refuse the load unless it has exactly N ids, including duplicates.")
   @Nullable Long expectedRowCount;
 
+  @Option(
+      names = "--allow-removals",
+      description =
+          "Let a replacement drop ids although the segment has had additions, which the input may predate.")
+  boolean allowRemovals;
+
   @Mixin LoadFlags loadFlags = new LoadFlags();
   @Mixin ClientOptions clientOptions = new ClientOptions();
 
@@ -116,6 +122,9 @@ final class PublishCommand extends LoadCommand {
   }
 
   private LoadOptions createLoadOptions(String source) {
-    return loadFlags.createLoadOptions(source).withAllowEmpty(inputFlags.allowEmpty);
+    return loadFlags
+        .createLoadOptions(source)
+        .withAllowEmpty(inputFlags.allowEmpty)
+        .withAllowRemovals(allowRemovals);
   }
 }

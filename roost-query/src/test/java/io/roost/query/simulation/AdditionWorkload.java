@@ -41,10 +41,15 @@ final class AdditionWorkload {
     Supplier<PendingUpdate> factory =
         () -> {
           int id = drawId(sharedIds);
-          PendingUpdate addition =
-              publisher.beginUpdate(segment, LoadOptions.DEFAULT.withLoadId("add-" + id));
-          addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(0) : null));
-          checker.registerAddition(segment, "add-" + id, id);
+          // No version has the id 0.
+          long startVersion =
+              checker.registerAddition(segment, "add-" + id, id, hasRemoval(id) ? id - 1 : 0);
+          LoadOptions options =
+              LoadOptions.DEFAULT
+                  .withLoadId("add-" + id)
+                  .withStartVersion(checker.wasDamaged(segment) ? null : startVersion);
+          PendingUpdate addition = publisher.beginUpdate(segment, options);
+          addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(id - 1) : null));
           ids.put(addition, id);
           return addition;
         };
@@ -64,7 +69,7 @@ final class AdditionWorkload {
     ids.forEach((addition, id) -> checkResult(addition, id, sharedIds.contains(id)));
   }
 
-  /** Such a load also removes the id 0, which no version has, so it may conflict. */
+  /** Such a load also removes the id of the previous load, so it may conflict. */
   private static boolean hasRemoval(int id) {
     return id % 5 == 0;
   }
@@ -89,9 +94,14 @@ final class AdditionWorkload {
       checker.checkAcknowledgement(loadId, record);
       Long earlierVersion = acknowledgedVersions.put(loadId, record.version());
       checker.check(
-          earlierVersion == null || earlierVersion == record.version(),
+          earlierVersion == null
+              || earlierVersion == record.version()
+              || checker.wasUndone(record.segment(), Math.min(earlierVersion, record.version())),
           "P3",
           loadId + " was acknowledged with two versions");
+      if (!record.containsLoad(loadId)) {
+        eventCounter.accept("addition_applied_again");
+      }
       boolean isArchived =
           record.version() + Pointer.MAX_HISTORY_LENGTH
               < checker.getCommits(record.segment()).size();
@@ -111,8 +121,11 @@ final class AdditionWorkload {
               && code != ErrorCode.INVALID_ARGUMENT,
           "errors",
           loadId + " failed with " + failure);
-      if (code != ErrorCode.OUTCOME_UNKNOWN && !isShared) {
-        checker.checkFailure(loadId);
+      // A conflict also ends the other runs of the load id, which have the same start version.
+      boolean isFinal =
+          !isShared || (code == ErrorCode.CONFLICT && !checker.wasDamaged(addition.getSegment()));
+      if (code != ErrorCode.OUTCOME_UNKNOWN && isFinal) {
+        checker.checkFailure(addition.getSegment(), loadId);
       }
     }
   }

@@ -57,8 +57,8 @@ final class PromiseChecker extends InterceptingObjectStore {
     boolean wasDamaged;
   }
 
-  /** An addition of {@code id}, last started when its segment had {@code commitCount} commits. */
-  private record AddedId(int id, int commitCount) {}
+  /** An addition of {@code id} that started when its segment had {@code commitCount} commits. */
+  private record AddedId(int id, int removedId, int commitCount) {}
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -102,8 +102,18 @@ final class PromiseChecker extends InterceptingObjectStore {
     idsByLoad.put(loadId, ids);
   }
 
-  void registerAddition(String segment, String loadId, int id) {
-    additionsByLoad.put(loadId, new AddedId(id, getCommits(segment).size()));
+  /** Returns the number of the segment's commits at the load id's first registration. */
+  long registerAddition(String segment, String loadId, int id, int removedId) {
+    return additionsByLoad
+        .computeIfAbsent(loadId, _ -> new AddedId(id, removedId, getCommits(segment).size()))
+        .commitCount();
+  }
+
+  /** Returns whether a rollback has undone {@code version} at any time. */
+  boolean wasUndone(String segment, long version) {
+    return getCommits(segment).stream()
+        .filter(commit -> commit.version() > version && commit.notes().containsKey("rollback_of"))
+        .anyMatch(rollback -> Long.parseLong(rollback.notes().get("rollback_of")) < version);
   }
 
   void recordUnreadableKey(String key) {
@@ -207,7 +217,7 @@ final class PromiseChecker extends InterceptingObjectStore {
 
   void checkAcknowledgement(String loadId, VersionRecord record) {
     check(
-        record.containsLoad(loadId) && getCommits(record.segment()).contains(record),
+        listCallerIds(record).contains(loadId) && getCommits(record.segment()).contains(record),
         "P1",
         loadId + " was acknowledged but not committed");
     Timeline timeline = getTimeline(record.segment());
@@ -223,8 +233,12 @@ final class PromiseChecker extends InterceptingObjectStore {
     checkCatalog();
   }
 
-  /** Records that a load was told that it did not win. */
-  void checkFailure(String loadId) {
+  /** Records that a load was told that it did not win, or that a rollback has undone it. */
+  void checkFailure(String segment, String loadId) {
+    if (getCommits(segment).stream()
+        .anyMatch(commit -> commit.containsLoad(loadId) && wasUndone(segment, commit.version()))) {
+      return;
+    }
     failedLoads.add(loadId);
     check(!committedLoads.contains(loadId), "P3", loadId + " won but was reported as failed");
   }
@@ -296,7 +310,7 @@ final class PromiseChecker extends InterceptingObjectStore {
   /** If additions made {@code record}, expects their ids and those of the version before it. */
   private void deriveAdditions(Pointer pointer, VersionRecord record) {
     List<AddedId> additions =
-        listLoadIds(record).stream().map(additionsByLoad::get).filter(Objects::nonNull).toList();
+        listCallerIds(record).stream().map(additionsByLoad::get).filter(Objects::nonNull).toList();
     if (additions.isEmpty()) {
       return;
     }
@@ -309,6 +323,15 @@ final class PromiseChecker extends InterceptingObjectStore {
                 || commits.stream().skip(startCount).noneMatch(VersionRecord::isDeleted)),
         "P3",
         record + " moved an addition across a deletion");
+    for (AddedId update : additions) {
+      check(
+          wasDamaged(record.segment())
+              || commits.stream()
+                  .skip(update.commitCount())
+                  .noneMatch(commit -> listCallerIds(commit).contains("add-" + update.removedId())),
+          "updates",
+          record + " removed an id that was added after its start");
+    }
     VersionRecord base =
         commits.stream()
             .filter(commit -> Objects.equals(commit.data(), baseData))
@@ -317,8 +340,14 @@ final class PromiseChecker extends InterceptingObjectStore {
     idsAfterAdditions.put(
         record.data(),
         IntStream.concat(IntStream.of(getIds(base)), additions.stream().mapToInt(AddedId::id))
+            .filter(id -> additions.stream().noneMatch(update -> update.removedId() == id))
             .distinct()
             .toArray());
+  }
+
+  /** Omits the suffix of an addition that was applied again. */
+  private static List<String> listCallerIds(VersionRecord record) {
+    return listLoadIds(record).stream().map(loadId -> loadId.split("~", 2)[0]).toList();
   }
 
   private static List<String> listLoadIds(VersionRecord record) {
@@ -346,6 +375,11 @@ final class PromiseChecker extends InterceptingObjectStore {
 
   private void checkCommit(VersionRecord record) {
     for (String loadId : listLoadIds(record)) {
+      String[] parts = loadId.split("~", 2);
+      check(
+          parts.length == 1 || wasUndone(record.segment(), Long.parseLong(parts[1])),
+          "P3",
+          loadId + " was applied again without a rollback");
       check(committedLoads.add(loadId), "P3", loadId + " won twice");
       check(!failedLoads.contains(loadId), "P3", loadId + " won after it failed");
     }

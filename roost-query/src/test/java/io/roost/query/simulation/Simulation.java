@@ -151,7 +151,10 @@ final class Simulation {
             isEarlierRelease ? new EvidenceDroppingStore(connection) : connection,
             createEnvironment());
     LoadOptions options =
-        LoadOptions.DEFAULT.withLoadId(loadId).withOverridePolicy(random.nextBoolean());
+        LoadOptions.DEFAULT
+            .withLoadId(loadId)
+            .withOverridePolicy(random.nextBoolean())
+            .withAllowRemovals(!isRollback && ids.length > 0);
     long baseVersion = commits.size();
     for (int attempt = 0; attempt < 3; attempt++) {
       try {
@@ -179,7 +182,7 @@ final class Simulation {
         checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
         // Only a conflict resolves the unknown outcome of an earlier attempt.
         if (isConflict || attempt == 0) {
-          checker.checkFailure(loadId);
+          checker.checkFailure(segment, loadId);
           return;
         }
       }

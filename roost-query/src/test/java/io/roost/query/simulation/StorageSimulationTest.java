@@ -33,6 +33,7 @@ class StorageSimulationTest {
               "load_outcome_unknown",
               "addition_combined",
               "addition_rebased",
+              "addition_conflict",
               "addition_repeated_from_index",
               "addition_outcome_unknown",
               "addition_segment_not_found",

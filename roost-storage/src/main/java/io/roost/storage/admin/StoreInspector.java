@@ -12,6 +12,8 @@ import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
@@ -52,7 +54,7 @@ public final class StoreInspector {
    * The result of a verification.
    *
    * @param errors damaged or missing data
-   * @param warnings states that a publish in progress or the next collection resolves
+   * @param warnings states that a publish or the next collection resolves
    */
   public record VerificationReport(
       int segmentCount, long byteCount, List<String> errors, List<String> warnings) {}
@@ -73,6 +75,7 @@ public final class StoreInspector {
     public Map<String, Object> getFields() {
       Map<String, String> notes = new TreeMap<>(record.notes());
       notes.remove(CombinedLoads.NOTE);
+      notes.remove(HistoryLinks.NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());
       fields.put("state", state.name().toLowerCase(Locale.ROOT));
@@ -179,7 +182,7 @@ public final class StoreInspector {
               throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "it does not exist");
             }
             Pointer pointer = stored.pointer();
-            verifyHistory(pointer);
+            verifyHistory(pointer, warnings);
             byteCount.add(verifyObject(pointer));
             if (hasCatalog && catalog.getVersion(segment) < pointer.getVersion()) {
               warnings.add(segment + "@" + pointer.getVersion() + " is not in the catalog yet");
@@ -195,7 +198,8 @@ public final class StoreInspector {
         warnings.stream().sorted().toList());
   }
 
-  private void verifyHistory(Pointer pointer) {
+  private void verifyHistory(Pointer pointer, Queue<String> warnings) {
+    boolean hasCombinedLoads = false;
     for (long version = 1; version <= pointer.getVersion(); version++) {
       VersionRecord record = metadata.readRecordOrLost(pointer, version);
       if (!record.isReconstructed()
@@ -204,6 +208,12 @@ public final class StoreInspector {
             ErrorCode.CORRUPT_DATA,
             "load id " + record.loadId() + " does not resolve to version " + version);
       }
+      hasCombinedLoads |= record.notes().containsKey(CombinedLoads.NOTE);
+    }
+    if (hasCombinedLoads) {
+      new LoadIndex(store, environment, new HistoryLinks(metadata, environment), pointer.segment())
+          .listDamage(pointer)
+          .forEach(damage -> warnings.add(damage + "; publishers rebuild it from the history"));
     }
   }
 

@@ -168,7 +168,9 @@ public final class GarbageCollector {
       }
     }
 
-    /** Release f3adcc0 deletes only the object, and an upload may end after its change set's. */
+    /**
+     * A collector may stop after deleting the object, and an upload may end after its change set's.
+     */
     private void deleteChangeSets() {
       Set<String> deletedKeys =
           actions.stream()
@@ -235,7 +237,7 @@ public final class GarbageCollector {
             () -> evidence.recordPointer(verified));
       }
       if (stored.isMissing()) {
-        return; // An earlier release is uploading version 1, or has abandoned that upload.
+        return; // Release f3adcc0 abandoned an upload of version 1.
       }
       if (stored.pointer().getVersion() > entry.version()) {
         unannounced.add(stored.toCatalogEntry());

@@ -43,12 +43,7 @@ public record ChangeSet(SegmentVersion base, InvertedIds ids) {
     var encoder = new RecordEncoder(Format.CHANGE_SET);
     encoder.writeLong(nonce);
     SegmentVersionCodec.write(encoder, base);
-    encoder.writeVarint(ids.getCount());
-    int previousId = 0;
-    for (int id : ids.streamIds(0, Character.MAX_VALUE).toArray()) {
-      encoder.writeVarint(Integer.toUnsignedLong(id - previousId));
-      previousId = id;
-    }
+    encoder.writeIds(ids.streamIds(0, Character.MAX_VALUE).toArray());
     return encoder.finish();
   }
 
@@ -65,11 +60,7 @@ public record ChangeSet(SegmentVersion base, InvertedIds ids) {
           if (base == null) {
             throw new IllegalArgumentException("the base is a tombstone");
           }
-          int[] ids = new int[decoder.readVarint(MAX_ID_COUNT)];
-          for (int i = 0; i < ids.length; i++) {
-            ids[i] = (i == 0 ? 0 : ids[i - 1]) + (int) decoder.readVarint();
-          }
-          return new ChangeSet(base, InvertedIds.of(Arrays.stream(ids)));
+          return new ChangeSet(base, InvertedIds.of(Arrays.stream(decoder.readIds(MAX_ID_COUNT))));
         });
   }
 }

@@ -18,6 +18,7 @@ enum Format {
   LOAD_INDEX_MARKER("RLIM"),
   LOAD_INDEX_BLOCK("RLIB"),
   CHANGE_SET("RCHG"),
+  UPDATE_IDS("RUPD"),
   SNAPSHOT_BLOCK("RSNP");
 
   static final int VERSION = 1;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * new process reads about 70 objects for a day with one version a second.
  *
  * <p>Invariant: a block is a function of archived records only. Any process may therefore write it
- * without a condition, and one that is missing or corrupt is built again from smaller ranges.
+ * without a condition, and one that is missing or corrupt is built again from smaller ranges. Only
+ * the pointer can show that a segment has no combined loads.
  */
 public final class LoadIndex {
   /** The promised 24 hours, plus an allowance for the publishers' clock errors. */
@@ -49,9 +51,12 @@ public final class LoadIndex {
   /** Blocks that cover the unexpired combined loads from {@code firstVersion} to before the end. */
   private record Snapshot(long firstVersion, long endVersion, Map<Range, LoadIndexBlock> blocks) {}
 
+  private static final Snapshot INITIAL_SNAPSHOT = new Snapshot(1, 1, Map.of());
+
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
+  private final HistoryLinks links;
   private final String segment;
   private final String markerKey;
   private final SingleFlight refresh = new SingleFlight();
@@ -59,10 +64,14 @@ public final class LoadIndex {
   /** Blocks that were built since the last {@link #saveBlocks}, by key. */
   private final Map<String, LoadIndexBlock> unsavedBlocks = new ConcurrentHashMap<>();
 
+  private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
+
   private volatile SoftReference<@Nullable Snapshot> cachedSnapshot = new SoftReference<>(null);
   private volatile boolean hasMarker;
 
-  public LoadIndex(ObjectStore store, StorageEnvironment environment, String segment) {
+  public LoadIndex(
+      ObjectStore store, StorageEnvironment environment, HistoryLinks links, String segment) {
+    this.links = links;
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
@@ -71,19 +80,29 @@ public final class LoadIndex {
   }
 
   /**
-   * Marks the segment as having combined loads from {@code baseVersion} on. Call it before the
-   * compare-and-swap of a combined version: a segment without the marker has no index.
+   * Writes the marker without which a publisher of release b4ced8b ignores the blocks. Call it
+   * before the compare-and-swap of a combined version.
    */
-  public void createMarker(long baseVersion) {
+  public void createMarker() {
     if (!hasMarker) {
       RecordEncoder encoder = new RecordEncoder(Format.LOAD_INDEX_MARKER);
       encoder.writeString(segment);
-      encoder.writeVarint(baseVersion);
-      var _ =
-          store.tryPut(
-              markerKey, encoder.finish(), WriteCondition.IF_ABSENT, environment.createRetrier());
+      encoder.writeVarint(INITIAL_SNAPSHOT.firstVersion());
+      byte[] content = encoder.finish();
+      environment.createRetrier().run(() -> store.put(markerKey, content, WriteCondition.NONE));
       hasMarker = true;
     }
+  }
+
+  /** Describes the damaged parts of the index of a segment that has combined versions. */
+  public List<String> listDamage(Pointer pointer) {
+    var _ = readBlocks(pointer);
+    List<String> damage = new ArrayList<>();
+    corruptKeys.forEach(key -> damage.add(key + " is corrupt"));
+    if (MetadataReader.ignoreCorruption(this::readMarker).flatMap(Function.identity()).isEmpty()) {
+      damage.add(markerKey + " is missing or corrupt");
+    }
+    return damage;
   }
 
   /**
@@ -112,6 +131,7 @@ public final class LoadIndex {
             LoadIndexBlock block = unsavedBlocks.remove(key);
             if (block != null) {
               store.put(key, block.encode(key), WriteCondition.NONE);
+              hasMarker = false; // The next combined version then restores a lost marker.
             }
           });
     } catch (StoreException failure) {
@@ -120,6 +140,9 @@ public final class LoadIndex {
   }
 
   private Optional<VersionRecord> findCombinedLoad(Pointer pointer, String loadId) {
+    if (links.findCandidate(pointer, pointer.getVersion(), VersionKind.ADDITION) == 0) {
+      return Optional.empty();
+    }
     long hash = LoadIndexBlock.computeHash(loadId);
     return readBlocks(pointer).entrySet().stream()
         .flatMapToLong(block -> block.getValue().findVersions(block.getKey().firstVersion(), hash))
@@ -133,11 +156,7 @@ public final class LoadIndex {
   /** Returns blocks that cover at least the versions before {@code pointer}'s short history. */
   private Map<Range, LoadIndexBlock> readBlocks(Pointer pointer) {
     while (true) {
-      Snapshot snapshot =
-          Optional.ofNullable(cachedSnapshot.get()).or(this::readMarker).orElse(null);
-      if (snapshot == null) {
-        return Map.of();
-      }
+      Snapshot snapshot = Objects.requireNonNullElse(cachedSnapshot.get(), INITIAL_SNAPSHOT);
       if (snapshot.endVersion() >= pointer.history().getFirst().version()) {
         return snapshot.blocks();
       }
@@ -148,20 +167,18 @@ public final class LoadIndex {
     }
   }
 
-  private Optional<Snapshot> readMarker() {
-    return metadata
-        .readObject(
-            markerKey,
-            object ->
-                RecordDecoder.decode(
-                    Format.LOAD_INDEX_MARKER,
-                    markerKey,
-                    object.content(),
-                    decoder -> {
-                      RecordDecoder.checkField("segment", decoder.readString(), segment);
-                      return decoder.readVarint();
-                    }))
-        .map(version -> new Snapshot(version, version, Map.of()));
+  private Optional<Long> readMarker() {
+    return metadata.readObject(
+        markerKey,
+        object ->
+            RecordDecoder.decode(
+                Format.LOAD_INDEX_MARKER,
+                markerKey,
+                object.content(),
+                decoder -> {
+                  RecordDecoder.checkField("segment", decoder.readString(), segment);
+                  return decoder.readVarint();
+                }));
   }
 
   /** Reads blocks from the newest to the oldest, until one has expired. */
@@ -232,12 +249,13 @@ public final class LoadIndex {
             + range.firstVersion()
             + "-"
             + range.versionCount();
-    Optional<LoadIndexBlock> stored =
-        MetadataReader.ignoreCorruption(() ->
-                metadata.readObject(key, object -> LoadIndexBlock.decode(key, object.content())))
-            .flatMap(Function.identity());
-    if (stored.isPresent()) {
-      return stored.get();
+    Optional<Optional<LoadIndexBlock>> stored =
+        MetadataReader.ignoreCorruption(
+            () -> metadata.readObject(key, object -> LoadIndexBlock.decode(key, object.content())));
+    if (stored.isEmpty()) {
+      corruptKeys.add(key);
+    } else if (stored.get().isPresent()) {
+      return stored.get().get();
     }
     int childLength = range.versionCount() / FAN_OUT;
     List<Range> children =

@@ -4,8 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** The hashes of the combined load ids of an aligned range of versions. Immutable. */
+/** The hashes of the load ids of an aligned range of versions. Immutable. */
 final class LoadIndexBlock {
   static final int MAX_VERSION_COUNT = 4096;
   static final LoadIndexBlock EMPTY = new LoadIndexBlock(0, new long[0]);
@@ -25,7 +26,7 @@ final class LoadIndexBlock {
   static LoadIndexBlock of(VersionRecord record) {
     return new LoadIndexBlock(
         record.publishedAt().toEpochMilli(),
-        CombinedLoads.listLoadIds(record).stream()
+        Stream.concat(Stream.of(record.loadId()), CombinedLoads.listLoadIds(record).stream())
             .mapToLong(loadId -> computeHash(loadId) | (record.version() & VERSION_MASK))
             .sorted()
             .toArray());
@@ -46,7 +47,7 @@ final class LoadIndexBlock {
     return latestMillis;
   }
 
-  /** Returns the versions that combine a load id with {@code hash}. */
+  /** Returns the versions that have a load id with {@code hash}. */
   LongStream findVersions(long firstVersion, long hash) {
     int position = Arrays.binarySearch(entries, hash);
     return Arrays.stream(entries, position < 0 ? ~position : position, entries.length)

@@ -108,6 +108,14 @@ final class RecordDecoder {
     return readVarint(buffer.remaining());
   }
 
+  int[] readIds(int maxCount) {
+    int[] ids = new int[readVarint(maxCount)];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = (i == 0 ? 0 : ids[i - 1]) + (int) readVarint();
+    }
+    return ids;
+  }
+
   String readString() {
     byte[] encoded = new byte[readCount()];
     buffer.get(encoded);

@@ -50,6 +50,16 @@ final class RecordEncoder {
     }
   }
 
+  /** Writes the count of the ascending unsigned {@code ids}, and the gap before each. */
+  void writeIds(int[] ids) {
+    writeVarint(ids.length);
+    int previousId = 0;
+    for (int id : ids) {
+      writeVarint(Integer.toUnsignedLong(id - previousId));
+      previousId = id;
+    }
+  }
+
   /** Appends the checksum and returns the record. */
   byte[] finish() {
     writeInt(computeChecksum(bytes, length));

@@ -117,6 +117,10 @@ public record VersionRecord(
     return PREFIX + segment + "/combined/";
   }
 
+  static String getUpdatePrefix(String segment) {
+    return PREFIX + segment + "/updates/";
+  }
+
   static byte[] hashLoadId(String loadId) {
     try {
       return MessageDigest.getInstance("SHA-256").digest(loadId.getBytes(UTF_8));

@@ -5,6 +5,7 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param summary the cardinality and root checksum of both, which identify a repeat on any base
  */
 public record IdUpdate(SegmentObject added, SegmentObject removed, String summary) {
-  /** The note that holds {@code summary}. */
-  static final String NOTE = "update";
-
   private static final SegmentObject NO_IDS = SegmentObject.encode(IdSet.of());
 
   /** Copies the ids. Null means that the load has no such input. */
@@ -44,7 +42,7 @@ public record IdUpdate(SegmentObject added, SegmentObject removed, String summar
   boolean matchesLoad(VersionRecord record, String loadId) {
     return summary.equals(
         record.loadId().equals(loadId)
-            ? record.notes().get(NOTE)
+            ? record.notes().get(VersionKind.UPDATE_NOTE)
             : CombinedLoads.findSummary(record, loadId).orElse(null));
   }
 

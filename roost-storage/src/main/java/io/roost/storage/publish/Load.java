@@ -6,11 +6,17 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +24,26 @@ import org.jspecify.annotations.Nullable;
 public final class Load {
   private final PointerTransaction transaction;
   private final ObjectLoader loader;
+  private final MetadataReader metadata;
+  private final HistoryLinks links;
   private final LoadOptions options;
   private @Nullable SegmentObject base;
+  private @Nullable Long protectedVersion;
 
-  Load(PointerTransaction transaction, ObjectLoader loader, LoadOptions options) {
-    this.transaction = transaction;
-    this.loader = loader;
+  Load(
+      SegmentPublisher publisher,
+      VerifiedPointer observed,
+      LoadOptions options,
+      LoadLookup lookup) {
+    this.transaction = new PointerTransaction(publisher, observed, options, lookup);
+    this.loader = new ObjectLoader(publisher.store, publisher.environment);
+    this.metadata = publisher.metadata;
+    this.links = publisher.links;
     this.options = options;
   }
 
   public String getLoadId() {
-    return transaction.getLoadId();
+    return transaction.getLookup().loadId();
   }
 
   /**
@@ -75,9 +90,14 @@ public final class Load {
 
   /** Compares {@code ids} with the base version. */
   public SetDiff computeDiff(IdSet ids) {
-    return ids instanceof UpdatedSet updated && updated.getBase().equals(base)
-        ? updated.getDiff()
-        : SetDiff.compute(readBase(), ids);
+    return findUpdatedSet(ids)
+        .map(UpdatedSet::getDiff)
+        .orElseGet(() -> SetDiff.compute(readBase(), ids));
+  }
+
+  /** Returns whether the guards of a replacement call {@link #readBase}. */
+  public boolean needsBaseForGuards() {
+    return !isRepeated() && (getPolicy().maxRemovedShare() < 1 || findProtectedVersion() > 0);
   }
 
   /** Returns the base version's ids with {@code update} applied. */
@@ -87,6 +107,7 @@ public final class Load {
 
   /** Fails if an update would start from an empty set that the caller did not name as its base. */
   public void checkUpdateBase() {
+    options.checkUpdateOptions();
     if (getBaseData() == null && options.baseVersion() == null && !isRepeated()) {
       throw createMissingBaseError(getSegment());
     }
@@ -104,8 +125,8 @@ public final class Load {
   public VersionRecord publishUpdate(IdUpdate update) {
     return publishUpdate(
         update,
-        Map.of(IdUpdate.NOTE, update.summary()),
-        record -> update.matchesLoad(record, getLoadId()));
+        Map.of(VersionKind.UPDATE_NOTE, update.summary()),
+        record -> update.matchesLoad(record, transaction.getLookup().storedId()));
   }
 
   VersionRecord publishUpdate(
@@ -122,8 +143,10 @@ public final class Load {
     return ids == null ? repeatVersion(hasSameContent) : publishVersion(ids, notes, hasSameContent);
   }
 
-  /** Fails with {@code guard_refused} if {@link #publishIds} would. It writes nothing. */
+  /** Fails if {@link #publishIds} would refuse {@code ids}. It writes nothing. */
   public void checkGuards(IdSet ids) {
+    IdUpdate update = findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null);
+    transaction.getLookup().checkReplay(update);
     if (ids.getCardinality() == 0 && !options.allowEmpty()) {
       throw new RoostException(
           ErrorCode.GUARD_REFUSED,
@@ -132,6 +155,9 @@ public final class Load {
               + " has no ids; use --allow-empty to publish an empty set");
     }
     checkRemovedCount(ids);
+    if (update == null) {
+      checkAdditionsKept(ids);
+    }
   }
 
   /** Publishes {@code ids} as the base version's successor. See {@link Publisher} for outcomes. */
@@ -159,6 +185,9 @@ public final class Load {
       IdSet ids, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
     notes.putAll(extraNotes);
+    if (options.allowRemovals()) {
+      notes.put(VersionKind.ALLOW_REMOVALS_NOTE, "true");
+    }
     return transaction.publishVersion(ids, notes, () -> checkGuards(ids), hasSameContent);
   }
 
@@ -177,7 +206,37 @@ public final class Load {
     return transaction.repeatVersion(hasSameContent);
   }
 
-  VersionRecord publishTombstone() {
+  /**
+   * Publishes a copy of the retained {@code version}.
+   *
+   * @param beforeDownload may reserve memory for that version's object
+   */
+  public VersionRecord publishRollback(long version, Consumer<SegmentVersion> beforeDownload) {
+    if (getPointer().getVersion() == 0) {
+      throw MetadataReader.createNotFoundError(getSegment());
+    }
+    SegmentVersion data = metadata.readRecord(getPointer(), version).data();
+    if (data == null) {
+      throw new RoostException(
+          ErrorCode.INVALID_ARGUMENT,
+          "version " + version + " of " + getSegment() + " is a tombstone and has no content");
+    }
+    Predicate<VersionRecord> isCopy =
+        record -> record.data() != null && record.data().object().equals(data.object());
+    if (isRepeated()) {
+      return repeatVersion(isCopy);
+    }
+    transaction.getLookup().checkReplay(null);
+    beforeDownload.accept(data);
+    IdSet ids = loader.loadObject(data);
+    Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
+    notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(version));
+    return transaction.publishVersion(ids, notes, () -> checkRemovedCount(ids), isCopy);
+  }
+
+  /** Deletes the segment. Its policy treats that as removing every id. */
+  public VersionRecord publishTombstone() {
+    transaction.getLookup().checkReplay(null);
     return transaction.publishVersion(
         null,
         collectNotes(false),
@@ -194,7 +253,7 @@ public final class Load {
         VersionRecord::isDeleted);
   }
 
-  Pointer getPointer() {
+  private Pointer getPointer() {
     return transaction.getPointer();
   }
 
@@ -207,6 +266,39 @@ public final class Load {
       notes.put("override_policy", "true");
     }
     return notes;
+  }
+
+  private Optional<UpdatedSet> findUpdatedSet(IdSet ids) {
+    return ids instanceof UpdatedSet updated && updated.getBase().equals(base)
+        ? Optional.of(updated)
+        : Optional.empty();
+  }
+
+  /** Returns the addition because of which this load may drop no id, or 0. */
+  private long findProtectedVersion() {
+    if (options.allowRemovals() || options.baseVersion() != null || getBaseData() == null) {
+      return 0;
+    }
+    if (protectedVersion == null) {
+      protectedVersion =
+          links
+              .findLatest(getPointer(), 0, VersionKind.ADDITION, VersionKind.ALLOWED_REMOVALS)
+              .filter(VersionKind.ADDITION::matchesRecord)
+              .map(VersionRecord::version)
+              .orElse(0L);
+    }
+    return protectedVersion;
+  }
+
+  private void checkAdditionsKept(IdSet ids) {
+    long removedCount =
+        isRepeated() || findProtectedVersion() == 0 ? 0 : computeDiff(ids).removedCount();
+    if (removedCount > 0) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "the load would remove %d of the ids of %s@%d, and its input may predate the addition at version %d; use --add to keep them, or --allow-removals to remove them"
+              .formatted(removedCount, getSegment(), getBaseVersion(), findProtectedVersion()));
+    }
   }
 
   private void checkRemovedCount(IdSet ids) {

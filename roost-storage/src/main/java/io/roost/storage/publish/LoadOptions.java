@@ -2,7 +2,10 @@ package io.roost.storage.publish;
 
 import io.roost.protocol.Arguments;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.VersionKind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,31 +13,44 @@ import org.jspecify.annotations.Nullable;
  * The caller's choices for one load. Start from {@link #DEFAULT}.
  *
  * @param baseVersion the version to replace, 0 if the segment must be new or deleted, or null for
- *     the version that is current when the load starts
+ *     the start version. Naming it waives the guard of {@code allowRemovals}.
+ * @param startVersion the version that was current before the caller read its input, or null for
+ *     the one that is current when the load begins. It waives no guard.
  * @param loadId makes the load idempotent within its segment; null generates a unique one
  * @param source a description of where the ids came from, for the history
  * @param notes annotations for the history
  * @param allowEmpty whether an empty set may be published
  * @param overridePolicy whether to skip the segment's limit on removed ids
+ * @param allowRemovals whether a replacement may drop ids although the segment has had an addition
+ *     since the last load with this option
  */
 public record LoadOptions(
     @Nullable Long baseVersion,
+    @Nullable Long startVersion,
     @Nullable String loadId,
     String source,
     Map<String, String> notes,
     boolean allowEmpty,
-    boolean overridePolicy) {
+    boolean overridePolicy,
+    boolean allowRemovals) {
   public static final int MAX_LOAD_ID_LENGTH = 256;
 
   /** The limit on the source and the notes together, in characters. */
   public static final int MAX_ANNOTATION_LENGTH = 65_536;
 
-  public static final LoadOptions DEFAULT = new LoadOptions(null, null, "", Map.of(), false, false);
+  private static final List<String> RESERVED_NOTES =
+      List.of(CombinedLoads.NOTE, HistoryLinks.NOTE, VersionKind.ALLOW_REMOVALS_NOTE);
+
+  public static final LoadOptions DEFAULT =
+      new LoadOptions(null, null, null, "", Map.of(), false, false, false);
 
   public LoadOptions {
     notes = Map.copyOf(notes);
     if (baseVersion != null && baseVersion < 0) {
       throw Arguments.createError("base must not be negative: " + baseVersion);
+    }
+    if (startVersion != null && startVersion < 0) {
+      throw Arguments.createError("start_version must not be negative: " + startVersion);
     }
     if (loadId != null && (loadId.isEmpty() || loadId.length() > MAX_LOAD_ID_LENGTH)) {
       throw Arguments.createError(
@@ -44,8 +60,10 @@ public record LoadOptions(
       throw Arguments.createError(
           "load_id must not contain control characters or unpaired surrogates");
     }
-    if (notes.containsKey(CombinedLoads.NOTE)) {
-      throw Arguments.createError("the note name " + CombinedLoads.NOTE + " is reserved");
+    for (String name : RESERVED_NOTES) {
+      if (notes.containsKey(name)) {
+        throw Arguments.createError("the note name " + name + " is reserved");
+      }
     }
     long annotationLength = source.length();
     for (Map.Entry<String, String> note : notes.entrySet()) {
@@ -59,28 +77,58 @@ public record LoadOptions(
   }
 
   public LoadOptions withBaseVersion(@Nullable Long value) {
-    return new LoadOptions(value, loadId, source, notes, allowEmpty, overridePolicy);
+    return new LoadOptions(
+        value, startVersion, loadId, source, notes, allowEmpty, overridePolicy, allowRemovals);
+  }
+
+  public LoadOptions withStartVersion(@Nullable Long value) {
+    return new LoadOptions(
+        baseVersion, value, loadId, source, notes, allowEmpty, overridePolicy, allowRemovals);
   }
 
   public LoadOptions withLoadId(@Nullable String value) {
-    return new LoadOptions(baseVersion, value, source, notes, allowEmpty, overridePolicy);
+    return new LoadOptions(
+        baseVersion, startVersion, value, source, notes, allowEmpty, overridePolicy, allowRemovals);
   }
 
   public LoadOptions withSource(String value) {
-    return new LoadOptions(baseVersion, loadId, value, notes, allowEmpty, overridePolicy);
+    return new LoadOptions(
+        baseVersion, startVersion, loadId, value, notes, allowEmpty, overridePolicy, allowRemovals);
   }
 
   public LoadOptions withNote(String name, String value) {
     Map<String, String> extended = new HashMap<>(notes);
     extended.put(name, value);
-    return new LoadOptions(baseVersion, loadId, source, extended, allowEmpty, overridePolicy);
+    return new LoadOptions(
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        extended,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals);
   }
 
   public LoadOptions withAllowEmpty(boolean value) {
-    return new LoadOptions(baseVersion, loadId, source, notes, value, overridePolicy);
+    return new LoadOptions(
+        baseVersion, startVersion, loadId, source, notes, value, overridePolicy, allowRemovals);
   }
 
   public LoadOptions withOverridePolicy(boolean value) {
-    return new LoadOptions(baseVersion, loadId, source, notes, allowEmpty, value);
+    return new LoadOptions(
+        baseVersion, startVersion, loadId, source, notes, allowEmpty, value, allowRemovals);
+  }
+
+  public LoadOptions withAllowRemovals(boolean value) {
+    return new LoadOptions(
+        baseVersion, startVersion, loadId, source, notes, allowEmpty, overridePolicy, value);
+  }
+
+  /** Fails if an option does not apply to additions and removals. */
+  void checkUpdateOptions() {
+    if (allowRemovals) {
+      throw Arguments.createError("only a replacement takes --allow-removals");
+    }
   }
 }

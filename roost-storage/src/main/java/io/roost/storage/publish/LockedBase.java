@@ -52,8 +52,8 @@ final class LockedBase implements AutoCloseable {
     return requireNonNull(verified).getPointer();
   }
 
-  Load createLoad(LoadOptions options, @Nullable VersionRecord committed) {
-    Load load = publisher.createLoad(requireNonNull(verified), options, committed);
+  Load createLoad(LoadOptions options, LoadLookup lookup) {
+    Load load = new Load(publisher, requireNonNull(verified), options, lookup);
     if (prefetched != null && Objects.equals(load.getBaseData(), lease.getPointer().getData())) {
       load.setBase(prefetched);
     }

@@ -12,32 +12,34 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A load that adds or removes ids and names no base. If it only adds, it is applied to whichever
- * version is current when it commits, so it never conflicts. Set its change, then publish it in an
- * {@link UpdateBatch}.
+ * A load that adds or removes ids and names no base. It is applied to whichever version is current
+ * when it commits. If it only adds, it never conflicts; a removal conflicts with a version after
+ * its start that may have added one of its ids. Set its change, then publish it in an {@link
+ * UpdateBatch}.
  */
 public final class PendingUpdate {
-  final String loadId;
   final LoadOptions options;
   final CompletableFuture<VersionRecord> result = new CompletableFuture<>();
-
-  /** The version at the start of the load. The load fails if a later one is a tombstone. */
   final long startVersion;
 
-  /** The version that {@code loadId} had won according to the unverified pointer, or 0. */
-  final long repeatedVersion;
+  /** The version of the unverified pointer in which the load id was first looked up. */
+  final long searchedVersion;
+
+  /** Each attempt of the batch brings it up to that attempt's base. */
+  LoadLookup lookup;
 
   private final String segment;
   private final @Nullable SegmentVersion startData;
   private @Nullable IdUpdate change;
+  private Runnable removalPrecondition = () -> {};
 
-  PendingUpdate(Pointer pointer, String loadId, LoadOptions options, long repeatedVersion) {
+  PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
     this.segment = pointer.segment();
-    this.startVersion = pointer.getVersion();
+    this.startVersion = startVersion;
+    this.searchedVersion = pointer.getVersion();
     this.startData = pointer.getData();
-    this.loadId = loadId;
-    this.options = options.withLoadId(loadId);
-    this.repeatedVersion = repeatedVersion;
+    this.lookup = lookup;
+    this.options = options;
   }
 
   public String getSegment() {
@@ -53,6 +55,11 @@ public final class PendingUpdate {
     this.change = change;
   }
 
+  /** Sets a check that runs before each attempt of a removal, and throws to drop it. */
+  public void setRemovalPrecondition(Runnable precondition) {
+    removalPrecondition = precondition;
+  }
+
   /** Waits for the batch that took this update. See {@link Publisher} for the outcomes. */
   public VersionRecord awaitResult() {
     StorageEnvironment.joinFuture(result);
@@ -61,6 +68,19 @@ public final class PendingUpdate {
 
   IdUpdate getChange() {
     return requireNonNull(change, "setChange was not called");
+  }
+
+  /** Fails unless this update, which has not committed, may be applied to {@code pointer}. */
+  void checkBase(Pointer pointer, RebaseRules rules) {
+    lookup.checkReplay(getChange());
+    rules.checkNoDeletion(pointer, startVersion);
+    if (startData == null || pointer.getData() == null) {
+      throw Load.createMissingBaseError(segment);
+    }
+    if (getChange().hasRemoval()) {
+      rules.checkRemoval(pointer, startVersion, getChange().removed());
+      removalPrecondition.run();
+    }
   }
 
   /** Additions need equal notes. A removal needs the other to be an addition of other ids. */
@@ -76,15 +96,15 @@ public final class PendingUpdate {
   }
 
   String formatEntry() {
-    return CombinedLoads.formatEntry(loadId, getChange().summary());
+    return CombinedLoads.formatEntry(lookup.storedId(), getChange().summary());
   }
 
   /** Completes the load with the announced version that its load id has won. */
   void acknowledgeVersion(VersionRecord record) {
-    if (getChange().matchesLoad(record, loadId)) {
+    if (getChange().matchesLoad(record, lookup.storedId())) {
       result.complete(record);
     } else {
-      result.completeExceptionally(PointerTransaction.createReuseError(loadId, record));
+      result.completeExceptionally(lookup.createReuseError(record));
     }
   }
 }

@@ -13,9 +13,8 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
-import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
-import io.roost.storage.metadata.ChangeSet;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -27,10 +26,10 @@ import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,20 +53,17 @@ final class PointerTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(PointerTransaction.class);
   private static final int MAX_UPLOAD_COUNT = 4;
 
-  /** How long the upload of a change set may outlast that of its object. */
-  private static final int CHANGE_SET_TIMEOUT_MILLIS = 200;
-
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final StoreRetrier retrier;
   private final MetadataReader metadata;
   private final Announcer announcer;
   private final EvidenceWriter evidence;
-  private final CatalogView catalog;
+  private final HistoryLinks links;
   private final LoadIndex loadIndex;
   private final Supplier<VerifiedPointer> pointerReader;
   private final String segment;
-  private final String loadId;
+  private final LoadLookup lookup;
   private final String source;
   private final long baseVersion;
   private final @Nullable SegmentVersion baseData;
@@ -82,33 +78,33 @@ final class PointerTransaction {
   /** The version that this load id has won, in this call or in another. */
   private @Nullable VersionRecord committed;
 
-  /** Fixes the base version. {@code committed} is what the load id has won in {@code observed}. */
+  /** Fixes the base version. {@code lookup} describes the load id as of {@code observed}. */
   PointerTransaction(
       SegmentPublisher publisher,
       VerifiedPointer observed,
       LoadOptions options,
-      @Nullable VersionRecord committed) {
+      LoadLookup lookup) {
     this.store = publisher.store;
     this.environment = publisher.environment;
     this.retrier = environment.createRetrier();
     this.metadata = publisher.metadata;
     this.announcer = publisher.announcer;
-    this.catalog = publisher.catalog;
+    this.links = publisher.links;
     this.loadIndex = publisher.loadIndex;
     this.evidence = new EvidenceWriter(store, environment);
     this.pointerReader = publisher::readPointer;
     this.source = options.source();
     this.observed = observed;
     this.segment = publisher.segment;
-    this.loadId = publisher.resolveLoadId(options);
-    this.committed = committed;
-    baseVersion = committed == null ? resolveBase(options.baseVersion()) : committed.version() - 1;
+    this.lookup = lookup;
+    this.committed = lookup.committed();
+    baseVersion = committed == null ? resolveBase(options) : committed.version() - 1;
     baseData =
         baseVersion == 0 ? null : metadata.readRecordOrLost(getPointer(), baseVersion).data();
   }
 
-  String getLoadId() {
-    return loadId;
+  LoadLookup getLookup() {
+    return lookup;
   }
 
   long getBaseVersion() {
@@ -138,13 +134,6 @@ final class PointerTransaction {
     return finishLoad(() -> commitVersion(ids, notes, guard), hasSameContent);
   }
 
-  static RoostException createReuseError(String loadId, VersionRecord record) {
-    return new RoostException(
-        ErrorCode.INVALID_ARGUMENT,
-        "load id %s already published %s@%d with other content"
-            .formatted(loadId, record.segment(), record.version()));
-  }
-
   /** Returns the version that this load id is known to have won. */
   @Nullable VersionRecord getCommitted() {
     return committed;
@@ -159,7 +148,8 @@ final class PointerTransaction {
   private VersionRecord finishLoad(
       Supplier<VersionRecord> commit, Predicate<VersionRecord> hasSameContent) {
     if (isUsed) {
-      throw new IllegalStateException("load " + loadId + " has ended; begin a new load to retry");
+      throw new IllegalStateException(
+          "load " + lookup.loadId() + " has ended; begin a new load to retry");
     }
     isUsed = true;
     VersionRecord record;
@@ -168,11 +158,11 @@ final class PointerTransaction {
       announcePointer();
     } catch (RuntimeException failure) {
       throw hasUnresolvedWrite || committed != null
-          ? new OutcomeUnknownException(segment, baseVersion, loadId, failure)
+          ? new OutcomeUnknownException(segment, baseVersion, lookup.loadId(), failure)
           : failure;
     }
     if (!hasSameContent.test(record)) {
-      throw createReuseError(loadId, record);
+      throw lookup.createReuseError(record);
     }
     return record;
   }
@@ -186,9 +176,9 @@ final class PointerTransaction {
       VersionRecord successor = metadata.readRecordOrLost(getPointer(), baseVersion + 1);
       // Another run of this load id may have started later and won on a newer base.
       committed =
-          successor.containsLoad(loadId)
+          successor.containsLoad(lookup.storedId())
               ? successor
-              : loadIndex.findLoad(getPointer(), loadId).orElse(null);
+              : loadIndex.findLoad(getPointer(), lookup.storedId()).orElse(null);
       if (committed == null) {
         throw reportConflict(baseVersion, successor);
       }
@@ -202,19 +192,17 @@ final class PointerTransaction {
     }
   }
 
-  private long resolveBase(@Nullable Long requested) {
+  private long resolveBase(LoadOptions options) {
     long current = getPointer().getVersion();
-    if (requested == null
-        || requested == current
-        || (requested == 0 && getPointer().getData() == null)) {
+    Long named = options.baseVersion();
+    // Base 0 fits every tombstone, so a start version selects which one the load may replace.
+    boolean usesStartVersion = named == null || (named == 0 && getPointer().getData() == null);
+    Long requested = usesStartVersion ? options.startVersion() : named;
+    if (requested == null || requested == current) {
       return current;
     }
-    if (requested > current) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
-          "base is %d, but segment %s is only at version %d"
-              .formatted(requested, segment, current));
-    }
+    RebaseRules.checkVersionExists(
+        getPointer(), usesStartVersion ? "start_version" : "base", requested);
     throw reportConflict(requested, metadata.readRecordOrLost(getPointer(), requested + 1));
   }
 
@@ -259,18 +247,9 @@ final class PointerTransaction {
         hasUnresolvedWrite = true;
         throw failure;
       }
-      checkCatalog();
       evidence.recordCurrentVersion(getPointer());
     }
     return committed;
-  }
-
-  /** Fails if the CAS reused a number that an earlier release announced without a record. */
-  private void checkCatalog() {
-    var announced = catalog.readLatestEntry(segment);
-    if (PointerVerifier.compareCatalog(getPointer(), announced).isPresent()) {
-      var _ = pointerReader.get();
-    }
   }
 
   /** Creates a version 0 pointer before the first upload, so that no object lacks a pointer. */
@@ -342,12 +321,8 @@ final class PointerTransaction {
     ObjectKey key =
         new ObjectKey(
             segment, baseVersion + 1, getPointer().epoch(), environment.random().nextLong());
-    CompletableFuture<Void> changeSetUpload = startChangeSetUpload(key, ids);
     try {
-      upload = ObjectUploader.uploadObject(store, retrier, key, ids);
-      changeSetUpload
-          .completeOnTimeout(null, CHANGE_SET_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-          .join();
+      upload = new VersionUploader(store, environment).uploadVersion(key, ids, baseData);
     } catch (StoreException failure) {
       if (failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
@@ -356,25 +331,13 @@ final class PointerTransaction {
     }
   }
 
-  /** A change set is only a hint, so it gets one attempt, whose failure is ignored. */
-  private CompletableFuture<Void> startChangeSetUpload(ObjectKey key, IdSet ids) {
-    if (baseData == null
-        || !(ids instanceof UpdatedSet updated)
-        || !ChangeSet.isWrittenFor(
-            baseData, updated.getDiff().addedCount() + updated.getDiff().removedCount())) {
-      return CompletableFuture.allOf();
-    }
-    byte[] content = new ChangeSet(baseData, updated.listInvertedIds()).encode(key.nonce());
-    return CompletableFuture.runAsync(
-            () -> store.put(ChangeSet.getKey(key.format()), content, WriteCondition.NONE),
-            environment.executor())
-        .exceptionally(_ -> null);
-  }
-
   private void swapPointer(Map<String, String> notes) {
     Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
+    Map<String, String> linkedNotes = new HashMap<>(notes);
+    linkedNotes.put(HistoryLinks.NOTE, links.formatNote(getPointer()));
     VersionRecord record =
-        new VersionRecord(segment, baseVersion + 1, upload, loadId, now, source, notes);
+        new VersionRecord(
+            segment, baseVersion + 1, upload, lookup.storedId(), now, source, linkedNotes);
     observed = new VerifiedPointer(writePointer(getPointer().withVersion(record)), true, true);
     committed = record;
   }

@@ -2,13 +2,10 @@ package io.roost.storage.publish;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.Backoff;
 import io.roost.storage.ConditionCheckingStore;
-import io.roost.storage.ObjectLoader;
-import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -18,10 +15,10 @@ import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -38,8 +35,6 @@ public final class Publisher implements AutoCloseable {
 
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
-  private final MetadataReader metadata;
-  private final ObjectLoader loader;
   private final Announcer announcer;
   private final CatalogView catalog;
 
@@ -53,10 +48,10 @@ public final class Publisher implements AutoCloseable {
   public Publisher(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
-    this.metadata = new MetadataReader(store, environment.createRetrier());
-    this.loader = new ObjectLoader(store, environment);
     this.announcer = new Announcer(this.store, environment);
-    this.catalog = new CatalogView(metadata, environment.executor());
+    this.catalog =
+        new CatalogView(
+            new MetadataReader(store, environment.createRetrier()), environment.executor());
   }
 
   /**
@@ -69,7 +64,7 @@ public final class Publisher implements AutoCloseable {
 
   /**
    * Starts a load that adds or removes ids and names no base. Call this before reading the input,
-   * so that a deletion meanwhile fails the load with {@code segment_not_found}.
+   * so that it fails after a deletion meanwhile, or after an addition of an id that it removes.
    */
   public PendingUpdate beginUpdate(String segment, LoadOptions options) {
     if (options.baseVersion() != null) {
@@ -95,15 +90,21 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Runs {@code load}, which begins and publishes one load of {@code segment}, under the advisory
-   * lock that additions take. Other processes' additions then wait for it, up to a timeout.
+   * Returns the version that was current {@code age} before this call by the publishers' clocks,
+   * for {@link LoadOptions#startVersion}. It may be a tombstone, and is 0 for a new segment.
    */
-  public VersionRecord runWithLock(String segment, Supplier<VersionRecord> load) {
-    try (TicketLock.Lease lease = getSegment(segment).lock.acquireLease()) {
-      VersionRecord record = load.get();
-      lease.recordResult(record);
-      return record;
-    }
+  public long readVersion(String segment, Duration age) {
+    return getSegment(segment).readVersion(age);
+  }
+
+  /**
+   * Runs the rollback or deletion {@code publish} so that a stream of updates cannot starve it. It
+   * takes the updates' advisory lock, and unless {@code options} name a base, it is repeated on
+   * newer bases while only updates follow its start version.
+   */
+  public VersionRecord publishAfterUpdates(
+      String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
+    return getSegment(segment).publishAfterUpdates(options, publish);
   }
 
   /** Replaces the current version of {@code segment}, if any, with {@code ids}. */
@@ -122,30 +123,7 @@ public final class Publisher implements AutoCloseable {
 
   /** Publishes a copy of the retained {@code version} as a new version. */
   public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
-    return rollBackSegment(segment, version, options, _ -> {});
-  }
-
-  /** As above, and passes the object to {@code beforeDownload}, which may reserve memory for it. */
-  public VersionRecord rollBackSegment(
-      String segment, long version, LoadOptions options, Consumer<SegmentVersion> beforeDownload) {
-    Load load =
-        beginLoad(
-            segment, options.withAllowEmpty(true).withNote("rollback_of", Long.toString(version)));
-    if (load.getPointer().getVersion() == 0) {
-      throw MetadataReader.createNotFoundError(segment);
-    }
-    SegmentVersion data = metadata.readRecord(load.getPointer(), version).data();
-    if (data == null) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
-          "version " + version + " of " + segment + " is a tombstone and has no content");
-    }
-    if (load.isRepeated()) {
-      return load.repeatVersion(
-          record -> record.data() != null && record.data().object().equals(data.object()));
-    }
-    beforeDownload.accept(data);
-    return load.publishIds(loader.loadObject(data));
+    return beginLoad(segment, options).publishRollback(version, _ -> {});
   }
 
   /**

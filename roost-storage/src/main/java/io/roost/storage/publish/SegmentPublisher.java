@@ -1,32 +1,40 @@
 package io.roost.storage.publish;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
-import io.roost.storage.ObjectLoader;
 import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the loads of one segment share within a process. Blocking and thread-safe. */
 final class SegmentPublisher {
+  static final int HISTORY_READ_PARALLELISM = 32;
+
   final String segment;
   final ConditionCheckingStore store;
   final StorageEnvironment environment;
   final MetadataReader metadata;
   final Announcer announcer;
-  final CatalogView catalog;
+  final HistoryLinks links;
   final LoadIndex loadIndex;
   final TicketLock lock;
+  final RebaseRules rules;
 
+  private final CatalogView catalog;
   private final SingleFlight startRead = new SingleFlight();
 
   /** The result of the last {@code startRead}. It is not verified. */
@@ -44,9 +52,11 @@ final class SegmentPublisher {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.announcer = announcer;
     this.catalog = catalog;
-    this.loadIndex = new LoadIndex(store, environment, segment);
+    this.links = new HistoryLinks(metadata, environment);
+    this.loadIndex = new LoadIndex(store, environment, links, segment);
     this.lock = new TicketLock(store, environment, segment);
     this.startPointer = Pointer.createInitial(segment);
+    this.rules = new RebaseRules(this);
   }
 
   VerifiedPointer readPointer() {
@@ -56,41 +66,93 @@ final class SegmentPublisher {
 
   Load beginLoad(LoadOptions options) {
     VerifiedPointer observed = readPointer();
-    return createLoad(observed, options, findRepeat(observed.getPointer(), options).orElse(null));
+    return new Load(this, observed, options, lookUpLoad(observed.getPointer(), options.loadId()));
   }
 
-  /** Creates a load on {@code observed}, in which its load id has won {@code committed}, if any. */
-  Load createLoad(
-      VerifiedPointer observed, LoadOptions options, @Nullable VersionRecord committed) {
-    return new Load(
-        new PointerTransaction(this, observed, options, committed),
-        new ObjectLoader(store, environment),
-        options);
-  }
-
-  /** Concurrent calls share one read of the pointer, which is sent after each of them began. */
   PendingUpdate beginUpdate(LoadOptions options) {
-    startRead.awaitActiveRun();
-    startRead.runOrJoin(() -> startPointer = metadata.readPointer(segment).pointer());
-    Pointer shared = startPointer;
-    // Only a verified pointer tells a new or deleted segment from a damaged one.
-    Pointer pointer = shared.getData() == null ? readPointer().getPointer() : shared;
-    long repeatedVersion = findRepeat(pointer, options).map(VersionRecord::version).orElse(0L);
-    if (pointer.getData() == null && repeatedVersion == 0) {
+    options.checkUpdateOptions();
+    Pointer shared = readStartPointer();
+    long startVersion = Objects.requireNonNullElse(options.startVersion(), shared.getVersion());
+    // Only a verified pointer tells a new or deleted segment, or a wrong start version, from
+    // damage.
+    Pointer pointer =
+        shared.getData() == null || startVersion > shared.getVersion()
+            ? readPointer().getPointer()
+            : shared;
+    RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
+    LoadLookup lookup = lookUpLoad(pointer, options.loadId());
+    if (pointer.getData() == null && !lookup.hasWon()) {
       throw Load.createMissingBaseError(segment);
     }
-    return new PendingUpdate(pointer, resolveLoadId(options), options, repeatedVersion);
+    return new PendingUpdate(pointer, startVersion, lookup, options);
   }
 
-  String resolveLoadId(LoadOptions options) {
-    return Objects.requireNonNullElseGet(
-        options.loadId(),
-        () ->
-            new UUID(environment.random().nextLong(), environment.random().nextLong()).toString());
+  long readVersion(Duration age) {
+    Instant cutoff = Instant.ofEpochMilli(environment.time().currentTimeMillis()).minus(age);
+    Pointer pointer = readStartPointer();
+    long highVersion = pointer.getVersion();
+    long lowVersion = age.isZero() ? highVersion : 0;
+    // The first step of this binary search tests the current version, which is the usual result.
+    for (long version = highVersion;
+        lowVersion < highVersion;
+        version = Math.ceilDiv(lowVersion + highVersion, 2)) {
+      if (metadata.readRecordOrLost(pointer, version).publishedAt().isBefore(cutoff)) {
+        lowVersion = version;
+      } else {
+        highVersion = version - 1;
+      }
+    }
+    return lowVersion;
   }
 
-  private Optional<VersionRecord> findRepeat(Pointer pointer, LoadOptions options) {
-    return Optional.ofNullable(options.loadId())
-        .flatMap(loadId -> loadIndex.findLoad(pointer, loadId));
+  /** Generates a load id if {@code loadId} is null. */
+  LoadLookup lookUpLoad(Pointer pointer, @Nullable String loadId) {
+    if (loadId == null) {
+      return LoadLookup.createUnused(
+          new UUID(environment.random().nextLong(), environment.random().nextLong()).toString());
+    }
+    LoadLookup lookup = LoadLookup.createUnused(loadId);
+    while (true) {
+      VersionRecord record = loadIndex.findLoad(pointer, lookup.storedId()).orElse(null);
+      if (record == null || !links.isUndone(pointer, record.version())) {
+        return lookup.withCommitted(record);
+      }
+      lookup = lookup.withUndone(record);
+    }
+  }
+
+  VersionRecord publishAfterUpdates(LoadOptions options, Function<Load, VersionRecord> publish) {
+    Long startVersion = options.startVersion();
+    for (int lossCount = 0; ; lossCount++) {
+      rules.checkLossCount(lossCount);
+      try (TicketLock.Lease lease = lock.acquireLease()) {
+        VerifiedPointer observed = readPointer();
+        Pointer pointer = observed.getPointer();
+        LoadLookup lookup = lookUpLoad(pointer, options.loadId());
+        startVersion = Objects.requireNonNullElse(startVersion, pointer.getVersion());
+        boolean isRebased = options.baseVersion() == null && !lookup.hasWon();
+        if (isRebased) {
+          RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
+          rules.checkOnlyUpdates(pointer, startVersion);
+        }
+        try {
+          LoadOptions attempt = isRebased ? options.withStartVersion(null) : options;
+          VersionRecord record = publish.apply(new Load(this, observed, attempt, lookup));
+          lease.recordResult(record);
+          return record;
+        } catch (RoostException failure) {
+          if (!isRebased || failure.getCode() != ErrorCode.CONFLICT) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /** Concurrent calls share one unverified read, which is sent after each of them began. */
+  private Pointer readStartPointer() {
+    startRead.awaitActiveRun();
+    startRead.runOrJoin(() -> startPointer = metadata.readPointer(segment).pointer());
+    return startPointer;
   }
 }

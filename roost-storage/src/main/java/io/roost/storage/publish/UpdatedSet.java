@@ -42,6 +42,10 @@ public final class UpdatedSet implements IdSet {
     return base;
   }
 
+  IdUpdate getUpdate() {
+    return update;
+  }
+
   SetDiff getDiff() {
     return diff;
   }

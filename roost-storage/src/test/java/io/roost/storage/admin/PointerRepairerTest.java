@@ -61,21 +61,10 @@ class PointerRepairerTest extends DamageFixture {
 
     runCollections(1);
     assertThat(listKeys(ObjectKey.PREFIX)).hasSize(3);
+    // The version may have been an addition.
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("vip", IdSet.of(4)));
     publishVersions(10);
     assertVerifies();
-  }
-
-  @Test
-  void loadThatSpansARestoreDoesNotReplaceAVersionThatOnlyTheCatalogKnows() {
-    publishVersions(2);
-    var load = publisher.beginLoad("vip", LoadOptions.DEFAULT);
-    byte[] pointerCopy = store.get(POINTER_KEY).orElseThrow().content();
-    store.delete(publisher.publishSegment("vip", IdSet.of(3)).getKey());
-    store.put(POINTER_KEY, pointerCopy, WriteCondition.NONE);
-
-    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> load.publishIds(IdSet.of(99)));
-
-    assertRepair(Outcome.REPUBLISHED, 4, 3);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.Ticket;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
@@ -144,7 +145,7 @@ class UpdateBatchTest extends StorageFixture {
       if (index % 50 == 0 || Set.of(1, 4094, 4095).contains(index)) {
         addAll(publisher, 2 * index, 2 * index + 1);
       } else {
-        publisher.publishSegment("a", IdSet.of(0));
+        publisher.publishSegment("a", IdSet.of(0), LoadOptions.DEFAULT.withAllowRemovals(true));
       }
     }
     assertThat(listKeys("history/")).hasSizeLessThan(4400 * 21 / 10);
@@ -172,6 +173,31 @@ class UpdateBatchTest extends StorageFixture {
     assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
     storeClockOffset = Duration.ZERO;
     assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(4402L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedIndexIsReportedAndStillFindsEveryLoad(boolean isDeleted) {
+    IntStream.rangeClosed(1, 30).forEach(index -> addAll(publisher, 2 * index, 2 * index + 1));
+    addAll(publisher, -2);
+    var inspector = new StoreInspector(store, environment);
+    assertThat(inspector.verifySegments(List.of()).warnings()).isEmpty();
+    listKeys("history/a/combined/").forEach(isDeleted ? store::delete : key -> flipByte(key, 6));
+    assertThat(inspector.verifySegments(List.of()).warnings())
+        .hasSize(isDeleted ? 1 : 2)
+        .anyMatch(warning -> warning.contains("history/a/combined/first-version"));
+
+    assertThat(addAll(new Publisher(store, environment), 2, 20, 100, 101))
+        .containsExactly(2L, 11L, 33L, 33L);
+    assertThat(inspector.verifySegments(List.of()).warnings()).isEmpty();
+  }
+
+  @Test
+  void theIndexFindsALoadWhoseOwnKeyWasDeleted() {
+    IntStream.rangeClosed(1, 30).forEach(id -> addAll(publisher, id));
+    listKeys("history/a/loads/").forEach(store::delete);
+
+    assertThat(addAll(new Publisher(store, environment), 1)).containsExactly(2L);
   }
 
   @Test

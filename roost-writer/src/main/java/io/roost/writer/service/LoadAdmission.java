@@ -8,14 +8,17 @@ import java.util.concurrent.TimeUnit;
 
 /** Limits concurrent loads, and refuses new ones during a drain. Thread-safe. */
 final class LoadAdmission {
-  /** They have their own limit, because hundreds wait for each version of a busy segment. */
+  /**
+   * Small additions and version reads have their own limit, because hundreds wait for each version
+   * of a busy segment.
+   */
   static final int MAX_SMALL_ADDITION_COUNT = 4096;
 
   private static final int RETRY_AFTER_MILLIS = 1000;
 
   private final int maxLoadCount;
   private int activeCount;
-  private int smallAdditionCount;
+  private int smallCount;
   private boolean isDraining;
 
   LoadAdmission(int maxLoadCount) {
@@ -28,22 +31,21 @@ final class LoadAdmission {
     }
   }
 
-  synchronized void admitLoad(boolean isSmallAddition) {
+  synchronized void admitLoad(boolean isSmall) {
     checkNotDraining();
-    if (isSmallAddition) {
-      if (smallAdditionCount == MAX_SMALL_ADDITION_COUNT) {
-        throw createRefusal(
-            "The writer is at its limit of " + smallAdditionCount + " waiting additions");
+    if (isSmall) {
+      if (smallCount == MAX_SMALL_ADDITION_COUNT) {
+        throw createRefusal("The writer is at its limit of " + smallCount + " waiting additions");
       }
-      smallAdditionCount++;
-    } else if (activeCount - smallAdditionCount == maxLoadCount) {
+      smallCount++;
+    } else if (activeCount - smallCount == maxLoadCount) {
       throw createRefusal("The writer is at its limit of " + maxLoadCount + " concurrent loads");
     }
     activeCount++;
   }
 
-  synchronized void finishLoad(boolean isSmallAddition) {
-    smallAdditionCount -= isSmallAddition ? 1 : 0;
+  synchronized void finishLoad(boolean isSmall) {
+    smallCount -= isSmall ? 1 : 0;
     activeCount--;
     notifyAll();
   }

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a read returns -1 only after the HTTP decoder has seen the body's last byte. A
  * closed connection, a framing error or a timeout is an {@link IOException}, so a truncated upload
- * never looks like a complete one. The socket is read only on demand, which bounds the buffer.
+ * never looks like a complete one. The socket is read only while the buffer is under its limit.
  */
 final class RequestBody extends InputStream {
-  private static final int READ_AHEAD_BYTES = 256 << 10;
+  private static final int READ_AHEAD_BYTES = 1 << 20;
 
   /**
    * A whole upload may take this many timeouts, so a client that sends a byte per timeout ends too.
@@ -28,6 +28,7 @@ final class RequestBody extends InputStream {
   private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
   private final Runnable demand;
   private final Duration timeout;
+  private @Nullable Runnable completionListener;
   private long bufferedBytes;
   private boolean hasPendingDemand;
   private boolean isComplete;
@@ -39,12 +40,26 @@ final class RequestBody extends InputStream {
     this.timeout = timeout;
   }
 
+  /**
+   * Fills the buffer without waiting for a read, and runs {@code listener} when the last byte
+   * arrives. Call it before the first byte.
+   */
+  synchronized void startReadAhead(Runnable listener) {
+    completionListener = listener;
+    demandBytes();
+  }
+
   synchronized void appendBytes(byte[] bytes, boolean isLast) {
     if (failure == null) {
       buffers.add(ByteBuffer.wrap(bytes));
       bufferedBytes += bytes.length;
       isComplete = isLast;
       hasPendingDemand = false;
+      if (completionListener != null && isLast) {
+        completionListener.run();
+      } else if (completionListener != null) {
+        demandBytes();
+      }
       notifyAll();
     }
   }
@@ -81,16 +96,20 @@ final class RequestBody extends InputStream {
     return count;
   }
 
+  private void demandBytes() {
+    if (!hasPendingDemand && bufferedBytes < READ_AHEAD_BYTES) {
+      hasPendingDemand = true;
+      demand.run();
+    }
+  }
+
   private void awaitBytes() throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (!isComplete) {
       if (failure != null) {
         throw new IOException(failure);
       }
-      if (!hasPendingDemand && bufferedBytes < READ_AHEAD_BYTES) {
-        hasPendingDemand = true;
-        demand.run();
-      }
+      demandBytes();
       if (bufferedBytes > 0) {
         return;
       }

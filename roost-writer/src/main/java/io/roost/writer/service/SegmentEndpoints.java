@@ -20,6 +20,7 @@ import io.roost.writer.Permits;
 import io.roost.writer.QueryLoad;
 import io.roost.writer.SegmentChange;
 import io.roost.writer.SegmentLoader;
+import io.roost.writer.SegmentQueues;
 import io.roost.writer.input.Input;
 import io.roost.writer.input.InputOptions;
 import io.roost.writer.input.InputReader;
@@ -60,18 +61,35 @@ final class SegmentEndpoints {
       String segment,
       HttpRequest request,
       QueryParameters parameters,
-      InputStream body) {
-    /** Returns whether the request needs little memory while it waits to be combined. */
-    boolean isSmallAddition() {
-      return "add".equals(parameters.getOptional("mode"))
-          && parameters.getOptional("base") == null
-          && !getFlag("dry_run")
-          && HttpUtil.getContentLength(request, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+      InputStream body,
+      SegmentQueues.Entry queueEntry) {
+    /** Returns whether the load keeps its arrival order among the segment's updates. */
+    boolean isQueued() {
+      return switch (route.kind()) {
+        case UPLOAD ->
+            !getMode().equals("replace")
+                && parameters.getOptional("base") == null
+                && !getFlag("dry_run");
+        case QUEUED -> true;
+        case SMALL, OTHER -> false;
+      };
+    }
+
+    /** Returns whether the request needs little memory while it waits. */
+    boolean isSmall() {
+      return route.kind() == Route.Kind.SMALL
+          || (getMode().equals("add")
+              && isQueued()
+              && HttpUtil.getContentLength(request, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH);
     }
 
     /** Returns the fields of the response. */
     Map<String, ?> invokeHandler() {
       return route.handler().apply(this);
+    }
+
+    private String getMode() {
+      return Objects.requireNonNullElse(parameters.getOptional("mode"), "replace");
     }
 
     private @Nullable Long getCount(String name) {
@@ -91,22 +109,34 @@ final class SegmentEndpoints {
     private LoadOptions getLoadOptions() {
       return new LoadOptions(
           getCount("base"),
+          getCount("start_version"),
           parameters.getOptional("load_id"),
           Objects.requireNonNullElse(parameters.getOptional("source"), "http"),
           Map.of(),
           getFlag("allow_empty"),
-          getFlag("override_policy"));
+          getFlag("override_policy"),
+          getFlag("allow_removals"));
     }
   }
 
   /** An endpoint and the query parameters that it accepts. */
-  record Route(Function<Call, Map<String, ?>> handler, List<String> parameterNames) {
-    static Route ofLoad(Function<Call, Map<String, ?>> handler, String... parameterNames) {
+  record Route(Kind kind, Function<Call, Map<String, ?>> handler, List<String> parameterNames) {
+    /** How requests are admitted and ordered. For an upload, its parameters decide. */
+    enum Kind {
+      UPLOAD,
+      QUEUED,
+      SMALL,
+      OTHER
+    }
+
+    static Route ofLoad(
+        Kind kind, Function<Call, Map<String, ?>> handler, String... parameterNames) {
       return new Route(
+          kind,
           handler,
           Stream.concat(
                   Stream.of(parameterNames),
-                  Stream.of("base", "load_id", "override_policy", "source"))
+                  Stream.of("base", "start_version", "load_id", "override_policy", "source"))
               .toList());
     }
   }
@@ -116,6 +146,7 @@ final class SegmentEndpoints {
       Map.of(
           "PUT /v1/segments/{name}",
           Route.ofLoad(
+              Route.Kind.UPLOAD,
               this::publishBody,
               "format",
               "column",
@@ -126,19 +157,31 @@ final class SegmentEndpoints {
               "mode",
               "expect_rows",
               "allow_empty",
+              "allow_removals",
               "dry_run"),
           "DELETE /v1/segments/{name}",
-          Route.ofLoad(this::deleteSegment),
+          Route.ofLoad(Route.Kind.QUEUED, this::deleteSegment),
           "POST /v1/segments/{name}/freeze",
-          Route.ofLoad(this::freezeQuery, "expect_rows", "allow_empty", "dry_run"),
+          Route.ofLoad(
+              Route.Kind.OTHER,
+              this::freezeQuery,
+              "expect_rows",
+              "allow_empty",
+              "allow_removals",
+              "dry_run"),
           "POST /v1/segments/{name}/rollback",
-          Route.ofLoad(this::rollBackSegment, "version"),
+          Route.ofLoad(Route.Kind.QUEUED, this::rollBackSegment, "version"),
+          "GET /v1/segments/{name}/version",
+          new Route(Route.Kind.SMALL, this::readVersion, List.of("age_ms")),
           "GET /v1/segments/{name}/history",
-          new Route(this::readHistory, List.of("limit", "cursor")),
+          new Route(Route.Kind.OTHER, this::readHistory, List.of("limit", "cursor")),
           "GET /v1/segments/{name}/policy",
-          new Route(this::updatePolicy, List.of()),
+          new Route(Route.Kind.OTHER, this::updatePolicy, List.of()),
           "PATCH /v1/segments/{name}/policy",
-          new Route(this::updatePolicy, List.of("max_removed_share", "retention_seconds")));
+          new Route(
+              Route.Kind.OTHER,
+              this::updatePolicy,
+              List.of("max_removed_share", "retention_seconds")));
 
   private final ObjectStore store;
   private final Publisher publisher;
@@ -166,7 +209,8 @@ final class SegmentEndpoints {
   }
 
   /** Returns null if no route matches. */
-  @Nullable Call matchRequest(HttpRequest request, QueryParameters parameters, InputStream body) {
+  @Nullable Call matchRequest(
+      HttpRequest request, QueryParameters parameters, InputStream body, Runnable callerCheck) {
     Matcher path = PATH.matcher(parameters.getPath());
     Route route =
         path.matches()
@@ -179,13 +223,15 @@ final class SegmentEndpoints {
       return null;
     }
     parameters.allowOnly(route.parameterNames());
-    return new Call(route, SegmentNames.checkName(path.group(1)), request, parameters, body);
+    String segment = SegmentNames.checkName(path.group(1));
+    return new Call(
+        route, segment, request, parameters, body, loader.createQueueEntry(segment, callerCheck));
   }
 
   private Map<String, ?> publishBody(Call call) {
     checkFraming(call.request());
     IdSource source = createSource(call);
-    String mode = Objects.requireNonNullElse(call.parameters().getOptional("mode"), "replace");
+    String mode = call.getMode();
     SegmentChange change =
         switch (mode) {
           case "replace" -> new SegmentChange.Replace(source);
@@ -215,7 +261,7 @@ final class SegmentEndpoints {
   }
 
   private Map<String, ?> deleteSegment(Call call) {
-    return reportPublish(() -> loader.deleteSegment(call.segment(), call.getLoadOptions()));
+    return reportPublish(() -> loader.deleteSegment(call.queueEntry(), call.getLoadOptions()));
   }
 
   private Map<String, ?> rollBackSegment(Call call) {
@@ -223,7 +269,15 @@ final class SegmentEndpoints {
         Arguments.parseDecimal(
             "version", call.parameters().getRequired("version"), 1, Long.MAX_VALUE);
     return reportPublish(
-        () -> loader.rollBackSegment(call.segment(), version, call.getLoadOptions()));
+        () -> loader.rollBackSegment(call.queueEntry(), version, call.getLoadOptions()));
+  }
+
+  private Map<String, ?> readVersion(Call call) {
+    Duration age = Duration.ofMillis(call.parameters().getLong("age_ms", 0, Long.MAX_VALUE, 0));
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("segment", call.segment());
+    fields.put("version", publisher.readVersion(call.segment(), age));
+    return fields;
   }
 
   private Map<String, ?> readHistory(Call call) {
@@ -251,7 +305,7 @@ final class SegmentEndpoints {
 
   private Map<String, ?> executeLoad(Call call, LoadRequest load) {
     if (!call.getFlag("dry_run")) {
-      return reportPublish(() -> loader.publishInOrder(load));
+      return reportPublish(() -> loader.publishInOrder(load, call.queueEntry()));
     }
     LoadPreview preview = loader.previewSegment(load);
     if (preview.refusal() != null) {
@@ -303,7 +357,7 @@ final class SegmentEndpoints {
     boolean isFormData =
         HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
             HttpUtil.getMimeType(call.request()));
-    boolean needsPermit = call.isSmallAddition();
+    boolean needsPermit = call.isSmall();
     return listener ->
         SpooledBody.parseBody(
             call.body(),

@@ -15,24 +15,23 @@ import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import io.roost.storage.publish.OutcomeUnknownException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * Authenticates and admits the writer's requests, and reports their errors. Blocking and
- * thread-safe.
- */
+/** Authenticates and admits the writer's requests, and reports their errors. Thread-safe. */
 final class WriterApi {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
   private static final Map<String, String> PARAMETERS_BY_OPTION =
       Map.ofEntries(
           Map.entry("--allow-empty", "allow_empty=true"),
+          Map.entry("--allow-removals", "allow_removals=true"),
+          Map.entry("--add ", "mode=add "),
           Map.entry("--override-policy", "override_policy=true"),
           Map.entry("--expect-rows", "expect_rows"),
           Map.entry("--column", "column=NAME"),
@@ -65,10 +64,17 @@ final class WriterApi {
     this.metrics = metrics;
   }
 
-  /** Passes one response to {@code responder}. A load counts as active until then. */
-  void serveRequest(HttpRequest request, InputStream body, Consumer<FullHttpResponse> responder) {
-    boolean isAdmitted = false;
-    boolean isSmallAddition = false;
+  /**
+   * Admits {@code request} on the event loop, so that loads are queued in arrival order, and serves
+   * it on a virtual thread. It passes one response to {@code responder}.
+   *
+   * @param callerCheck throws if the caller has closed the connection
+   */
+  void startRequest(
+      HttpRequest request,
+      RequestBody body,
+      Runnable callerCheck,
+      Consumer<FullHttpResponse> responder) {
     try {
       if (request.decoderResult().isFailure()) {
         throw Arguments.createError("The HTTP request line or headers are malformed or too long");
@@ -77,25 +83,44 @@ final class WriterApi {
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
         token.authenticate(request);
       }
-      SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body);
-      if (call != null) {
-        isSmallAddition = call.isSmallAddition();
-        admission.admitLoad(isSmallAddition);
-        isAdmitted = true;
-        String json = JsonMapper.shared().writeValueAsString(call.invokeHandler()) + "\n";
-        responder.accept(
-            HttpResponses.create(
-                HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8)));
-      } else {
-        responder.accept(serveMonitoring(request.method(), parameters.getPath()));
+      SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, callerCheck);
+      if (call == null) {
+        Thread.startVirtualThread(() ->
+            responder.accept(
+                createResponse(() -> serveMonitoring(request.method(), parameters.getPath()))));
+        return;
       }
-    } catch (RuntimeException | Error failure) {
+      boolean isSmall = call.isSmall();
+      boolean isQueued = call.isQueued();
+      admission.admitLoad(isSmall);
+      if (isQueued) {
+        body.startReadAhead(call.queueEntry()::enqueue);
+      }
+      Thread.startVirtualThread(() -> {
+        try {
+          responder.accept(createResponse(() -> serveCall(call)));
+        } finally {
+          call.queueEntry().close();
+          admission.finishLoad(isSmall);
+        }
+      });
+    } catch (RuntimeException failure) {
       responder.accept(reportFailure(RoostException.from(failure)));
-    } finally {
-      if (isAdmitted) {
-        admission.finishLoad(isSmallAddition);
-      }
     }
+  }
+
+  private FullHttpResponse createResponse(Supplier<FullHttpResponse> handler) {
+    try {
+      return handler.get();
+    } catch (RuntimeException | Error failure) {
+      return reportFailure(RoostException.from(failure));
+    }
+  }
+
+  private static FullHttpResponse serveCall(SegmentEndpoints.Call call) {
+    String json = JsonMapper.shared().writeValueAsString(call.invokeHandler()) + "\n";
+    return HttpResponses.create(
+        HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8));
   }
 
   private FullHttpResponse serveMonitoring(HttpMethod method, String path) {

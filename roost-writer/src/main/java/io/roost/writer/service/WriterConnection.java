@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.roost.protocol.Arguments;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean hasRequest;
   private boolean isContinueExpected;
   private boolean isInputFinished;
+  private boolean isCallerGone;
   private boolean isResponseSent;
 
   WriterConnection(Channel channel, WriterApi api, Duration readTimeout) {
@@ -59,14 +61,17 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
       hasRequest = true;
       closeTimer.cancel(false);
       isContinueExpected = HttpUtil.is100ContinueExpected(request);
-      Thread.startVirtualThread(() ->
-          api.serveRequest(request, body, response -> runIfOpen(() -> sendResponse(response))));
+      api.startRequest(
+          request, body, this::checkCaller, response -> runIfOpen(() -> sendResponse(response)));
     }
     if (message.decoderResult().isFailure()) {
       finishInput("the HTTP framing is malformed");
     } else if (message instanceof HttpContent content) {
       isInputFinished = content instanceof LastHttpContent;
       body.appendBytes(ByteBufUtil.getBytes(content.content()), isInputFinished);
+      if (isInputFinished) {
+        channel.config().setAutoRead(true); // Detects that the caller closes the connection.
+      }
       closeIfFinished();
     }
   }
@@ -89,6 +94,17 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     // The message of a TLS failure can contain the request's bytes, and so its token.
     LOGGER.debug("Closing {} after {}", channel.remoteAddress(), failure.getClass().getName());
     var _ = context.close();
+  }
+
+  /**
+   * Throws if the caller has closed the connection or its half of it. It waits for the event loop,
+   * which may not have handled that yet if this process was paused.
+   */
+  private void checkCaller() {
+    if (channel.eventLoop().submit(() -> isCallerGone).syncUninterruptibly().getNow()) {
+      throw Arguments.createError(
+          "The load was dropped, because it removes ids and its caller closed the connection");
+    }
   }
 
   private void runIfOpen(Runnable task) {
@@ -129,6 +145,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void finishInput(String reason) {
     isInputFinished = true;
+    isCallerGone = true;
     body.abortUpload(reason);
     closeIfFinished();
   }

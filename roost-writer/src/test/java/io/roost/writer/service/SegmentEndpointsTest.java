@@ -8,6 +8,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -15,6 +16,9 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,8 +44,9 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(120)
 class SegmentEndpointsTest {
   private final ObjectStore backend = new InMemoryObjectStore();
-  private final Semaphore blockedUploads = new Semaphore(0);
-  private volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
+  private final Semaphore blockedRequests = new Semaphore(0);
+  private volatile CompletableFuture<Boolean> storeGate = CompletableFuture.completedFuture(true);
+  private volatile String gatedRequest = "PUT " + ObjectKey.PREFIX;
   @AutoClose private final Publisher publisher = new Publisher(backend);
 
   @AutoClose
@@ -55,11 +60,9 @@ class SegmentEndpointsTest {
             @Override
             protected <T> T intercept(
                 InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
-              if (operation == InterceptingObjectStore.Operation.PUT
-                  && key.startsWith(ObjectKey.PREFIX)
-                  && !uploadGate.isDone()) {
-                blockedUploads.release();
-                uploadGate.join();
+              if ((operation + " " + key).startsWith(gatedRequest) && !storeGate.isDone()) {
+                blockedRequests.release();
+                storeGate.join();
               }
               return request.get();
             }
@@ -73,16 +76,16 @@ class SegmentEndpointsTest {
   }
 
   @AfterEach
-  void releaseUploads() {
-    uploadGate.complete(true);
+  void releaseRequests() {
+    storeGate.complete(true);
   }
 
   @Test
   void combinesAdditionsAndKeepsRemovalsAndRollbacksInOrder() throws InterruptedException {
-    uploadGate = new CompletableFuture<>();
+    storeGate = new CompletableFuture<>();
     List<CompletableFuture<JsonNode>> results = new ArrayList<>();
     results.add(sendAsync("PUT a?mode=add", "10"));
-    blockedUploads.acquire();
+    blockedRequests.acquire();
     // More additions than --max-loads, which is 2.
     for (String request :
         List.of(
@@ -93,21 +96,99 @@ class SegmentEndpointsTest {
             "PUT a?mode=remove",
             "PUT a?mode=add")) {
       results.add(sendAsync(request, "20"));
-      while (!sendText("GET", "/metrics", "")
-          .join()
-          .contains("roost_writer_queued_loads " + (results.size() - 1))) {
-        Thread.sleep(5);
-      }
+      waitUntilMetric("queued_loads " + (results.size() - 1));
     }
-    uploadGate.complete(true);
+    storeGate.complete(true);
 
+    // The removal started before the additions of its id had committed.
+    assertThat(results.remove(5).join().path("code").asString()).isEqualTo("conflict");
     assertThat(results)
         .map(result -> result.join().path("version") + ":" + result.join().path("cardinality"))
-        .containsExactly("2:4", "3:5", "3:5", "4:4", "5:5", "6:4", "7:5");
-    assertThat(sendRequest("PUT a?mode=add&load_id=y", "20").path("version").asInt()).isEqualTo(3);
+        .containsExactly("2:4", "3:5", "3:5", "4:4", "5:5", "6:5");
+    // The rollback undid this load.
+    assertThat(sendRequest("PUT a?mode=add&load_id=y", "20").path("version").asInt()).isEqualTo(7);
     JsonNode page = sendRequest("GET a/history?limit=1&cursor=3", "");
     assertThat(page.at("/history/0/combined_load_ids")).hasToString("[\"x\",\"y\"]");
     assertThat(page.path("next_cursor").asString()).isEqualTo("2");
+  }
+
+  @Test
+  void anAdditionDoesNotOvertakeARemovalThatWaitsForTheStore() throws InterruptedException {
+    IntStream.range(0, 9).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2, 3)));
+    gatedRequest = "GET " + VersionRecord.getLoadKey("a", "removal");
+    storeGate = new CompletableFuture<>();
+    var removal = sendAsync("PUT a?mode=remove&load_id=removal", "1");
+    blockedRequests.acquire();
+    var addition = sendAsync("PUT a?mode=add", "1");
+    while (!addition.isDone() && !hasMetric("queued_loads 1")) {
+      Thread.sleep(5);
+    }
+    storeGate.complete(true);
+
+    assertThat(List.of(removal, addition))
+        .map(result -> result.join().path("version") + ":" + result.join().path("cardinality"))
+        .containsExactly("11:2", "12:3");
+  }
+
+  @Test
+  void aSlowUploadTakesItsTurnWhenItIsComplete() throws Exception {
+    try (Socket socket = sendRawRequest("PUT /v1/segments/a?mode=add", "7")) {
+      waitUntilMetric("active_loads 1");
+      assertThat(sendRequest("PUT a?mode=add", "8").path("version").asInt()).isEqualTo(2);
+      socket.getOutputStream().write('\n');
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("\"version\":3");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT /v1/segments/a?mode=remove,1",
+    "DELETE /v1/segments/a,1",
+    "POST /v1/segments/a/rollback?version=1,1",
+    "PUT /v1/segments/a?mode=add,2"
+  })
+  void onlyAnAdditionCommitsAfterItsCallerHasGone(String request, long version) throws Exception {
+    gatedRequest = "GET pointers/a";
+    storeGate = new CompletableFuture<>();
+    try (Socket socket = sendRawRequest(request, "1\n")) {
+      socket.shutdownOutput();
+      waitUntilMetric("active_loads 1");
+      storeGate.complete(true);
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .contains(version == 1 ? "was dropped" : "200 OK");
+    }
+    assertThat(sendRequest("GET a/version", "").path("version").asLong()).isEqualTo(version);
+  }
+
+  @Test
+  void aDelayedLoadCannotUndoAnAdditionThatFollowedItsStartVersion() {
+    assertThat(sendRequest("GET a/version", "")).hasToString("{\"segment\":\"a\",\"version\":1}");
+    publisher.addIds("a", IdSet.of(1), LoadOptions.DEFAULT);
+
+    assertThat(List.of("mode=remove", "allow_removals=true"))
+        .map(option -> sendRequest("PUT a?start_version=1&" + option, "1").path("code").asString())
+        .containsOnly("conflict");
+    assertThat(sendRequest("PUT a?start_version=1&mode=remove", "2").path("version").asInt())
+        .isEqualTo(3);
+    assertThat(
+            sendRequest("PUT a?start_version=1&mode=add&dry_run=true", "2").path("added").asInt())
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"PUT a|1", "POST a/freeze|{\"q\":\"a@1\"}"})
+  void aReplacementNeedsAllowRemovalsAfterAnAddition(String request, String body) {
+    sendRequest("PUT a?mode=add", "9");
+
+    assertThat(List.of("", "?dry_run=true", "?start_version=2"))
+        .map(query -> sendRequest(request + query, body).toString())
+        .allSatisfy(error ->
+            assertThat(error).contains("guard_refused", "mode=add", "allow_removals=true"));
+    assertThat(sendRequest(request + "?allow_removals=true", body).path("version").asInt())
+        .isEqualTo(3);
   }
 
   @Test
@@ -198,6 +279,24 @@ class SegmentEndpointsTest {
   void refusesAnInvalidRequest(String request, String body, String code) {
     assertThat(sendRequest(request, body).path("code").asString()).isEqualTo(code);
     assertThat(backend.list(ObjectKey.PREFIX)).hasSize(1);
+  }
+
+  private boolean hasMetric(String sample) {
+    return sendText("GET", "/metrics", "").join().contains("roost_writer_" + sample);
+  }
+
+  private void waitUntilMetric(String sample) throws InterruptedException {
+    while (!hasMetric(sample)) {
+      Thread.sleep(5);
+    }
+  }
+
+  /** Sends {@code content} as the start of a body of two bytes. */
+  private Socket sendRawRequest(String methodAndTarget, String content) throws IOException {
+    var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
+    String headers = " HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 2\r\n\r\n";
+    socket.getOutputStream().write((methodAndTarget + headers + content).getBytes(UTF_8));
+    return socket;
   }
 
   private JsonNode sendRequest(String request, String body) {

@@ -1,0 +1,30 @@
+package io.roost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Applies the update rules to a history that a release wrote with {@link ReleasedBucket}. */
+class ReleasedUpdatesTest {
+  @Test
+  void additionsAndRollbacksRemainInForce() throws IOException {
+    ObjectStore store = ReleasedBucket.loadArchive("b4ced8b-updates.zip");
+    try (var publisher = new Publisher(store)) {
+      assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
+          .hasMessageContaining("addition at version 40");
+      assertThat(IntStream.of(2, -20, 39, 40, 40))
+          .map(id ->
+              publisher
+                  .addIds("opted-out", IdSet.of(id), LoadOptions.DEFAULT.withLoadId("add-" + id))
+                  .version())
+          .containsExactly(2L, 20L, 39L, 42L, 42L);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.roost.storage.metadata;
+
+import io.roost.storage.SingleFlight;
+import io.roost.storage.StorageEnvironment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Finds one segment's latest version of a {@link VersionKind} without reading the versions after
+ * it. Blocking and thread-safe.
+ *
+ * <p>Invariant: a record's note has one link for each kind, an earlier version or 0, and no version
+ * between the link and the record is of that kind. The linked version itself need not be, so a
+ * publish computes its links without a request. A record without the note, as a repair or release
+ * b4ced8b writes it, links to its predecessor. Such records are scanned once, and the next
+ * version's links keep the result.
+ */
+public final class HistoryLinks {
+  public static final String NOTE = "roost.links";
+
+  private static final int SCAN_LENGTH = 64;
+
+  private final MetadataReader metadata;
+  private final StorageEnvironment environment;
+  private final SingleFlight scan = new SingleFlight();
+
+  /** By kind, the scanned versions that are not of that kind. Guarded by {@code this}. */
+  private final BitSet[] excludedVersions = new BitSet[VersionKind.values().length];
+
+  public HistoryLinks(MetadataReader metadata, StorageEnvironment environment) {
+    this.metadata = metadata;
+    this.environment = environment;
+    Arrays.setAll(excludedVersions, _ -> new BitSet());
+  }
+
+  /** Returns the {@link #NOTE} of the version that follows {@code pointer}'s. */
+  public String formatNote(Pointer pointer) {
+    return Arrays.stream(VersionKind.values())
+        .map(kind -> Long.toString(findCandidate(pointer, pointer.getVersion(), kind)))
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Returns the latest version after {@code startVersion} that is of one of {@code kinds}. */
+  public Optional<VersionRecord> findLatest(
+      Pointer pointer, long startVersion, VersionKind... kinds) {
+    return findInRange(pointer, startVersion, pointer.getVersion(), kinds);
+  }
+
+  /**
+   * Returns whether {@code version} is no ancestor of {@code pointer}'s version. A rollback's
+   * parent is its target, and any other version's is its predecessor.
+   */
+  public boolean isUndone(Pointer pointer, long version) {
+    long ancestor = pointer.getVersion();
+    while (ancestor > version) {
+      ancestor =
+          findInRange(pointer, version, ancestor, VersionKind.ROLLBACK)
+              .map(rollback -> VersionKind.findRollbackTarget(rollback).orElseThrow())
+              .orElse(version);
+    }
+    return ancestor < version;
+  }
+
+  /** Returns the latest version up to {@code lastVersion} that may be of {@code kind}, or 0. */
+  synchronized long findCandidate(Pointer pointer, long lastVersion, VersionKind kind) {
+    long version = lastVersion;
+    for (VersionRecord record : pointer.history().reversed()) {
+      if (record.version() == version && !kind.matchesRecord(record)) {
+        version = getLink(record, kind);
+      }
+    }
+    return excludedVersions[getIndex(kind)].previousClearBit(Math.toIntExact(version));
+  }
+
+  private Optional<VersionRecord> findInRange(
+      Pointer pointer, long startVersion, long lastVersion, VersionKind... kinds) {
+    long upperBound = lastVersion;
+    while (true) {
+      long version = 0;
+      for (VersionKind kind : kinds) {
+        version = Math.max(version, findCandidate(pointer, upperBound, kind));
+      }
+      if (version <= startVersion) {
+        return Optional.empty();
+      }
+      VersionRecord record = metadata.readRecordOrLost(pointer, version);
+      if (Arrays.stream(kinds).anyMatch(kind -> kind.matchesRecord(record))) {
+        return Optional.of(record);
+      }
+      if (!record.notes().containsKey(NOTE)) {
+        scan.runOrJoin(() -> scanRecords(pointer, startVersion, record.version()));
+      }
+      excludeVersions(record);
+      upperBound = version - 1;
+    }
+  }
+
+  /** Reads ahead, so a damaged record fails only a search that reaches it. */
+  private void scanRecords(Pointer pointer, long startVersion, long endVersion) {
+    environment.forEachInParallel(
+        LongStream.range(Math.max(startVersion + 1, endVersion - SCAN_LENGTH), endVersion)
+            .boxed()
+            .toList(),
+        SCAN_LENGTH,
+        version ->
+            MetadataReader.ignoreCorruption(() -> metadata.readRecordOrLost(pointer, version))
+                .ifPresent(this::excludeVersions));
+  }
+
+  private synchronized void excludeVersions(VersionRecord archived) {
+    for (VersionKind kind : VersionKind.values()) {
+      if (!kind.matchesRecord(archived)) {
+        excludedVersions[getIndex(kind)].set(
+            Math.toIntExact(getLink(archived, kind) + 1), Math.toIntExact(archived.version() + 1));
+      }
+    }
+  }
+
+  private static long getLink(VersionRecord record, VersionKind kind) {
+    String note = record.notes().get(NOTE);
+    return note == null
+        ? record.version() - 1
+        : Long.parseLong(note.split(" ", -1)[getIndex(kind)]);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order is part of the format.
+  private static int getIndex(VersionKind kind) {
+    return kind.ordinal();
+  }
+}

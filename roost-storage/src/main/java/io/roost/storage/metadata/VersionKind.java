@@ -1,0 +1,60 @@
+package io.roost.storage.metadata;
+
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/**
+ * What a version did, according to its record. A version can be of several kinds. The order of the
+ * constants is part of the stored format of {@link HistoryLinks}.
+ */
+public enum VersionKind {
+  /** An update that adds ids, or a version that may have been one before its record was lost. */
+  ADDITION,
+  /** A version whose ids do not derive from its predecessor's, so any but an update. */
+  OVERWRITE,
+  /** A replacement with {@code allow_removals}. */
+  ALLOWED_REMOVALS,
+  ROLLBACK,
+  /** A tombstone, or a version that may have been one before its record was lost. */
+  DELETION;
+
+  /** The count and checksum of an update's added and removed ids. */
+  public static final String UPDATE_NOTE = "update";
+
+  public static final String ALLOW_REMOVALS_NOTE = "allow_removals";
+
+  /** The version that a rollback copied. */
+  public static final String ROLLBACK_NOTE = "rollback_of";
+
+  private static final Pattern UPDATE_SUMMARY = Pattern.compile("([+-]\\d+:\\p{XDigit}{8} ?){1,2}");
+  private static final Pattern VERSION = Pattern.compile("[1-9]\\d{0,17}");
+
+  public boolean matchesRecord(VersionRecord record) {
+    return switch (this) {
+      case ADDITION ->
+          record.notes().containsKey(CombinedLoads.NOTE)
+              || getUpdateSummary(record).startsWith("+")
+              || (record.isReconstructed() && !record.isSkipped());
+      case OVERWRITE -> getUpdateSummary(record).isEmpty();
+      // Before records had links, callers could write a note of this name.
+      case ALLOWED_REMOVALS ->
+          record.notes().containsKey(ALLOW_REMOVALS_NOTE)
+              && record.notes().containsKey(HistoryLinks.NOTE);
+      case ROLLBACK -> findRollbackTarget(record).isPresent();
+      case DELETION -> record.isDeleted() && !record.isSkipped();
+    };
+  }
+
+  static OptionalLong findRollbackTarget(VersionRecord record) {
+    String note = record.notes().getOrDefault(ROLLBACK_NOTE, "");
+    return VERSION.matcher(note).matches() && Long.parseLong(note) < record.version()
+        ? OptionalLong.of(Long.parseLong(note))
+        : OptionalLong.empty();
+  }
+
+  /** Returns an empty string unless {@code record} is an update. */
+  private static String getUpdateSummary(VersionRecord record) {
+    String note = record.notes().getOrDefault(UPDATE_NOTE, "");
+    return UPDATE_SUMMARY.matcher(note).matches() ? note : "";
+  }
+}

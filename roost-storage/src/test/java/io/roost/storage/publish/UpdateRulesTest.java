@@ -1,0 +1,271 @@
+package io.roost.storage.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.StorageFixture;
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An added id leaves a segment only through a load that knows of it, or that is explicit. */
+class UpdateRulesTest extends StorageFixture {
+  private static final LoadOptions DEFAULT = LoadOptions.DEFAULT;
+  private static final LoadOptions FROM_VERSION_1 = DEFAULT.withStartVersion(1L);
+
+  @BeforeEach
+  void publishBase() {
+    publisher.publishSegment("a", IdSet.of(1, 2));
+  }
+
+  @Test
+  void aReplacementDropsNoIdAfterAnAdditionUntilOneAllowsRemovals() {
+    removeId(publisher, 2, DEFAULT);
+    publisher.publishSegment("a", IdSet.of(2));
+    publisher.addIds("a", IdSet.of(3), DEFAULT);
+    IntStream.range(0, 20).forEach(_ -> publisher.publishSegment("a", IdSet.of(2, 3, 4)));
+
+    assertThatThrownBy(
+            () -> new Publisher(store, environment).publishSegment("a", IdSet.of(2, 4, 5)))
+        .hasMessageContainingAll("remove 1 of", "addition at version 4", "--allow-removals");
+    assertFails(
+        ErrorCode.GUARD_REFUSED,
+        () -> publisher.publishSegment("a", IdSet.of(2), DEFAULT.withStartVersion(24L)));
+    publisher.publishSegment("a", IdSet.of(2), DEFAULT.withAllowRemovals(true));
+    publisher.publishSegment("a", IdSet.of(9));
+    assertContent("a", 9);
+  }
+
+  @Test
+  void aNamedBaseARollbackAndADeletionPassTheGuardButDoNotResetIt() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT);
+    publisher.publishSegment("a", IdSet.of(1), DEFAULT.withBaseVersion(2L));
+    publisher.deleteSegment("a", DEFAULT);
+    publisher.publishSegment("a", IdSet.of(7));
+    publisher.rollBackSegment("a", 2, DEFAULT);
+
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("a", IdSet.of(1, 2)));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, () -> removeId(publisher, 1, DEFAULT.withAllowRemovals(true)));
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> DEFAULT.withNote("allow_removals", "true"));
+    assertContent("a", 1, 2, 3);
+  }
+
+  @Test
+  void recordsWithoutLinksAreScannedOnceAndTheirAdditionsCount() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT);
+    IntStream.range(0, 300).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2, 3)));
+    removeLinks();
+    Consumer<Publisher> replacement = target -> target.publishSegment("a", IdSet.of(1, 2, 3));
+
+    assertThat(countHistoryReads(replacement)).isBetween(290, 320);
+    assertThat(countHistoryReads(replacement)).isLessThan(5);
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("a", IdSet.of(1, 2)));
+  }
+
+  @Test
+  void aReplacementConflictsWithAnyVersionAfterItsStart() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT);
+    LoadOptions options = FROM_VERSION_1.withAllowRemovals(true);
+    assertFails(ErrorCode.CONFLICT, () -> publisher.publishSegment("a", IdSet.of(1), options));
+
+    publisher.deleteSegment("a", DEFAULT);
+    assertFails(
+        ErrorCode.CONFLICT,
+        () -> publisher.publishSegment("a", IdSet.of(1), options.withBaseVersion(0L)));
+  }
+
+  @Test
+  void aRemovalConflictsOnlyWithAnAdditionOfItsIdEvenIfThatWasPresent() {
+    publisher.addIds("a", IdSet.of(2, -1), DEFAULT);
+    IntStream.range(0, 20).forEach(_ -> publisher.addIds("a", IdSet.of(3), FROM_VERSION_1));
+    runCollections(3);
+
+    assertFails(ErrorCode.CONFLICT, () -> removeId(publisher, 2, FROM_VERSION_1));
+    assertThatThrownBy(() -> removeId(publisher, -1, FROM_VERSION_1))
+        .hasMessageContaining("addition of id 4294967295 at version 2");
+    removeId(publisher, 1, FROM_VERSION_1);
+    removeId(publisher, -1, DEFAULT.withStartVersion(2L));
+    assertContent("a", 2, 3);
+  }
+
+  @Test
+  void aRemovalThatLosesASwapIsNotReportedAsAConflict() {
+    Runnable addition = () -> publisher.addIds("a", IdSet.of(3), DEFAULT);
+    var stalled = new Publisher(stallFirstPut("pointers/", addition), environment);
+
+    assertThat(removeId(stalled, 1, DEFAULT).version()).isEqualTo(3);
+    assertContent("a", 2, 3);
+  }
+
+  @Test
+  void aRemovalNeverPassesAnAdditionWhoseIdsAreUnknown() {
+    publisher.addIds("a", IdSet.of(2), DEFAULT);
+    listKeys("history/a/updates/").forEach(store::delete);
+    assertFails(ErrorCode.CORRUPT_DATA, () -> removeId(publisher, 2, FROM_VERSION_1));
+    removeLinks();
+    assertFails(ErrorCode.CONFLICT, () -> removeId(publisher, 2, FROM_VERSION_1));
+
+    publisher.addIds(
+        "a", IdSet.of(IntStream.rangeClosed(0, UpdateIds.MAX_ID_COUNT).toArray()), DEFAULT);
+    assertFails(ErrorCode.CONFLICT, () -> removeId(publisher, 2, DEFAULT.withStartVersion(2L)));
+  }
+
+  @Test
+  void onlyAnAdditionMayStartFarInThePastAndNoLoadInTheFuture() {
+    IntStream.rangeClosed(0, 1024).forEach(_ -> publisher.addIds("a", IdSet.of(3), DEFAULT));
+
+    assertThat(countHistoryReads(target -> target.addIds("a", IdSet.of(4), FROM_VERSION_1)))
+        .isLessThan(5);
+    assertFails(ErrorCode.CONFLICT, () -> removeId(publisher, 1, FROM_VERSION_1));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, () -> removeId(publisher, 1, DEFAULT.withStartVersion(9999L)));
+  }
+
+  @Test
+  void aQueuedDeletionMovesPastUpdatesButNotPastAReplacement() {
+    Runnable addition = () -> publisher.addIds("a", IdSet.of(3), DEFAULT);
+    var stalled = new Publisher(stallFirstPut("pointers/", addition), environment);
+    assertThat(stalled.publishAfterUpdates("a", FROM_VERSION_1, Load::publishTombstone).version())
+        .isEqualTo(3);
+
+    publisher.publishSegment("a", IdSet.of(7));
+    assertFails(
+        ErrorCode.CONFLICT,
+        () ->
+            publisher.publishAfterUpdates(
+                "a", DEFAULT.withStartVersion(3L), Load::publishTombstone));
+    assertFails(
+        ErrorCode.SEGMENT_NOT_FOUND, () -> publisher.addIds("a", IdSet.of(4), FROM_VERSION_1));
+    assertContent("a", 7);
+  }
+
+  @Test
+  void anAdditionIsAppliedOnceMoreAfterEachRollbackThatUndoesIt() {
+    LoadOptions options = DEFAULT.withLoadId("x".repeat(LoadOptions.MAX_LOAD_ID_LENGTH));
+    assertThat(publisher.addIds("a", IdSet.of(3), options).version()).isEqualTo(2);
+    for (int round = 1; round <= 2; round++) {
+      publisher.rollBackSegment("a", 1, DEFAULT);
+      IntStream.range(0, 10).forEach(_ -> publisher.addIds("a", IdSet.of(1), DEFAULT));
+      assertFails(ErrorCode.INVALID_ARGUMENT, () -> publisher.addIds("a", IdSet.of(4), options));
+      for (Publisher target : List.of(new Publisher(store, environment), publisher)) {
+        assertThat(target.addIds("a", IdSet.of(3), options).version()).isEqualTo(2 + 12L * round);
+      }
+      assertContent("a", 1, 2, 3);
+    }
+
+    publisher.rollBackSegment("a", 2, DEFAULT);
+    assertThat(publisher.addIds("a", IdSet.of(3), options).version()).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatedAdditionSeesARollbackThatPrecedesItInTheQueue() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT.withLoadId("x"));
+    PendingUpdate repeat = publisher.beginUpdate("a", DEFAULT.withLoadId("x"));
+    publisher.rollBackSegment("a", 1, DEFAULT);
+
+    assertThat(finishUpdate(publisher, repeat, IdUpdate.of(IdSet.of(3), null)).version())
+        .isEqualTo(4);
+    assertContent("a", 1, 2, 3);
+  }
+
+  @Test
+  void repeatingAnyOtherUndoneLoadIsAConflict() {
+    List<Runnable> loads =
+        List.of(
+            () -> publisher.publishSegment("a", IdSet.of(5, 6), DEFAULT.withLoadId("replace")),
+            () -> removeId(publisher, 5, DEFAULT.withLoadId("remove")),
+            () -> publisher.rollBackSegment("a", 3, DEFAULT.withLoadId("rollback")),
+            () ->
+                publisher.publishAfterUpdates(
+                    "a", DEFAULT.withLoadId("delete"), Load::publishTombstone));
+    loads.forEach(Runnable::run);
+    loads.forEach(Runnable::run);
+    assertThat(publisher.rollBackSegment("a", 1, DEFAULT).version()).isEqualTo(6);
+
+    loads.forEach(load -> assertFails(ErrorCode.CONFLICT, load));
+    assertContent("a", 1, 2);
+  }
+
+  @Test
+  void readsTheVersionThatWasCurrentAtAnEarlierTime() {
+    for (int index = 0; index < 20; index++) {
+      time.sleep(Duration.ofSeconds(1));
+      publisher.addIds("a", IdSet.of(index), DEFAULT);
+    }
+
+    assertThat(IntStream.of(0, 500, 15_500, 60_000))
+        .map(millis -> publisher.readVersion("a", Duration.ofMillis(millis)))
+        .containsExactly(21L, 20L, 5L, 0L);
+    assertThat(publisher.readVersion("b", Duration.ZERO)).isZero();
+  }
+
+  private static VersionRecord removeId(Publisher target, int id, LoadOptions options) {
+    return finishUpdate(target, target.beginUpdate("a", options), IdUpdate.of(null, IdSet.of(id)));
+  }
+
+  private static VersionRecord finishUpdate(
+      Publisher target, PendingUpdate update, IdUpdate change) {
+    update.setChange(change);
+    target.createBatch(update).publishUpdates(() -> {});
+    return update.awaitResult();
+  }
+
+  /** Runs {@code load} in a new process. */
+  private int countHistoryReads(Consumer<Publisher> load) {
+    var readCount = new AtomicInteger();
+    load.accept(
+        new Publisher(
+            interceptAll(
+                Operation.GET,
+                "history/",
+                request -> {
+                  readCount.incrementAndGet();
+                  return request.get();
+                }),
+            environment));
+    return readCount.get();
+  }
+
+  /** Rewrites all records as release b4ced8b stores them. */
+  private void removeLinks() {
+    for (String key : listKeys("history/a/versions/")) {
+      VersionRecord record = VersionRecord.decode(key, store.get(key).orElseThrow().content());
+      store.put(key, copyWithoutLinks(record).encode(), WriteCondition.NONE);
+    }
+    Pointer pointer = metadata.readPointer("a").pointer();
+    List<VersionRecord> history =
+        pointer.history().stream().map(UpdateRulesTest::copyWithoutLinks).toList();
+    store.put(
+        Pointer.getKey("a"),
+        new Pointer("a", pointer.revision(), pointer.epoch(), pointer.policy(), history).encode(),
+        WriteCondition.NONE);
+  }
+
+  private static VersionRecord copyWithoutLinks(VersionRecord record) {
+    Map<String, String> notes = new HashMap<>(record.notes());
+    notes.remove(HistoryLinks.NOTE);
+    return new VersionRecord(
+        "a",
+        record.version(),
+        record.data(),
+        record.loadId(),
+        record.publishedAt(),
+        record.source(),
+        notes);
+  }
+}
