@@ -134,6 +134,8 @@ public final class Publishers {
     arguments.addAll(List.of("--json", "--load-id=" + load.loadId()));
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
       arguments.add("--base=" + load.baseVersion());
+    } else if (load.kind() == Event.LoadKind.QUERY) {
+      arguments.add("--allow-removals");
     }
     return commands.runCommand(arguments, killDelay);
   }
