@@ -17,6 +17,10 @@ final class ColumnTotal {
     previousId = id;
   }
 
+  long getRowCount() {
+    return rowCount;
+  }
+
   /**
    * Returns whether {@code id} is the sum or number of the earlier ids, but not the next in a
    * sequence.

@@ -20,15 +20,9 @@ final class Columns {
     return PANDAS_INDEX_NAME.matcher(name).matches();
   }
 
-  /**
-   * Returns the position of the only column beside a data frame's index, or -1. Its name must
-   * denote an id, because the ids may also be the index, beside a column such as {@code score}.
-   */
-  static int findBesideIndex(List<String> names) {
-    List<String> others = names.stream().filter(name -> !isIndexName(name)).toList();
-    return others.size() == 1 && Fields.isIdName(others.getFirst())
-        ? names.indexOf(others.getFirst())
-        : -1;
+  /** Returns whether {@code names} are a data frame's index and a name such as {@code user_id}. */
+  static boolean isIdBesideIndex(List<String> names) {
+    return names.size() == 2 && isIndexName(names.getFirst()) && Fields.isIdName(names.getLast());
   }
 
   static boolean isIndex(String column) {
@@ -38,11 +32,10 @@ final class Columns {
   /** Returns the index of {@code column}. Letter case is ignored unless a name matches exactly. */
   static int findColumn(List<String> names, @Nullable String column) {
     if (column == null) {
-      int index = names.size() == 1 ? 0 : findBesideIndex(names);
-      if (index < 0) {
+      if (names.size() != 1) {
         throw Arguments.createError(describeAmbiguous(names));
       }
-      return index;
+      return 0;
     }
     boolean hasExactMatch = names.contains(column);
     int[] matches =
@@ -67,7 +60,11 @@ final class Columns {
         .formatted(
             fields.size(),
             quoteFields(fields),
-            fields.stream().allMatch(Fields::isId) ? ", or write one id per line" : "");
+            fields.stream().allMatch(Fields::isId)
+                ? ", or write one id per line"
+                : fields.stream().anyMatch(Columns::isIndexName)
+                    ? "; the ids may also be the unnamed column, such as a data frame's index"
+                    : "");
   }
 
   static String describeMissing(List<String> names, String column) {

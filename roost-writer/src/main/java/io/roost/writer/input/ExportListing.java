@@ -7,8 +7,10 @@ import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -17,6 +19,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,6 +39,21 @@ final class ExportListing {
 
   /** A part that is this much newer than {@code _SUCCESS} belongs to a later job. */
   private static final Duration MAX_TIMESTAMP_SKEW = Duration.ofSeconds(2);
+
+  /**
+   * A list of one job's parts. Only file names are compared, since the export may have been copied.
+   *
+   * @param lengths the lengths in bytes by location, as far as the manifest gives them
+   */
+  private record Manifest(String name, Collection<String> locations, Map<String, Long> lengths) {
+    Manifest(String name, Collection<String> locations) {
+      this(name, locations, Map.of());
+    }
+
+    boolean isTruncated() {
+      return name.equals("_SUCCESS") && locations.size() == MAX_SUCCESS_NAME_COUNT;
+    }
+  }
 
   private final String root;
   private final Function<String, SeekablePart> opener;
@@ -56,18 +76,38 @@ final class ExportListing {
         || name.startsWith(".")
         || (name.startsWith("_") && !name.contains("="))
         || name.endsWith(".crc")
-        || name.endsWith(".csv.metadata")
-        || name.endsWith(".txt.metadata")
+        || isAthenaMetadata(name)
         || name.endsWith("_$folder$"));
   }
 
-  /** Checks every directory, and returns the parts in name order. */
-  List<InputPart> selectParts() {
-    return selectPaths(_ -> true).stream().<InputPart>map(opener).toList();
+  private static boolean isAthenaMetadata(String name) {
+    return name.endsWith(".csv.metadata") || name.endsWith(".txt.metadata");
   }
 
-  /** Checks the directories that {@code isChecked} accepts, and returns the paths of all parts. */
-  Set<String> selectPaths(Predicate<String> isChecked) {
+  /** Returns the parts in name order. Each manifest must list all those of its directory. */
+  List<InputPart> selectParts() {
+    readManifests(_ -> true)
+        .forEach((directory, manifests) ->
+            manifests.forEach(manifest -> checkManifests(directory, List.of(manifest))));
+    return partPaths.stream().<InputPart>map(opener).toList();
+  }
+
+  /** Checks only the root, whose files may come from several jobs, and returns all parts' paths. */
+  Set<String> selectSeparateInputs() {
+    readManifests(String::isEmpty)
+        .forEach((directory, manifests) -> {
+          if (!manifests.stream().allMatch(manifest -> isAthenaMetadata(manifest.name()))) {
+            checkManifests(directory, manifests);
+          }
+        });
+    return partPaths;
+  }
+
+  /**
+   * Checks the markers of the directories that {@code isChecked} accepts, and returns their
+   * manifests.
+   */
+  private Map<String, List<Manifest>> readManifests(Predicate<String> isChecked) {
     for (String path : paths) {
       for (DirectoryMarker marker : DirectoryMarker.values()) {
         String directory = marker.findMarkedDirectory(path);
@@ -78,21 +118,20 @@ final class ExportListing {
         }
       }
     }
-    Map<String, Map<String, List<String>>> manifestsByDirectory = new TreeMap<>();
-    for (String path : paths) {
-      String name = getFileName(path);
-      String directory = path.substring(0, path.length() - name.length());
-      if (isChecked.test(directory)) {
-        checkTransaction(directory, name);
-        List<String> entries = readManifest(path, name);
-        if (!entries.isEmpty()) {
-          partPaths.remove(path);
-          manifestsByDirectory.computeIfAbsent(directory, _ -> new TreeMap<>()).put(name, entries);
-        }
+    Map<String, List<Manifest>> manifestsByDirectory = new TreeMap<>();
+    List<String> checkedPaths =
+        paths.stream().filter(path -> isChecked.test(getDirectory(path))).toList();
+    checkTransactions(checkedPaths);
+    for (String path : checkedPaths) {
+      Manifest manifest = readManifest(path);
+      if (manifest != null) {
+        partPaths.remove(path);
+        manifestsByDirectory
+            .computeIfAbsent(getDirectory(path), _ -> new ArrayList<>())
+            .add(manifest);
       }
     }
-    manifestsByDirectory.forEach(this::checkManifests);
-    return partPaths;
+    return manifestsByDirectory;
   }
 
   private void addPath(String path) {
@@ -119,63 +158,142 @@ final class ExportListing {
   }
 
   /** Databricks leaves the parts of replaced and failed transactions in place until a vacuum. */
-  private void checkTransaction(String directory, String name) {
-    if (name.startsWith("_committed_")) {
-      for (String removed : listStrings(readJson(directory + name).path("removed"))) {
-        if (partPaths.contains(directory + removed)) {
-          throw createError(directory + removed, "the Databricks commit " + name + " removed it");
-        }
-      }
-    } else if (name.startsWith("_started_")) {
-      String transactionId = name.substring("_started_".length());
-      if (!paths.contains(directory + "_committed_" + transactionId)) {
-        for (String path : listParts(directory)) {
-          if (path.contains("-tid-" + transactionId + "-")) {
-            throw createError(path, "its Databricks transaction is unfinished");
+  private void checkTransactions(List<String> checkedPaths) {
+    Map<String, String> commitsByAddedPath = new TreeMap<>();
+    Set<String> removedPaths = new HashSet<>();
+    for (String path : checkedPaths) {
+      String directory = getDirectory(path);
+      String name = getFileName(path);
+      if (name.startsWith("_committed_")) {
+        JsonNode commit = readJson(path);
+        listStrings(commit.path("added"))
+            .forEach(added -> commitsByAddedPath.put(directory + added, name));
+        for (String removed : listStrings(commit.path("removed"))) {
+          removedPaths.add(directory + removed);
+          if (partPaths.contains(directory + removed)) {
+            throw createError(directory + removed, "the Databricks commit " + name + " removed it");
           }
         }
+      } else if (name.startsWith("_started_")) {
+        checkCommitted(directory, name.substring("_started_".length()));
+      }
+    }
+    commitsByAddedPath.forEach((path, commit) -> {
+      if (!paths.contains(path) && !removedPaths.contains(path)) {
+        throw createMissingError(getDirectory(path), getFileName(path), commit);
+      }
+    });
+  }
+
+  private void checkCommitted(String directory, String transactionId) {
+    if (!paths.contains(directory + "_committed_" + transactionId)) {
+      for (String path : listParts(directory)) {
+        if (path.contains("-tid-" + transactionId + "-")) {
+          throw createError(path, "its Databricks transaction is unfinished");
+        }
       }
     }
   }
 
-  /** Returns the locations that a manifest of Hadoop, Redshift or Athena lists, or else none. */
-  private List<String> readManifest(String path, String name) {
+  /** Returns null unless the file is a manifest of Hadoop, Parquet, Redshift or Athena. */
+  private @Nullable Manifest readManifest(String path) {
+    String name = getFileName(path);
     if (name.equals("_SUCCESS")) {
-      return listStrings(readJson(path).path("filenames"));
+      JsonNode names = readJson(path).path("filenames");
+      return names.isArray() ? new Manifest(name, listStrings(names)) : null;
+    }
+    if (name.equals("_metadata")) {
+      return readParquetSummary(path);
+    }
+    if (name.endsWith(".csv.metadata")) {
+      return new Manifest(name, List.of(name.substring(0, name.lastIndexOf('.'))));
     }
     if (isDataName(name) && name.endsWith("manifest")) {
-      return readJson(path).path("entries").findValuesAsString("url");
+      JsonNode entries = readJson(path).path("entries");
+      Map<String, Long> lengths = new HashMap<>();
+      for (JsonNode entry : entries) {
+        entry
+            .at("/meta/content_length")
+            .longValueOpt()
+            .ifPresent(length -> lengths.put(entry.path("url").stringValue(""), length));
+      }
+      return entries.isArray()
+          ? new Manifest(name, entries.findValuesAsString("url"), lengths)
+          : null;
     }
     if (isDataName(name) && name.endsWith("-manifest.csv")) {
-      String text = readText(path);
-      if (text.lines().allMatch(line -> line.startsWith("s3://"))) {
-        return text.lines().toList();
+      List<String> lines = readText(path).lines().toList();
+      if (lines.stream().allMatch(line -> line.startsWith("s3://"))) {
+        return new Manifest(name, lines);
       }
     }
-    return List.of();
+    return null;
   }
 
-  /** Compares file names only, since the export may have been copied from another location. */
-  private void checkManifests(String directory, Map<String, List<String>> entriesByManifest) {
-    String manifests = String.join(" or ", entriesByManifest.keySet());
+  /** A summary may hold only the schema, and omits the parts that have no rows. */
+  private @Nullable Manifest readParquetSummary(String path) {
+    Set<String> locations = new HashSet<>(readFile(path, ParquetSummary::readPaths));
+    if (locations.isEmpty()) {
+      return null;
+    }
+    String directory = getDirectory(path);
+    for (String part : listParts(directory)) {
+      String location = part.substring(directory.length());
+      if (!locations.contains(location)
+          && part.endsWith(".parquet")
+          && readFile(part, ParquetReader::readRowCount) == 0) {
+        locations.add(location);
+      }
+    }
+    return new Manifest(getFileName(path), locations);
+  }
+
+  /** Throws unless the parts below {@code directory} are those that {@code manifests} list. */
+  private void checkManifests(String directory, List<Manifest> manifests) {
+    String names = manifests.stream().map(Manifest::name).collect(Collectors.joining(" or "));
     Map<String, Integer> missingCounts = new HashMap<>();
-    entriesByManifest.values().stream()
-        .flatMap(List::stream)
+    manifests.stream()
+        .flatMap(manifest -> manifest.locations().stream())
         .distinct()
-        .forEach(entry -> missingCounts.merge(getFileName(entry), 1, Integer::sum));
-    boolean isTruncated =
-        entriesByManifest.getOrDefault("_SUCCESS", List.of()).size() == MAX_SUCCESS_NAME_COUNT;
+        .forEach(location -> missingCounts.merge(getFileName(location), 1, Integer::sum));
+    boolean isTruncated = manifests.stream().anyMatch(Manifest::isTruncated);
     for (String path : listParts(directory)) {
       if (missingCounts.merge(getFileName(path), -1, Integer::sum) < 0 && !isTruncated) {
-        throw createError(path, "it is not listed in " + manifests + ", so another job wrote it");
+        throw createError(path, "it is not listed in " + names + ", so another job wrote it");
       }
     }
     missingCounts.forEach((name, count) -> {
       if (count > 0) {
-        throw createError(
-            directory, Arguments.quoteValue(name) + " is listed in " + manifests + " but missing");
+        throw createMissingError(directory, name, names);
       }
     });
+    manifests.forEach(manifest -> checkLengths(directory, manifest));
+  }
+
+  /** A location's part is the longest suffix of its path that exists below {@code directory}. */
+  private void checkLengths(String directory, Manifest manifest) {
+    manifest
+        .lengths()
+        .forEach((location, expected) -> {
+          String suffix = location;
+          while (!partPaths.contains(directory + suffix) && suffix.contains("/")) {
+            suffix = suffix.substring(suffix.indexOf('/') + 1);
+          }
+          if (!partPaths.contains(directory + suffix)) {
+            throw createMissingError(directory, location, manifest.name());
+          }
+          long length = opener.apply(directory + suffix).getLength();
+          if (length != expected) {
+            throw createError(
+                directory + suffix,
+                "it has %d bytes, but %s gives %d".formatted(length, manifest.name(), expected));
+          }
+        });
+  }
+
+  private RoostException createMissingError(String directory, String name, String manifestName) {
+    return createError(
+        directory, Arguments.quoteValue(name) + " is listed in " + manifestName + " but missing");
   }
 
   private Set<String> listParts(String directory) {
@@ -192,24 +310,38 @@ final class ExportListing {
   private JsonNode readJson(String path) {
     String text = readText(path);
     try {
-      return text.isEmpty() ? MissingNode.getInstance() : JsonMapper.shared().readTree(text);
+      return text.stripLeading().startsWith("{")
+          ? JsonMapper.shared().readTree(text)
+          : MissingNode.getInstance();
     } catch (JacksonException _) {
-      return MissingNode.getInstance();
+      throw createError(
+          path, "the manifest is invalid JSON or longer than " + MAX_MANIFEST_LENGTH + " bytes");
     }
   }
 
   private String readText(String path) {
+    return readFile(
+        path,
+        file ->
+            new String(
+                file.readRange(0, (int) Math.min(file.getLength(), MAX_MANIFEST_LENGTH)), UTF_8));
+  }
+
+  private <T> T readFile(String path, IOFunction<SeekablePart, T> reader) {
     SeekablePart file = opener.apply(path);
     try {
-      return new String(
-          file.readRange(0, (int) Math.min(file.getLength(), MAX_MANIFEST_LENGTH)), UTF_8);
-    } catch (IOException failure) {
+      return reader.apply(file);
+    } catch (IOException | RuntimeException failure) {
       throw InputErrors.describeFailure(file.getName(), failure);
     }
   }
 
   private static List<String> listStrings(JsonNode array) {
     return array.valueStream().filter(JsonNode::isString).map(JsonNode::asString).toList();
+  }
+
+  private static String getDirectory(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1);
   }
 
   private static String getFileName(String path) {

@@ -3,6 +3,7 @@ package io.roost.writer.input;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +35,9 @@ final class Fields {
   /** Exports for Excel write {@code ="007"} to keep a number as text. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("=(\"{1,2})(\\d+)\\1");
 
+  /** A field that starts with a quote, and has no other that is neither doubled nor escaped. */
+  private static final Pattern UNCLOSED_FIELD = Pattern.compile("\"(?:[^\"\\\\]++|\"\"|\\\\.?)*+");
+
   private Fields() {}
 
   /** Removes surrounding spaces and one pair of double quotes. */
@@ -45,6 +49,12 @@ final class Fields {
 
   static boolean hasOpenQuote(String line) {
     return line.chars().filter(character -> character == '"').count() % 2 == 1;
+  }
+
+  /** Returns whether splitting {@code line} at every delimiter would cut a quoted field short. */
+  static boolean hasUnclosedField(String line, char delimiter) {
+    return Arrays.stream(line.split("\\" + delimiter, -1))
+        .anyMatch(field -> UNCLOSED_FIELD.matcher(trimSpaces(field)).matches());
   }
 
   /** Returns the characters of {@code candidates} that occur in {@code text}. */

@@ -3,6 +3,7 @@ package io.roost.writer.input;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.writer.input.RowBuffer.Row;
+import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -97,15 +98,14 @@ final class HeaderReader {
   }
 
   private TableLayout readNamedHeader(int offset, Row header, char delimiter) throws IOException {
-    int columnCount = header.fields().size();
     var layout =
         new TableLayout(
             delimiter,
             findColumn(offset, decodeNames(header)),
-            columnCount,
-            header.fields(),
-            columnCount);
-    int rowOffset = layout.findOtherRow(rows, offset, Fields.NO_ID);
+            header.fields().size(),
+            new Header(header.fields(), rows.getLineNumber(offset), true),
+            OtherColumns.ANY);
+    int rowOffset = findLineWithId(offset, delimiter + Fields.DELIMITERS);
     if (rowOffset >= 0) {
       throw rows.createError(
           rowOffset,
@@ -114,6 +114,27 @@ final class HeaderReader {
     }
     consumeHeader(header, layout);
     return layout;
+  }
+
+  /**
+   * Returns the offset of the first line before {@code end} with an id in any field, or -1. It may
+   * belong to another export, with other columns and another delimiter.
+   */
+  private int findLineWithId(int end, String delimiters) throws IOException {
+    for (int offset = 0; offset < end; offset = rows.findNextLine(offset)) {
+      for (int index = 0; index < delimiters.length(); index++) {
+        char delimiter = delimiters.charAt(index);
+        Row row =
+            rows.peekRow(offset, delimiter, options.listQuotings().getFirst(), Integer.MAX_VALUE);
+        if (row == null || row.end() > rows.findLineEnd(offset)) {
+          row = rows.peekRow(offset, delimiter, Quoting.NONE, Integer.MAX_VALUE);
+        }
+        if (row != null && row.fields().stream().anyMatch(Fields::isId)) {
+          return offset;
+        }
+      }
+    }
+    return -1;
   }
 
   /** Handles a first row that no column name identifies as a header. */
@@ -137,15 +158,19 @@ final class HeaderReader {
       throw rows.createError(
           0, Fields.describeInvalidLine(value) + "; if the line is a title, pass --skip-lines N");
     }
-    boolean isConfirmed = isHeader && (declaredHeader != null || Fields.isIdName(value));
-    boolean hasIndexColumn = isHeader && fields.size() == 2 && Columns.findBesideIndex(fields) == 1;
+    boolean isConfirmed = declaredHeader != null || Fields.isIdName(value);
+    OtherColumns unselected =
+        Columns.isIdBesideIndex(fields)
+                && !peekRow(nextOffset, delimiters).fields().getFirst().isEmpty()
+            ? OtherColumns.ROW_INDEX
+            : OtherColumns.EMPTY;
     var layout =
         new TableLayout(
             delimiters.isEmpty() ? ',' : delimiters.charAt(0),
             columnIndex,
             fields.size(),
-            isConfirmed ? fields : List.of(),
-            column != null || hasIndexColumn ? fields.size() : 1);
+            isHeader ? new Header(fields, rows.getLineNumber(0), isConfirmed) : null,
+            column == null ? unselected : OtherColumns.ANY);
 
     boolean isIdList =
         declaredHeader == null
@@ -168,6 +193,9 @@ final class HeaderReader {
     if (column == null && row.countValues() == 1) {
       // A spreadsheet also saves the empty columns beside the data.
       return (int) fields.stream().takeWhile(String::isEmpty).count();
+    }
+    if (column == null && Columns.isIdBesideIndex(fields)) {
+      return 1;
     }
     if (column != null && Columns.isIndex(column)) {
       long number = Fields.findId(column);
@@ -209,10 +237,10 @@ final class HeaderReader {
         row.fields().stream()
             .filter(field -> Fields.isIdName(field) && field.length() > 2)
             .findFirst();
-    if (Fields.isId(value) && idName.isPresent()) {
+    if ((Fields.isId(value) || value.isEmpty()) && idName.isPresent()) {
       throw rows.createError(
           0,
-          "%s suggests a header, but %s could be an id; pass --header or --no-header"
+          "%s suggests a header, but %s could be data; pass --header or --no-header"
               .formatted(Arguments.quoteValue(idName.get()), Arguments.quoteValue(value)));
     }
     if (!Fields.isColumnName(value)
@@ -230,13 +258,14 @@ final class HeaderReader {
   /** Reports a title above a header as such, and not as an invalid id. */
   private void checkSecondRow(int offset, String delimiters, int columnIndex) throws IOException {
     List<String> fields = peekRow(offset, delimiters).fields();
-    if (columnIndex < fields.size() && Fields.isColumnName(fields.get(columnIndex))) {
+    String value = columnIndex < fields.size() ? fields.get(columnIndex) : "";
+    String name =
+        value.isEmpty() ? fields.stream().filter(Fields::isIdName).findFirst().orElse("") : value;
+    if (Fields.isColumnName(name)) {
       throw rows.createError(
           offset,
           "%s is not an id; if it is a header below the title %s, name the id column with --column"
-              .formatted(
-                  Arguments.quoteValue(fields.get(columnIndex)),
-                  Arguments.quoteValue(rows.peekLine(0))));
+              .formatted(Arguments.quoteValue(name), Arguments.quoteValue(rows.peekLine(0))));
     }
   }
 

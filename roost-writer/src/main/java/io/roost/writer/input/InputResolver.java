@@ -88,7 +88,7 @@ public final class InputResolver implements AutoCloseable {
    * #resolvePath}.
    */
   public static List<Path> listDataEntries(Path directory) {
-    Set<String> partPaths = listDirectory(directory).selectPaths(String::isEmpty);
+    Set<String> partPaths = listDirectory(directory).selectSeparateInputs();
     return listEntries(directory).stream()
         .filter(entry -> {
           String name = entry.getFileName().toString();

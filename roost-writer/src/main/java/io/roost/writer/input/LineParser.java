@@ -18,14 +18,16 @@ final class LineParser {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] POWERS_OF_TEN = {1, 10, 100, 1000};
 
-  private final List<String> header;
+  private final TableLayout layout;
+  private final long headerId;
   private final IdCollector collector;
   private int[] ids = new int[0];
   private int idCount;
   private int skippedLineCount;
 
-  LineParser(List<String> header, IdCollector collector) {
-    this.header = header;
+  LineParser(TableLayout layout, IdCollector collector) {
+    this.layout = layout;
+    this.headerId = layout.findHeaderId();
     this.collector = collector;
   }
 
@@ -73,7 +75,7 @@ final class LineParser {
       if (block[end] == '\r') {
         end++;
       }
-      if (block[end] != '\n' || digitCount == 0 || value > Ids.MAX_ID) {
+      if (block[end] != '\n' || digitCount == 0 || value > Ids.MAX_ID || value == headerId) {
         break;
       }
       output[count++] = (int) value;
@@ -92,8 +94,11 @@ final class LineParser {
     String value = Fields.unquote(line);
     long id = Fields.findId(value);
     if (id != Fields.NO_ID) {
+      if (id == headerId && layout.isRepeatedHeader(List.of(value))) {
+        throw Arguments.createError(Header.AMBIGUOUS_REPEAT);
+      }
       ids[idCount++] = (int) id;
-    } else if (line.isEmpty() || header.contains(value)) {
+    } else if (line.isEmpty() || layout.isRepeatedHeader(List.of(value))) {
       skippedLineCount++;
     } else {
       throw Arguments.createError(Fields.describeInvalidLine(value));

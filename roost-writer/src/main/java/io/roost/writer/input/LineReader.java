@@ -37,11 +37,11 @@ final class LineReader {
     this.input = input;
   }
 
-  /** Reads the remainder of {@code rows}, and skips the lines whose value is in {@code header}. */
-  static void readIds(RowBuffer rows, List<String> header, IdCollector collector) {
+  /** Reads the remainder of {@code rows}, whose {@code layout} has one column. */
+  static void readIds(RowBuffer rows, TableLayout layout, IdCollector collector) {
     long lineNumber = rows.getLineNumber(0);
     var reader = new LineReader(rows.getRemainingInput());
-    BlockWorkers.processAll(() -> reader.new LineWorker(new LineParser(header, collector)));
+    BlockWorkers.processAll(() -> reader.new LineWorker(new LineParser(layout, collector)));
     for (Block block : reader.blocks) {
       lineNumber += block.lineCount;
       if (block.error != null) {

@@ -5,6 +5,7 @@ import dev.hardwood.internal.reader.HardwoodContextImpl;
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.reader.PageInfo;
+import dev.hardwood.internal.reader.ParquetMetadataReader;
 import dev.hardwood.internal.reader.SequentialFetchPlan;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
@@ -34,6 +35,8 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads the id column of one Parquet part. One thread decompresses, decodes and collects a page.
@@ -100,10 +103,41 @@ final class ParquetReader {
         ParquetFileReader file = ParquetFileReader.open(input, context)) {
       ParquetIdColumn idColumn = selectColumn(name, file.getFileSchema().getColumns(), column);
       FileMetaData metadata = file.getFileMetaData();
+      String columnName = idColumn.getSchema().fieldPath().toString();
+      if (column == null) {
+        checkRangeIndex(name, metadata, columnName);
+      }
       // The decoders hold column chunks and their decoded pages.
       collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
       new ParquetReader(context, idColumn, collector).readRowGroups(input, metadata);
-      return idColumn.getSchema().fieldPath().toString();
+      return columnName;
+    }
+  }
+
+  static long readRowCount(SeekablePart part) throws IOException {
+    return ParquetMetadataReader.readMetadata(new PartFile(part.getName(), part)).numRows();
+  }
+
+  /** pandas stores an evenly spaced index in the metadata, so it is a column without a schema. */
+  private static void checkRangeIndex(String name, FileMetaData metadata, String columnName) {
+    String json = metadata.keyValueMetadata().get("pandas");
+    if (json == null) {
+      return;
+    }
+    for (JsonNode index : JsonMapper.shared().readTree(json).path("index_columns")) {
+      long start = index.path("start").asLong(0);
+      long step = index.path("step").asLong(1);
+      if (index.hasNonNull("name") || start != 0 || step != 1) {
+        throw Arguments.createError(
+            ("%s: the ids could be the column %s or the pandas index %s (%d, %d, ...); select the"
+                    + " column with --column, or export the index after reset_index()")
+                .formatted(
+                    name,
+                    Arguments.quoteValue(columnName),
+                    Arguments.quoteValue(index.path("name").stringValue("")),
+                    start,
+                    start + step));
+      }
     }
   }
 

@@ -6,9 +6,9 @@ import io.roost.protocol.Ids;
  * Reads the ids of plain CSV rows without creating strings. Not thread-safe.
  *
  * <p>A plain row is one line that ends in LF or CRLF, uses quotes as RFC 4180 requires and has no
- * backslash before a quote or the line break. Its id has only digits and is no total. Invariant:
- * the scanner consumes whole plain rows only, and reports no errors. {@link TableReader} reads
- * every other row.
+ * backslash before a quote or the line break. Its id has only digits and is neither a total nor the
+ * column's name. Invariant: the scanner consumes whole plain rows only, and reports no errors.
+ * {@link TableReader} reads every other row.
  */
 final class PlainRowScanner {
   private static final int MAX_DIGIT_COUNT = 10;
@@ -17,6 +17,7 @@ final class PlainRowScanner {
   private final byte delimiter;
   private final int columnIndex;
   private final int columnCount;
+  private final long headerId;
 
   /** Has a line feed at {@link #limit}, which ends every scan. */
   private byte[] buffer = new byte[0];
@@ -33,6 +34,7 @@ final class PlainRowScanner {
     delimiter = (byte) layout.delimiter();
     columnIndex = layout.columnIndex();
     columnCount = layout.columnCount();
+    headerId = layout.findHeaderId();
   }
 
   /** Selects the bytes to scan, and overwrites the one at {@code limit}. */
@@ -50,7 +52,7 @@ final class PlainRowScanner {
     int index = startIndex;
     while (index < ids.length) {
       int end = scanRow();
-      if (end < 0 || fieldCount != columnCount || id < 0 || total.isTotal(id)) {
+      if (end < 0 || fieldCount != columnCount || id < 0 || id == headerId || total.isTotal(id)) {
         break;
       }
       total.addId(id);

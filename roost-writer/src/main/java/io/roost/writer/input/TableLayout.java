@@ -2,21 +2,38 @@ package io.roost.writer.input;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the ids are in the rows of one text part.
  *
  * @param delimiter unused if {@code columnCount} is 1
- * @param header the fields of the rows to skip as repeated headers, or an empty list
- * @param maxValueCount the most fields of a row that may have a value
+ * @param otherColumns what the columns beside the id column may hold
  */
 record TableLayout(
-    char delimiter, int columnIndex, int columnCount, List<String> header, int maxValueCount) {
+    char delimiter,
+    int columnIndex,
+    int columnCount,
+    @Nullable Header header,
+    OtherColumns otherColumns) {
+  enum OtherColumns {
+    /** An option selected the id column. */
+    ANY,
+    EMPTY,
+    /** The first column is pandas' default index: 0, 1, 2 and so on. Any other may be the ids. */
+    ROW_INDEX
+  }
+
   private static final List<Quoting> QUOTINGS_WITHOUT_ESCAPES =
       List.of(Quoting.STANDARD, Quoting.NONE);
 
-  TableLayout {
-    header = List.copyOf(header);
+  boolean isRepeatedHeader(List<String> fields) {
+    return header != null && header.isConfirmed() && header.fields().equals(fields);
+  }
+
+  /** Returns the id column's name if it is a number, as pandas' are, or {@link Fields#NO_ID}. */
+  long findHeaderId() {
+    return header == null ? Fields.NO_ID : Fields.findId(header.fields().get(columnIndex));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.roost.writer.input;
 
 import io.roost.bitmap.IdSetBuilder;
 import io.roost.writer.input.RowBuffer.Row;
+import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: unless an option fixes the {@link Quoting}, a row is accepted only if every
  * convention that reads it as a valid row finds the same id, and none of them joins lines that are
- * rows by themselves. So the choice of convention never changes the set.
+ * rows by themselves. The first convention that can split the row must not find another id, even
+ * among too few or too many fields: another one could make a damaged row valid by shifting its
+ * columns.
  */
 final class TableReader {
   private static final String QUOTING_HINT = "pass --quoting standard, backslash, none or escaped";
@@ -20,6 +23,7 @@ final class TableReader {
   private static final Pattern ESCAPE_CHARACTER = Pattern.compile("[\\\\\"\r\n]");
 
   private final TableLayout layout;
+  private final long headerId;
   private final List<Quoting> quotings;
   private final IdCollector collector;
   private final ColumnTotal total = new ColumnTotal();
@@ -27,6 +31,7 @@ final class TableReader {
 
   TableReader(TableLayout layout, List<Quoting> quotings, IdCollector collector) {
     this.layout = layout;
+    this.headerId = layout.findHeaderId();
     this.quotings = quotings;
     this.collector = collector;
   }
@@ -34,7 +39,7 @@ final class TableReader {
   void readRows(RowBuffer rows) throws IOException {
     var scanner = new PlainRowScanner(layout, total);
     boolean canScan =
-        quotings.contains(Quoting.STANDARD) && layout.maxValueCount() == layout.columnCount();
+        quotings.contains(Quoting.STANDARD) && layout.otherColumns() == OtherColumns.ANY;
     int idCount = 0;
     while (rows.hasByte(0)) {
       long id = readRow(rows);
@@ -58,7 +63,7 @@ final class TableReader {
     long id = findId(row);
     if (row != null
         && id == Fields.NO_ID
-        && (row.countValues() == 0 || row.fields().equals(layout.header()))) {
+        && (row.countValues() == 0 || layout.isRepeatedHeader(row.fields()))) {
       rows.consumeLines(row.end());
       return id;
     }
@@ -73,9 +78,9 @@ final class TableReader {
       // Without a backslash, another valid reading can differ only by ending at a line break.
       layout.checkSpannedLines(rows, row.end(), id);
     }
-    if (layout.maxValueCount() < layout.columnCount()
-        && row.countValues() > layout.maxValueCount()) {
-      throw rows.createError(0, Columns.describeAmbiguous(row.fields()));
+    checkOtherColumns(rows, row);
+    if (id == headerId && layout.isRepeatedHeader(row.fields())) {
+      throw rows.createError(0, Header.AMBIGUOUS_REPEAT);
     }
     if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
       throw rows.createError(
@@ -88,34 +93,59 @@ final class TableReader {
     return id;
   }
 
+  /** Throws if no option selected the id column, and another one could hold the ids. */
+  private void checkOtherColumns(RowBuffer rows, Row row) {
+    boolean isUnambiguous =
+        switch (layout.otherColumns()) {
+          case ANY -> true;
+          case EMPTY -> row.countValues() == 1;
+          case ROW_INDEX -> Fields.findId(row.fields().getFirst()) == total.getRowCount();
+        };
+    if (!isUnambiguous) {
+      Header header = layout.header();
+      throw header == null
+          ? rows.createError(0, Columns.describeAmbiguous(row.fields()))
+          : InputErrors.createLineError(
+              rows.getName(), header.lineNumber(), Columns.describeAmbiguous(header.fields()));
+    }
+  }
+
   /** Returns the first valid reading of a row, which the first convention read as {@code first}. */
   private Row compareQuotings(RowBuffer rows, @Nullable Row first) throws IOException {
+    Row firstSplit = null;
     Row selected = null;
     for (Quoting quoting : quotings) {
       Row row =
           quoting == quotings.getFirst()
               ? first
-              : rows.peekRow(0, layout.delimiter(), quoting, layout.columnCount() + 1);
+              : rows.peekRow(
+                  0,
+                  layout.delimiter(),
+                  quoting,
+                  firstSplit == null ? Integer.MAX_VALUE : layout.columnCount() + 1);
+      if (row == null) {
+        continue;
+      }
+      if (firstSplit == null) {
+        if (!quoting.hasQuotes() && Fields.hasUnclosedField(rows.peekLine(0), layout.delimiter())) {
+          break;
+        }
+        firstSplit = row;
+      }
       long id = findId(row);
-      if (row == null || id == Fields.NO_ID) {
+      if (id == Fields.NO_ID) {
         continue;
       }
       layout.checkSpannedLines(rows, row.end(), id);
       if (selected == null) {
-        if (!quoting.hasQuotes()
-            && !rows.hasByte(row.end())
-            && Fields.hasOpenQuote(rows.peekLine(0))) {
-          throw rows.createError(
-              0, "the input ends in a quoted field; if it is not truncated, pass --quoting none");
-        }
         selected = row;
       } else if (id != findId(selected)) {
         throw rows.createError(
             0, "the id could be %d or %d; %s".formatted(findId(selected), id, QUOTING_HINT));
       }
     }
-    if (selected == null) {
-      throw rows.createError(0, describeInvalidRow(first));
+    if (selected == null || firstSplit == null || contradictsId(firstSplit, findId(selected))) {
+      throw rows.createError(0, describeInvalidRow(firstSplit));
     }
     return selected;
   }
@@ -126,13 +156,30 @@ final class TableReader {
         : Fields.findId(row.fields().get(layout.columnIndex()));
   }
 
+  /**
+   * Returns whether {@code row}, which may have any number of fields, has a value other than {@code
+   * id} in the id column. In a row with too many, text there is the rest of an escaped field.
+   */
+  private boolean contradictsId(Row row, long id) {
+    List<String> fields = row.fields();
+    long otherId =
+        layout.columnIndex() < fields.size()
+            ? Fields.findId(fields.get(layout.columnIndex()))
+            : Fields.NO_ID;
+    return otherId != id && (otherId != Fields.NO_ID || fields.size() <= layout.columnCount());
+  }
+
   private String describeInvalidRow(@Nullable Row row) {
     String hint =
         quotings.size() == 1
             ? ""
             : "; if backslashes are escapes, pass --quoting backslash or, for unquoted fields, --quoting escaped";
     if (row == null) {
-      return RowBuffer.MALFORMED_ROW + hint;
+      return RowBuffer.MALFORMED_ROW
+          + (hint.isEmpty()
+              ? ""
+              : "; if the input is complete and quotes are ordinary characters, pass --quoting none")
+          + hint;
     }
     if (row.fields().size() != layout.columnCount()) {
       return "the row has %d fields, but the first row has %d%s"

@@ -40,7 +40,7 @@ final class TextReader {
       return;
     }
     if (layout.columnCount() == 1) {
-      LineReader.readIds(rows, layout.header(), collector);
+      LineReader.readIds(rows, layout, collector);
     } else {
       new TableReader(layout, options.text().listQuotings(), collector).readRows(rows);
     }

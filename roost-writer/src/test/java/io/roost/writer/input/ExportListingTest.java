@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +93,39 @@ class ExportListingTest {
     assertPartCount("export", 2);
     writeFile("export/day=2/b.csv", "");
     assertRefused("export", "b.csv: it is not listed in " + name);
+  }
+
+  @Test
+  void refusesAMissingDatabricksPartUnlessALaterCommitRemovedIt() throws IOException {
+    writeFile("export/_committed_7", "{\"added\":[\"a.csv\",\"b.csv\"],\"removed\":[]}");
+    writeFile("export/a.csv", "");
+    assertRefused("export", "'b.csv' is listed in _committed_7 but missing");
+
+    writeFile("export/_committed_8", "{\"added\":[],\"removed\":[\"b.csv\"]}");
+    assertPartCount("export", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-manifest.csv", ".csv.metadata"})
+  void theResultsOfTwoQueriesAreTwoInputs(String suffix) throws IOException {
+    for (String query : List.of("q1", "q2")) {
+      writeFile("export/" + query + ".csv", "");
+      writeFile("export/" + query + suffix, "s3://b/" + query + ".csv\n");
+    }
+    assertRefused("export", "q2.csv: it is not listed in q1" + suffix);
+    assertThat(InputResolver.listDataEntries(directory.resolve("export"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_SUCCESS, '{\"filenames\":[\"/a'",
+    "_committed_7, '{\"added\":['",
+    "_metadata, PAR1abcdefgh"
+  })
+  void refusesATruncatedManifest(String name, String content) throws IOException {
+    writeFile("export/a.csv", "");
+    writeFile("export/" + name, content);
+    assertRefused("export", name + ": ");
   }
 
   @Test

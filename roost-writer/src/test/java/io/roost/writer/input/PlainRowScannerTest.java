@@ -41,7 +41,9 @@ class PlainRowScannerTest {
     String remainingRows = "\"a\nb\",3,\na,4,b\n";
     byte[] content = (PLAIN_ROWS + remainingRows).getBytes(UTF_8);
     var rows = new RowBuffer("input", new ByteArrayInputStream(content));
-    var scanner = new PlainRowScanner(new TableLayout(',', 1, 3, List.of(), 3), new ColumnTotal());
+    var scanner =
+        new PlainRowScanner(
+            new TableLayout(',', 1, 3, null, TableLayout.OtherColumns.ANY), new ColumnTotal());
     assertThat(rows.hasByte(0)).isTrue();
     int[] ids = new int[5];
     assertThat(rows.consumePlainRows(scanner, ids, 0)).isEqualTo(3);

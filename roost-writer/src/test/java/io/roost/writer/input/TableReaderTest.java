@@ -37,18 +37,20 @@ class TableReaderTest {
       } catch (RoostException error) {
         assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
         assertThat(error.getMessage()).as("%s", table).contains("--quoting");
+        assertThat(table).containsAnyOf("\"", "\\");
         refusalCount++;
       }
     }
     System.out.println(quoting + ": " + refusalCount + " of " + CASE_COUNT + " tables refused");
-    assertThat(refusalCount).isLessThan(CASE_COUNT / 2);
+    // Without quoting, half of these tables have a field that looks like a truncated quoted one.
+    assertThat(refusalCount).isLessThan(CASE_COUNT * (quoting.hasQuotes() ? 25 : 85) / 100);
   }
 
   @Test
-  void aStrayQuoteLosesNoRowBeyondTheLookAhead() throws IOException {
+  void aStrayQuoteLosesNoRowBeyondTheLookAhead() {
     String rows = ("22," + "x".repeat(1020) + "\n").repeat(RowBuffer.MAX_ROW_LENGTH / 1000);
-    assertThat(readTable("id,n\n11,\"stop\n" + rows + "33,27\"\n44,a", "id", TextOptions.DEFAULT))
-        .isEqualTo(IDS);
+    String table = "id,n\n11,\"stop\n" + rows + "33,27\"\n44,a";
+    TestInputs.assertInvalid(() -> readTable(table, "id", TextOptions.DEFAULT), "--quoting none");
   }
 
   @Test

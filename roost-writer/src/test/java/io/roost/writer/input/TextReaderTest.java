@@ -58,10 +58,10 @@ class TextReaderTest {
         "n, \"id\"\n5\" disk, \"1\" \n\n \nb, 2",
         "id|n\n1|\n2|\"\"\"\"",
         "\"two\nlines\",id\na,1\nb,2",
-        "id,n\n1,\"a\n2,b\n",
-        "id,n\n1,\"a\n2,\"b\"\n",
+        "id,n\n1,\"a\" b\n2,b\\,c\n",
+        "\"January 8, 2027, 10:00\"\nid\n1\n2\n",
         "n,id\n\"a\\\",b\",1\n\"C:\\\",2\n",
-        "# Export, 2027\n\nid;n\n1;a\n\uFEFF\"id\";n\n2;b",
+        "# Export, January 2027\n\nid;n\n1;a\n\uFEFF\"id\";n\n2;b",
         "n,id\na,1\ntotal,1\nb,2\n",
         "1\n2"
       })
@@ -121,7 +121,20 @@ class TextReaderTest {
   static Stream<Arguments> listInvalidTables() {
     return Stream.of(
         Arguments.of("id,n\n1,2", null, "line 1: there are 2 columns"),
-        Arguments.of(",score\n0,5", null, "line 2: there are 2 columns"),
+        Arguments.of(",score\n0,5", null, "line 1: there are 2 columns"),
+        Arguments.of(",list_id\n0,7\n1,7\n5,9\n", null, "line 1: there are 2 columns"),
+        Arguments.of("Unnamed: 0,list_id\n1,7\n2,7\n", null, "line 1: there are 2 columns"),
+        Arguments.of("5,\n6,7\n", null, "line 2: there are 2 columns"),
+        Arguments.of("n,zip,id\n\"a, b\",90210\n", "id", "line 2: the row has 2 fields"),
+        Arguments.of("n,zip,id,x\n\"a, \\\"b\\\"\",90210,2\n", "id", "line 2: the row has 3"),
+        Arguments.of("n,zip,id,x\n\"a, \"b\"\",90210,2\n", "id", "line 2: a quote is"),
+        Arguments.of("id,n\n1,\"a\n2,b\n", "id", "line 2: a quote is"),
+        Arguments.of("id,n\n1,\"a\n2,\"b\"\n", "id", "line 2: a quote is"),
+        Arguments.of("id,n\r\n1,\"a \"\"b\"\"\r\n\r\n", "id", "line 2: a quote is"),
+        Arguments.of("id,n\n1,\"a \\\"b\n", "id", "line 2: a quote is"),
+        Arguments.of("1,\"a\n", "1", "line 1: a quote is"),
+        Arguments.of("a,1\nid\n2", "id", "line 1: the line is above the header"),
+        Arguments.of("Title\na;1\nid,n,x\n2,b,c", "id", "line 2: the line is above the header"),
         Arguments.of("id\n1,234", null, "line 2: the id must be"),
         Arguments.of("a,b\n1,2", "id", "line 1: there is no column 'id'"),
         Arguments.of("account\n1", "id", "line 1: there is no column 'id'"),
@@ -129,7 +142,7 @@ class TextReaderTest {
         Arguments.of("n,id\n1,000,5", "id", "line 2: the row has 3 fields"),
         Arguments.of("id,n\n1,a\n2", "id", "line 3: the row has 1 fields"),
         Arguments.of("id,n\n,a", "id", "line 2: the id is null"),
-        Arguments.of("id,n\n1,a\n2,\"trunc", "id", "line 3: the input ends in a quoted field"),
+        Arguments.of("id,n\n1,a\n2,\"trunc", "id", "line 3: a quote is"),
         Arguments.of("id,\"n\n1,a\n2,b\"\n3,c\n", "id", "line 1: a field includes line 2"),
         Arguments.of("n,id\n\"a,1\nb\",2\n", "id", "line 2: a field includes line 2"),
         Arguments.of("1,a\nid,n\n2,b", "id", "line 1: the line is above the header but has an id"),
@@ -146,6 +159,14 @@ class TextReaderTest {
         Arguments.of("# Export\n# January\nid\n1\n", null, "--skip-lines"),
         Arguments.of("Export\na,1\n", "2", "--skip-lines"),
         Arguments.of("1,5;7\n", "1", "the delimiter could be"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0,1\na,1\nb,1\n0,1\nc,2\n", ",0\n0,5\n1,0\n,0\n2,6\n"})
+  void aRepeatedNumericHeaderIsNoId(String table) {
+    assertInvalid(
+        () -> TestInputs.readTable(table, "2", new TextOptions(true, null, null, 0)),
+        "line 4: the row could be data or a repeated header");
   }
 
   @Test
