@@ -5,11 +5,13 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import httpx
 import pytest
+from mock_servers import MockServers
 
 import roost
 
@@ -92,3 +94,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def client(cluster: Cluster) -> Iterator[roost.Client]:
     with roost.Client(**cluster.settings) as connected:
         yield connected
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def servers(request: pytest.FixtureRequest) -> Iterator[MockServers]:
+    with closing(MockServers(uses_asyncio=request.param == "asyncio")) as started:
+        yield started

@@ -2,6 +2,10 @@
 
 import asyncio
 import gzip
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -47,6 +51,42 @@ def test_administers_a_segment(client: roost.Client, tmp_path: Path) -> None:
         "rollback_of": "1",
         "override_policy": "true",
     }
+
+
+def test_no_load_undoes_an_addition_by_default(client: roost.Client) -> None:
+    def generate_ids(id: int) -> Iterator[int]:
+        client.add_ids("d", [3])
+        yield id
+
+    allow_removals = roost.LoadOptions(allow_removals=True)
+    client.publish_ids("d", [1, 2])
+    with pytest.raises(roost.ConflictError):
+        client.publish_ids("d", generate_ids(1), allow_removals)
+    with pytest.raises(roost.ConflictError):
+        client.remove_ids("d", generate_ids(3))
+    with pytest.raises(roost.GuardRefusedError, match="allow_removals"):
+        client.publish_ids("d", [1, 2])
+
+    assert client.remove_ids("d", generate_ids(2)) == client.get_segment("d")
+    assert client.contains_each("d", [1, 2, 3]).value == [True, False, True]
+    assert client.publish_ids("d", [1], allow_removals).cardinality == 1
+
+
+def test_a_removal_at_a_paused_writer_conflicts_with_a_later_addition(
+    client: roost.Client, cluster: Cluster
+) -> None:
+    client.publish_ids("e", [1, 2])
+    writer = cluster.processes[cluster.settings["writers"]]
+    with ThreadPoolExecutor() as executor:
+        writer.send_signal(signal.SIGSTOP)
+        try:
+            removal = executor.submit(client.remove_ids, "e", [1])
+            command = ["roost", "publish", "e", "--add", "-"]
+            subprocess.run(command, input=b"1\n", env=cluster.environment, check=True)
+        finally:
+            writer.send_signal(signal.SIGCONT)
+
+    assert isinstance(removal.exception(), roost.ConflictError)
 
 
 def test_another_client_resumes_a_cursor_on_its_versions(

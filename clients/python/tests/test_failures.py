@@ -1,34 +1,25 @@
-"""Retries and invalid responses, from a scripted transport."""
+"""Retries, invalid responses and connections, against scripted servers."""
 
-import pickle
-import time
+import asyncio
+import gc
+import multiprocessing
+import select
+import socket
+import threading
 from typing import Any
 
 import httpx
 import pytest
+from mock_servers import PUBLISHED, MockServers, create_error, create_version
 
 import roost
 
-PUBLISHED = httpx.Response(200, json={"segment": "a", "version": 8, "cardinality": 1})
-UNKNOWN = httpx.Response(503, json={"code": "outcome_unknown", "message": "", "base": 7})
+TIMEOUT_SECONDS = 20
 
 
-def create_client(
-    *outcomes: httpx.Response | Exception, retry_timeout: float = 3600
-) -> tuple[roost.Client, list[httpx.Request]]:
-    requests: list[httpx.Request] = []
-
-    def handle_request(request: httpx.Request) -> httpx.Response:
-        outcome = outcomes[len(requests)]
-        requests.append(request)
-        if isinstance(outcome, Exception):
-            raise outcome
-        return outcome
-
-    urls = ["http://one.invalid", "http://two.invalid"]
-    client = roost.Client(urls, urls, retry_timeout=retry_timeout)
-    client._http = httpx.Client(transport=httpx.MockTransport(handle_request))
-    return client, requests
+def create_count(version: int = 8, store_id: str | None = None) -> httpx.Response:
+    headers = {"Roost-Store-Id": store_id} if store_id else {}
+    return httpx.Response(200, json={"count": 1, "versions": {"a": version}}, headers=headers)
 
 
 @pytest.mark.parametrize(
@@ -42,55 +33,136 @@ def create_client(
         httpx.Response(404, json={"members": [False], "versions": {}}),
         httpx.Response(502),
         httpx.Response(500, json={"code": "corrupt_data", "message": ""}),
-        httpx.ReadTimeout("timeout"),
+        None,
     ],
 )
-def test_a_failure_is_never_an_answer(outcome: httpx.Response | Exception) -> None:
+def test_a_failure_is_never_an_answer(servers: MockServers, outcome: httpx.Response | None) -> None:
     with pytest.raises(roost.RoostError):
-        create_client(outcome, retry_timeout=0)[0].contains("a", 1)
+        servers.create_client(outcome, retry_timeout=0).contains("a", 1)
 
 
 def test_retries_after_the_hint_on_another_reader_with_the_last_seen_version(
-    monkeypatch: pytest.MonkeyPatch,
+    servers: MockServers,
 ) -> None:
-    delays: list[float] = []
-    monkeypatch.setattr(time, "sleep", delays.append)
-    client, requests = create_client(
-        PUBLISHED,
-        httpx.Response(429, json={"code": "overloaded", "message": "", "retry_after_ms": 2000}),
-        httpx.Response(200, json={"count": 1, "versions": {"a": 8}}),
-    )
+    overloaded = create_error(429, "overloaded", retry_after_ms=200)
+    client = servers.create_client(PUBLISHED, overloaded, create_count())
     client.add_ids("a", [1])
 
     assert client.count("a OR a-b OR (a@>=9)").value == 1
-    assert len(delays) == 1 and 2 <= delays[0] <= 3
-    assert requests[1].url.host != requests[2].url.host
-    assert requests[2].url.params["q"] == "a@>=8 OR a-b OR (a@>=9)"
+    _, refused, retry = servers.requests
+    assert retry.arrival_time - refused.arrival_time >= 0.2
+    assert refused.server_port != retry.server_port
+    assert retry.parameters["q"] == "a@>=8 OR a-b OR (a@>=9)"
 
 
-def test_an_unknown_outcome_keeps_its_load_id_and_only_an_addition_omits_the_base() -> None:
-    client, requests = create_client(UNKNOWN, PUBLISHED, UNKNOWN, PUBLISHED)
-    client.add_ids("a", iter([1]))
-    client.remove_ids("a", [1])
+def test_get_segment_requires_the_published_version(servers: MockServers) -> None:
+    client = servers.create_client(PUBLISHED, create_count())
 
-    assert [request.url.params.get("base") for request in requests] == [None, None, None, "7"]
-    assert len({request.url.params["load_id"] for request in requests}) == 2
-    assert {request.content for request in requests} == {b"1\n"}
+    assert client.publish_ids("a", [1]) == client.get_segment("a")
+    assert servers.requests[1].parameters["q"] == "a@>=8"
 
 
-def test_a_refusal_after_a_lost_response_is_an_unknown_outcome() -> None:
-    refusal = httpx.Response(401, json={"code": "unauthenticated", "message": ""})
-    client, _ = create_client(httpx.ReadError("reset"), refusal)
+def test_a_history_sets_the_last_seen_version(servers: MockServers) -> None:
+    entry = vars(roost.HistoryEntry(9, "current", 1, "", "x", "", {}, []))
+    client = servers.create_client(httpx.Response(200, json={"history": [entry]}), create_count(9))
+    client.get_history("a")
+    client.count("a")
 
-    with pytest.raises(roost.OutcomeUnknownError) as raised:
-        client.add_ids("a", [1], roost.LoadOptions(load_id="x"))
-    assert pickle.loads(pickle.dumps(raised.value)).load_id == "x"
+    assert servers.requests[1].parameters["q"] == "a@>=9"
 
 
-@pytest.mark.parametrize(
-    ("segment", "ids"),
-    [("a", [-1]), ("a", [2**32]), ("a", [1.5]), ("a", [True]), ("a", b"1"), ("a/../b", [1])],
-)
-def test_invalid_arguments_are_not_sent(segment: str, ids: Any) -> None:
-    with pytest.raises((TypeError, ValueError)):
-        create_client()[0].add_ids(segment, ids)
+def test_ignores_another_stores_answer_and_accepts_a_server_without_an_id(
+    servers: MockServers,
+) -> None:
+    client = servers.create_client(
+        create_count(1, "first"), create_count(99, "second"), create_count(2), PUBLISHED
+    )
+    client.count("a")
+
+    assert client.count("a").versions == client.last_seen.get_versions("a") == {"a": 2}
+    client.add_ids("a", [1])
+    assert [request.store_id for request in servers.requests] == [None, "first", "first", "first"]
+
+
+def test_another_stores_writer_acknowledges_nothing(servers: MockServers) -> None:
+    servers.versions = [create_version(7, {"Roost-Store-Id": "second"})]
+    client = servers.create_client(create_count(1, "first"), PUBLISHED, retry_timeout=0)
+    client.count("a")
+
+    with pytest.raises(roost.RoostError, match=r"^store_unavailable: .* serves store second"):
+        client.add_ids("a", [1])
+    assert len(servers.requests) == 1
+
+
+def test_a_forked_child_shares_no_connection_or_lock(servers: MockServers) -> None:
+    client = servers.create_client(*[create_count()] * 3)
+    client.count("a")
+    child = multiprocessing.get_context("fork").Process(
+        target=client.count, args=["a"], daemon=True
+    )
+
+    class ForkingVersions(dict[str, int]):
+        def items(self) -> Any:
+            child.start()  # record_versions holds its lock here.
+            return super().items()
+
+    client.last_seen.record_versions(ForkingVersions())
+    child.join(TIMEOUT_SECONDS)
+    client.count("a")
+
+    assert child.exitcode == 0
+    first_port, child_port, last_port = (request.client_port for request in servers.requests)
+    assert first_port == last_port != child_port
+
+
+def test_cancellation_at_any_step_closes_the_connection() -> None:
+    async def cancel_checks(listener: socket.socket) -> None:
+        async with roost.AsyncClient(f"http://127.0.0.1:{listener.getsockname()[1]}") as client:
+            for step_count in range(40):
+                task = asyncio.create_task(client.contains("a", 1))
+                for _ in range(step_count):
+                    await asyncio.sleep(0)
+                while task.cancel():
+                    await asyncio.wait([task], timeout=0.1)
+            await asyncio.sleep(0)
+            gc.collect()
+            assert count_closed_connections(listener) > 0
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(cancel_checks(listener))
+
+
+def count_closed_connections(listener: socket.socket) -> int:
+    """Read every queued connection to its end. One that is open raises TimeoutError."""
+    count = 0
+    while select.select([listener], [], [], 0)[0]:
+        with listener.accept()[0] as connection:
+            connection.settimeout(TIMEOUT_SECONDS)
+            while connection.recv(4096):
+                pass
+        count += 1
+    return count
+
+
+def test_a_backlog_of_additions_is_bounded_and_delays_no_check(
+    servers: MockServers, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("roost._async_pool.MAX_CONCURRENT_CALLS", 2)
+    has_checked = threading.Event()
+
+    def publish_after_check() -> httpx.Response:
+        assert has_checked.wait(TIMEOUT_SECONDS)
+        return PUBLISHED
+
+    async def record_backlog() -> None:
+        async with roost.AsyncClient(servers.urls, servers.urls) as client:
+            additions = asyncio.gather(*(client.add_ids("a", [id]) for id in range(5)))
+            while len(servers.requests) < 2 and not additions.done():
+                await asyncio.wait([additions], timeout=0.05)
+            await client.count("a")
+            assert len(servers.version_requests) == 2
+            has_checked.set()
+            await additions
+
+    servers.outcomes = [*[publish_after_check] * 2, create_count(), *[PUBLISHED] * 3]
+    asyncio.run(record_backlog())

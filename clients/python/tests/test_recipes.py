@@ -22,13 +22,16 @@ RECIPES: dict[str, Any] = {}
 exec(read_code("python"), RECIPES)
 
 
+@pytest.fixture(autouse=True)
+def reset_opt_outs(client: roost.Client) -> None:
+    client.publish_ids("opted-out", [0], roost.LoadOptions(allow_removals=True))
+
+
 def list_members(client: roost.Client, expression: str) -> list[int]:
     return [id for page in client.iterate_pages(expression) for id in page.ids]
 
 
 def test_streams_unsubscribes_idempotently(client: roost.Client, cluster: Cluster) -> None:
-    client.publish_ids("opted-out", [0])
-
     async def deliver_events() -> int:
         async with roost.AsyncClient(**cluster.settings) as producer:
             await RECIPES["record_unsubscribes"](producer, {f"e{id}": id for id in range(1, 200)})
@@ -37,6 +40,43 @@ def test_streams_unsubscribes_idempotently(client: roost.Client, cluster: Cluste
     version = asyncio.run(deliver_events())
     assert asyncio.run(deliver_events()) == version
     assert list_members(client, f"opted-out@{version}") == list(range(200))
+
+
+def test_a_reused_event_id_acknowledges_no_other_user(
+    client: roost.Client, cluster: Cluster
+) -> None:
+    async def deliver_events() -> None:
+        async with roost.AsyncClient(**cluster.settings) as producer:
+            events = {f"reused-{id}": id for id in range(1, 20)}
+            await RECIPES["record_unsubscribes"](producer, events)
+            for event_id in events:
+                with pytest.raises(roost.RoostError, match="other content"):
+                    await RECIPES["record_unsubscribes"](producer, {event_id: 99})
+
+    asyncio.run(deliver_events())
+
+
+def test_each_send_of_a_campaign_has_its_own_audience(client: roost.Client) -> None:
+    def send_campaign(progress: dict[str, str]) -> list[int]:
+        sent: list[int] = []
+        RECIPES["send_campaign"](client, "weekly", "subscribers", sent.extend, progress)
+        return sent
+
+    def fail_batch(ids: list[int]) -> None:
+        raise InterruptedError
+
+    interrupted: dict[str, str] = {}
+    client.publish_ids("subscribers", [21, 22])
+    with pytest.raises(InterruptedError):
+        RECIPES["send_campaign"](client, "weekly", "subscribers", fail_batch, interrupted)
+    for subscribers in ([23, 24], [25, 26]):
+        client.publish_ids("subscribers", subscribers)
+        assert send_campaign({}) == subscribers
+
+    assert send_campaign(interrupted) == [21, 22]
+    assert send_campaign(interrupted) == []
+    with pytest.raises(roost.SegmentNotFoundError):
+        client.get_segment(interrupted["segment"])
 
 
 def test_a_repair_keeps_later_unsubscribes(client: roost.Client) -> None:
@@ -56,7 +96,7 @@ def test_a_send_survives_a_readers_death_and_its_own(
     client.publish_ids("vip", audience)
     client.publish_ids("opted-out", audience[::3])
     sent: list[int] = []
-    cursors: dict[int, str | None] = {}
+    progress: dict[str, str] = {}
     batch_count = 0
 
     def send_batch(ids: list[int]) -> None:
@@ -72,8 +112,8 @@ def test_a_send_survives_a_readers_death_and_its_own(
         sent.extend(ids)
 
     with pytest.raises(InterruptedError):
-        RECIPES["send_campaign"](client, "spring", "vip", send_batch, cursors)
-    RECIPES["send_campaign"](client, "spring", "vip", send_batch, cursors)
+        RECIPES["send_campaign"](client, "spring", "vip", send_batch, progress)
+    RECIPES["send_campaign"](client, "spring", "vip", send_batch, progress)
 
     assert sent == sorted(set(audience) - set(audience[::3]) - set(audience[2000:2500]))
 

@@ -2,7 +2,6 @@
 
 from ._async_client import AsyncClient
 from ._client import Client
-from ._segments import LoadOptions
 from .errors import (
     ConflictError,
     GuardRefusedError,
@@ -11,6 +10,7 @@ from .errors import (
     SegmentNotFoundError,
     VersionExpiredError,
 )
+from .options import LoadOptions
 from .results import Explanation, HistoryEntry, Page, Part, Policy, Result, SegmentVersion
 
 __all__ = [

@@ -1,17 +1,21 @@
 """The asyncio client."""
 
 import asyncio
+import ssl
 from collections.abc import AsyncIterator, Callable, Coroutine
-from pathlib import Path
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from contextlib import closing
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 import httpx
 
 from . import _queries, _segments
-from ._base import FILE_BLOCK_LENGTH, BaseClient
-from ._call import Call
-from .errors import RoostError
-from .results import Page
+from ._async_pool import AsyncPool
+from ._base import BaseClient
+from ._call import Call, Service
+from ._exchange import Attempt, Operation
+from ._load import Load
+from ._upload import Upload
+from .results import Page, SegmentVersion
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -25,6 +29,18 @@ def _bind_call(
 
     execute_call.__doc__ = create.__doc__
     return execute_call
+
+
+def _bind_load(
+    create: Callable[P, Load],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, SegmentVersion]]:
+    async def execute_load(
+        self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs
+    ) -> SegmentVersion:
+        return await self._run_operation("writer", self._loader.begin_load(create(*args, **kwargs)))
+
+    execute_load.__doc__ = create.__doc__
+    return execute_load
 
 
 def _bind_pager(
@@ -42,16 +58,8 @@ def _bind_pager(
     return iterate_pages
 
 
-async def _read_blocks(path: Path) -> AsyncIterator[bytes]:
-    with path.open("rb") as file:
-        while block := await asyncio.to_thread(file.read, FILE_BLOCK_LENGTH):
-            yield block
-
-
-class AsyncClient(BaseClient[httpx.AsyncClient]):
+class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
     """A client for one asyncio event loop, with the methods of `Client`."""
-
-    _create_http = httpx.AsyncClient
 
     contains = _bind_call(_queries.contains)
     contains_each = _bind_call(_queries.contains_each)
@@ -59,21 +67,22 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
     iterate_pages = _bind_pager(_queries.Pager)
-    get_segment = _bind_call(_segments.get_segment)
-    publish_ids = _bind_call(_segments.publish_ids)
-    publish_file = _bind_call(_segments.publish_file)
-    add_ids = _bind_call(_segments.add_ids)
-    remove_ids = _bind_call(_segments.remove_ids)
-    freeze_query = _bind_call(_segments.freeze_query)
-    roll_back_segment = _bind_call(_segments.roll_back_segment)
-    delete_segment = _bind_call(_segments.delete_segment)
+    get_segment = _bind_call(_queries.get_segment)
+    publish_ids = _bind_load(_segments.publish_ids)
+    publish_file = _bind_load(_segments.publish_file)
+    add_ids = _bind_load(_segments.add_ids)
+    remove_ids = _bind_load(_segments.remove_ids)
+    freeze_query = _bind_load(_segments.freeze_query)
+    roll_back_segment = _bind_load(_segments.roll_back_segment)
+    delete_segment = _bind_load(_segments.delete_segment)
     get_history = _bind_call(_segments.get_history)
     get_policy = _bind_call(_segments.get_policy)
     update_policy = _bind_call(_segments.update_policy)
 
     async def aclose(self) -> None:
         """Close the connections."""
-        await self._http.aclose()
+        for pool in self._connections.get_value().values():
+            await pool.aclose()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -81,16 +90,35 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     async def __aexit__(self, *exception_info: object) -> None:
         await self.aclose()
 
+    def _create_connections(self, ssl_context: ssl.SSLContext) -> dict[Service, AsyncPool]:
+        # Checks do not wait behind a backlog of additions.
+        return {
+            service: AsyncPool(lambda: httpx.AsyncClient(verify=ssl_context))
+            for service in self._servers
+        }
+
     async def _execute_call(self, call: Call[T]) -> T:
-        exchange = self._begin_exchange(call)
-        while True:
-            content = _read_blocks(call.content) if isinstance(call.content, Path) else call.content
-            try:
-                response = await self._http.request(
-                    **exchange.get_request_arguments(),
-                    content=content,
-                    timeout=self._get_timeout(call),
-                )
-                return exchange.parse_response(response)
-            except (RoostError, httpx.RequestError) as failure:
-                await asyncio.sleep(exchange.prepare_retry(failure))
+        return await self._run_operation(call.service, self._begin_exchange(call).run_attempts())
+
+    async def _run_operation(self, service: Service, operation: Operation[T]) -> T:
+        async with self._connections.get_value()[service].acquire_client() as http:
+            with closing(operation):
+                try:
+                    step = next(operation)
+                    while True:
+                        if isinstance(step, Attempt):
+                            step = operation.send(await _send_attempt(http, step))
+                        else:
+                            await asyncio.sleep(step)
+                            step = next(operation)
+                except StopIteration as stop:
+                    return cast(T, stop.value)
+
+
+async def _send_attempt(http: httpx.AsyncClient, attempt: Attempt) -> httpx.Response | Exception:
+    body = attempt.content
+    content = body.read_blocks_async() if isinstance(body, Upload) else body
+    try:
+        return await http.request(**attempt.arguments, content=content)
+    except Exception as failure:
+        return failure

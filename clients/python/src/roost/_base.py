@@ -1,26 +1,26 @@
 """The settings that the blocking and the asyncio client share."""
 
 import ssl
-from collections.abc import Callable, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from functools import partial
 from typing import Generic, TypeVar
 
 import httpx
 
-from ._call import Call
-from ._exchange import Exchange, Servers
+from ._call import Call, Service
+from ._exchange import Exchange, Servers, StoreBinding
+from ._load import Loader
+from ._process_local import ProcessLocal
 from ._versions import LastSeenVersions
 
 T = TypeVar("T")
-Http = TypeVar("Http")
+Connections = TypeVar("Connections")
 
-FILE_BLOCK_LENGTH = 1 << 20
 _CONNECT_TIMEOUT_SECONDS = 2.0
-_CHECK_PATHS = ("/v1/contains", "/v1/explain")
 
 
-class BaseClient(Generic[Http]):
-    _create_http: Callable[..., Http]
-
+class BaseClient(ABC, Generic[Connections]):
     def __init__(
         self,
         readers: str | Sequence[str] = (),
@@ -40,27 +40,30 @@ class BaseClient(Generic[Http]):
             writers: The base URLs of writers. Queries need none.
             token: The readers' token.
             publish_token: The writers' token.
-            check_timeout: The seconds that one attempt of a check waits for data.
+            check_timeout: The seconds that one attempt of a check, or of the read of a load's
+                start version, waits for data.
             timeout: The same for other requests.
             retry_timeout: The seconds after a call's first failure in which retries may start.
             ssl_context: The trusted certificates for https URLs.
         """
         self.last_seen = LastSeenVersions()
-        self._servers = {
+        self._servers: dict[Service, Servers] = {
             "reader": Servers("reader", readers, token),
             "writer": Servers("writer", writers, publish_token),
         }
         self._check_timeout = httpx.Timeout(check_timeout, connect=_CONNECT_TIMEOUT_SECONDS)
         self._timeout = httpx.Timeout(timeout, connect=_CONNECT_TIMEOUT_SECONDS)
         self._retry_timeout = retry_timeout
-        self._http = self._create_http(
-            verify=ssl_context or True,
-            # Each addition holds a connection until its version is published.
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
+        self._store = StoreBinding()
+        self._loader = Loader(self._begin_exchange, self.last_seen)
+        self._connections = ProcessLocal(
+            partial(self._create_connections, ssl_context or httpx.create_ssl_context())
         )
 
-    def _begin_exchange(self, call: Call[T]) -> Exchange[T]:
-        return Exchange(call, self._servers[call.service], self.last_seen, self._retry_timeout)
+    @abstractmethod
+    def _create_connections(self, ssl_context: ssl.SSLContext) -> Connections: ...
 
-    def _get_timeout(self, call: Call[T]) -> httpx.Timeout:
-        return self._check_timeout if call.path in _CHECK_PATHS else self._timeout
+    def _begin_exchange(self, call: Call[T]) -> Exchange[T]:
+        timeout = self._check_timeout if call.uses_check_timeout else self._timeout
+        servers = self._servers[call.service]
+        return Exchange(call, servers, self._store, self.last_seen, timeout, self._retry_timeout)

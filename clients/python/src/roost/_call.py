@@ -1,15 +1,11 @@
-"""The description of one request, without I/O, and the validation of its values."""
+"""The description of one request, without I/O, and the validation of its response."""
 
-import operator
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field, fields, is_dataclass
-from pathlib import Path
-from typing import Any, Generic, Literal, SupportsIndex, TypeVar, cast, get_args, get_origin
+from typing import Any, Generic, Literal, TypeVar, cast, get_args, get_origin
 
 T = TypeVar("T")
 Service = Literal["reader", "writer"]
-
-MAX_ID = 2**32 - 1
 
 
 @dataclass(frozen=True)
@@ -26,18 +22,11 @@ class Call(Generic[T]):
     minimum_versions: dict[str, int] | None = None
     """Replaces the client's last-seen versions in `expression`."""
     json: dict[str, Any] | None = None
-    content: bytes | Path | None = None
-
-
-def check_ids(ids: Iterable[SupportsIndex]) -> Iterator[int]:
-    """Yield `ids` as integers, or raise TypeError or ValueError."""
-    if isinstance(ids, str | bytes | bytearray):
-        raise TypeError(f"ids must be an iterable of integers, not {type(ids).__name__}")
-    for value in ids:
-        number = operator.index(value)
-        if isinstance(value, bool) or not 0 <= number <= MAX_ID:
-            raise ValueError(f"an id must be an integer from 0 to {MAX_ID}, got {value!r}")
-        yield number
+    get_attempt_parameters: Callable[[], dict[str, int]] = dict
+    """Called just before each attempt is sent."""
+    get_result_versions: Callable[[T], dict[str, int]] | None = None
+    """Returns the last-seen versions of a response that has no `versions` field."""
+    uses_check_timeout: bool = False
 
 
 def parse_value(expected: type[T], value: Any) -> T:

@@ -1,17 +1,20 @@
 """The blocking client."""
 
+import ssl
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
-from typing import Concatenate, ParamSpec, TypeVar
+from contextlib import closing
+from typing import Concatenate, ParamSpec, TypeVar, cast
 
 import httpx
 
 from . import _queries, _segments
-from ._base import FILE_BLOCK_LENGTH, BaseClient
+from ._base import BaseClient
 from ._call import Call
-from .errors import RoostError
-from .results import Page
+from ._exchange import Attempt, Operation
+from ._load import Load
+from ._upload import Upload
+from .results import Page, SegmentVersion
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -23,6 +26,14 @@ def _bind_call(create: Callable[P, Call[T]]) -> Callable[Concatenate["Client", P
 
     execute_call.__doc__ = create.__doc__
     return execute_call
+
+
+def _bind_load(create: Callable[P, Load]) -> Callable[Concatenate["Client", P], SegmentVersion]:
+    def execute_load(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> SegmentVersion:
+        return self._run_operation(self._loader.begin_load(create(*args, **kwargs)))
+
+    execute_load.__doc__ = create.__doc__
+    return execute_load
 
 
 def _bind_pager(
@@ -38,16 +49,8 @@ def _bind_pager(
     return iterate_pages
 
 
-def _read_blocks(path: Path) -> Iterator[bytes]:
-    with path.open("rb") as file:
-        while block := file.read(FILE_BLOCK_LENGTH):
-            yield block
-
-
 class Client(BaseClient[httpx.Client]):
-    """A blocking, thread-safe client. Close it, or use it in a `with` statement."""
-
-    _create_http = httpx.Client
+    """A blocking, thread-safe and fork-safe client. Close it, or use it in a `with` statement."""
 
     contains = _bind_call(_queries.contains)
     contains_each = _bind_call(_queries.contains_each)
@@ -55,21 +58,21 @@ class Client(BaseClient[httpx.Client]):
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
     iterate_pages = _bind_pager(_queries.Pager)
-    get_segment = _bind_call(_segments.get_segment)
-    publish_ids = _bind_call(_segments.publish_ids)
-    publish_file = _bind_call(_segments.publish_file)
-    add_ids = _bind_call(_segments.add_ids)
-    remove_ids = _bind_call(_segments.remove_ids)
-    freeze_query = _bind_call(_segments.freeze_query)
-    roll_back_segment = _bind_call(_segments.roll_back_segment)
-    delete_segment = _bind_call(_segments.delete_segment)
+    get_segment = _bind_call(_queries.get_segment)
+    publish_ids = _bind_load(_segments.publish_ids)
+    publish_file = _bind_load(_segments.publish_file)
+    add_ids = _bind_load(_segments.add_ids)
+    remove_ids = _bind_load(_segments.remove_ids)
+    freeze_query = _bind_load(_segments.freeze_query)
+    roll_back_segment = _bind_load(_segments.roll_back_segment)
+    delete_segment = _bind_load(_segments.delete_segment)
     get_history = _bind_call(_segments.get_history)
     get_policy = _bind_call(_segments.get_policy)
     update_policy = _bind_call(_segments.update_policy)
 
     def close(self) -> None:
         """Close the connections."""
-        self._http.close()
+        self._connections.get_value().close()
 
     def __enter__(self) -> "Client":
         return self
@@ -77,16 +80,32 @@ class Client(BaseClient[httpx.Client]):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def _create_connections(self, ssl_context: ssl.SSLContext) -> httpx.Client:
+        # Each addition holds a connection until its version is published.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=100)
+        return httpx.Client(verify=ssl_context, limits=limits)
+
     def _execute_call(self, call: Call[T]) -> T:
-        exchange = self._begin_exchange(call)
-        while True:
-            content = _read_blocks(call.content) if isinstance(call.content, Path) else call.content
+        return self._run_operation(self._begin_exchange(call).run_attempts())
+
+    def _run_operation(self, operation: Operation[T]) -> T:
+        with closing(operation):
             try:
-                response = self._http.request(
-                    **exchange.get_request_arguments(),
-                    content=content,
-                    timeout=self._get_timeout(call),
-                )
-                return exchange.parse_response(response)
-            except (RoostError, httpx.RequestError) as failure:
-                time.sleep(exchange.prepare_retry(failure))
+                step = next(operation)
+                while True:
+                    if isinstance(step, Attempt):
+                        step = operation.send(_send_attempt(self._connections.get_value(), step))
+                    else:
+                        time.sleep(step)
+                        step = next(operation)
+            except StopIteration as stop:
+                return cast(T, stop.value)
+
+
+def _send_attempt(http: httpx.Client, attempt: Attempt) -> httpx.Response | Exception:
+    body = attempt.content
+    content = body.read_blocks() if isinstance(body, Upload) else body
+    try:
+        return http.request(**attempt.arguments, content=content)
+    except Exception as failure:
+        return failure

@@ -2,23 +2,61 @@
 
 import random
 import time
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 import httpx
 
 from ._call import Call, Service, parse_value
+from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, require_versions
-from .errors import ERROR_TYPES, OutcomeUnknownError, RoostError
-from .results import SegmentVersion
+from .errors import ERROR_TYPES, RoostError
 
 T = TypeVar("T")
 
+_STORE_ID_HEADER = "Roost-Store-Id"
 _RETRYABLE_STATUSES = (429, 502, 503, 504)
-_UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+_UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, FileChangedError)
+# The codes that prove that an attempt published nothing. A proxy's JSON error has another code.
+_REFUSAL_CODES = {
+    *ERROR_TYPES,
+    "corrupt_data",
+    "invalid_argument",
+    "overloaded",
+    "store_unavailable",
+    "unauthenticated",
+    "version_not_found",
+}
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """The arguments of httpx's `request`."""
+
+    arguments: dict[str, Any]
+    content: bytes | Upload | None
+
+
+Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
+"""Yields attempts, whose response or exception it receives, and delays in seconds."""
+
+
+class StoreBinding:
+    """The id of the store that a client first reached. Thread-safe."""
+
+    def __init__(self) -> None:
+        self.headers: dict[str, str] = {}
+
+    def check_response(self, url: str, response: httpx.Response) -> None:
+        """Raise a retryable error if the server names another store."""
+        store_id = response.headers.get(_STORE_ID_HEADER)
+        if store_id and store_id != self.headers.setdefault(_STORE_ID_HEADER, store_id):
+            expected = self.headers[_STORE_ID_HEADER]
+            message = f"{url} serves store {store_id}, but this client is bound to {expected}"
+            raise RoostError("store_unavailable", message, 0)
 
 
 class Servers:
@@ -41,18 +79,27 @@ class Exchange(Generic[T]):
     """The attempts of one call."""
 
     def __init__(
-        self, call: Call[T], servers: Servers, last_seen: LastSeenVersions, retry_timeout: float
+        self,
+        call: Call[T],
+        servers: Servers,
+        store: StoreBinding,
+        last_seen: LastSeenVersions,
+        timeout: httpx.Timeout,
+        retry_timeout: float,
     ) -> None:
         if not servers.urls:
             raise ValueError(f"this request needs the client's {servers.service}s parameter")
         self._call = call
         self._servers = servers
         self._index = servers.index
+        self._store = store
         self._last_seen = last_seen
+        self._timeout = timeout
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._failure_count = 0
-        self._may_have_published = False
+        self.may_have_published = False
+        """Whether an attempt is in flight, or has ended without a refusal."""
         self._parameters: dict[str, Any] = {
             name: value for name, value in call.parameters.items() if value is not None
         }
@@ -64,45 +111,61 @@ class Exchange(Generic[T]):
             target = self._parameters if self._json is None else self._json
             target["q"] = require_versions(call.expression, versions)
 
-    def get_request_arguments(self) -> dict[str, Any]:
-        """Return the arguments of httpx's `request`, except `content`."""
-        headers = dict(self._servers.headers)
-        if isinstance(self._call.content, Path):
-            headers["Content-Length"] = str(self._call.content.stat().st_size)
-        return {
+    def run_attempts(self, content: bytes | Upload | None = None) -> Operation[T]:
+        """Return the call's result, or raise the last attempt's error."""
+        while True:
+            url = self._servers.urls[self._index]
+            attempt = self._create_attempt(url, content)
+            has_unsettled_attempt = self.may_have_published
+            self.may_have_published = True
+            outcome = yield attempt
+            assert outcome is not None
+            if isinstance(outcome, httpx.Response):
+                try:
+                    self._store.check_response(url, outcome)
+                    return self._parse_response(outcome)
+                except RoostError as error:
+                    outcome = error
+            self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
+            if isinstance(outcome, httpx.RequestError):
+                outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
+            yield self._prepare_retry(outcome)
+
+    def _create_attempt(self, url: str, content: bytes | Upload | None) -> Attempt:
+        headers = self._servers.headers | self._store.headers
+        if isinstance(content, Upload):
+            headers["Content-Length"] = str(content.length)
+        arguments = {
             "method": self._call.method,
-            "url": self._servers.urls[self._index] + self._call.path,
-            "params": self._parameters,
+            "url": url + self._call.path,
+            "params": self._parameters | self._call.get_attempt_parameters(),
             "json": self._json,
             "headers": headers,
+            "timeout": self._timeout,
         }
+        return Attempt(arguments, content)
 
-    def parse_response(self, response: httpx.Response) -> T:
-        """Return the call's result, or raise a RoostError."""
+    def _parse_response(self, response: httpx.Response) -> T:
         is_retryable = response.status_code in _RETRYABLE_STATUSES
         try:
             body = parse_value(dict, response.json())
             self._last_seen.record_versions(parse_value(dict[str, int], body.get("versions", {})))
             if response.status_code != httpx.codes.OK:
-                raise self._parse_error(body, is_retryable)
+                code = parse_value(str, body["code"])
+                retry_after = body.get("retry_after_ms", 0) / 1000 if is_retryable else None
+                raise ERROR_TYPES.get(code, RoostError)(code, body["message"], retry_after)
             result = self._call.parse(body)
         except (KeyError, TypeError, ValueError) as failure:
-            self._may_have_published = True
             message = f"HTTP {response.status_code} with an unexpected body: {failure!r}"
             raise RoostError("invalid_response", message, 0 if is_retryable else None) from failure
-        if isinstance(result, SegmentVersion):
-            self._last_seen.record_versions({result.segment: result.version})
+        if self._call.get_result_versions:
+            self._last_seen.record_versions(self._call.get_result_versions(result))
         return result
 
-    def prepare_retry(self, failure: RoostError | httpx.RequestError) -> float:
-        """Select the next server and return the delay in seconds, or raise the final error."""
-        if isinstance(failure, RoostError):
-            error = failure
-        else:
-            self._may_have_published |= not isinstance(failure, _UNSENT_ERRORS)
-            error = RoostError("unreachable", f"{self._servers.urls[self._index]}: {failure!r}", 0)
-        if error.retry_after is None:
-            raise self._get_final_error(error)
+    def _prepare_retry(self, error: Exception) -> float:
+        """Select the next server and return the delay in seconds, or raise `error`."""
+        if not isinstance(error, RoostError) or error.retry_after is None:
+            raise error
         self._index = self._servers.index = (self._index + 1) % len(self._servers.urls)
         self._failure_count += 1
         exponent = min(self._failure_count - len(self._servers.urls), _MAX_BACKOFF_EXPONENT)
@@ -111,24 +174,11 @@ class Exchange(Generic[T]):
         if self._deadline is None:
             self._deadline = time.monotonic() + self._retry_timeout
         if time.monotonic() + delay >= self._deadline:
-            raise self._get_final_error(error)
+            raise error
         return delay
 
-    def _parse_error(self, body: dict[str, Any], is_retryable: bool) -> RoostError:
-        code = parse_value(str, body["code"])
-        if code == "outcome_unknown":
-            self._may_have_published = True
-            # An addition is safe to repeat on any base, and would conflict if it named one.
-            if self._parameters.get("mode") != "add":
-                self._parameters["base"] = parse_value(int, body["base"])
-        retry_after = body.get("retry_after_ms", 0) / 1000 if is_retryable else None
-        return ERROR_TYPES.get(code, RoostError)(code, body["message"], retry_after)
 
-    def _get_final_error(self, error: RoostError) -> RoostError:
-        load_id = self._parameters.get("load_id")
-        # Without a base, an earlier attempt can still commit after this one's conflict.
-        has_lost = error.code == "conflict" and "base" in self._parameters
-        is_conclusive = has_lost or error.code == "invalid_argument"
-        if load_id is None or not self._may_have_published or is_conclusive:
-            return error
-        return OutcomeUnknownError(str(error), load_id, self._parameters.get("base"))
+def _is_refusal(error: Exception) -> bool:
+    if isinstance(error, RoostError):
+        return error.code in _REFUSAL_CODES
+    return isinstance(error, _UNSENT_ERRORS)

@@ -5,8 +5,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Any, SupportsIndex, TypeVar
 
-from ._call import MAX_ID, Call, check_ids, parse_value
-from .results import Explanation, Page, Part, Result
+from ._call import Call, parse_value
+from ._ids import MAX_ID, check_ids
+from ._versions import check_segment_name
+from .results import Explanation, Page, Part, Result, SegmentVersion
 
 T = TypeVar("T")
 
@@ -14,26 +16,38 @@ T = TypeVar("T")
 def contains(expression: str, id: SupportsIndex) -> Call[Result[bool]]:
     """Check one id. The result is true if and only if the id is a member."""
     call = _create_query("contains", expression, lambda body: _parse_members(body, 1)[0])
-    return replace(call, method="POST", json={"ids": list(check_ids([id]))})
+    return replace(
+        call, method="POST", uses_check_timeout=True, json={"ids": list(check_ids([id]))}
+    )
 
 
 def contains_each(expression: str, ids: Iterable[SupportsIndex]) -> Call[Result[list[bool]]]:
     """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
     batch = list(check_ids(ids))
     call = _create_query("contains", expression, lambda body: _parse_members(body, len(batch)))
-    return replace(call, method="POST", json={"ids": batch})
+    return replace(call, method="POST", uses_check_timeout=True, json={"ids": batch})
 
 
 def explain(expression: str, id: SupportsIndex) -> Call[Result[Explanation]]:
     """Check one id against the expression and against each of its segments."""
     call = _create_query("explain", expression, lambda body: parse_value(Explanation, body))
-    return replace(call, method="POST", json={"id": next(check_ids([id]))})
+    return replace(call, method="POST", uses_check_timeout=True, json={"id": next(check_ids([id]))})
 
 
 def count(expression: str, *, first_id: int = 0, last_id: int = MAX_ID) -> Call[Result[int]]:
     """Count the members in the inclusive id range."""
     call = _create_query("count", expression, lambda body: parse_value(int, body["count"]))
     return replace(call, parameters={"from": first_id, "to": last_id})
+
+
+def get_segment(segment: str) -> Call[SegmentVersion]:
+    """Return the version that a reader serves, which may be 2 s old."""
+
+    def parse_segment(body: Any) -> SegmentVersion:
+        return SegmentVersion(segment, body["versions"][segment], parse_value(int, body["count"]))
+
+    # Unlike /v1/segments/NAME, a count takes a minimum version. Both read only the catalog.
+    return Call("reader", "GET", "/v1/count", parse_segment, expression=check_segment_name(segment))
 
 
 def split(

@@ -1,56 +1,38 @@
-"""The requests under /v1/segments. Each public function becomes a method of both clients."""
+"""The requests to writers. Each public function becomes a method of both clients."""
 
-import io
 import os
-import uuid
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass, replace
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, SupportsIndex
 
-from ._call import Call, check_ids, parse_value
-from ._versions import SEGMENT_NAME
-from .results import HistoryEntry, Policy, SegmentVersion
-
-
-@dataclass(frozen=True, kw_only=True)
-class LoadOptions:
-    """The options of a request that publishes a version."""
-
-    load_id: str | None = None
-    """Makes a repeat return the original version. By default each call generates one."""
-    base: int | None = None
-    """The version to replace, or 0 for a new or deleted segment."""
-    source: str = "python"
-    expect_rows: int | None = None
-    allow_empty: bool | None = None
-    override_policy: bool | None = None
-
+from ._call import Call, parse_value
+from ._ids import check_ids
+from ._load import Load
+from ._versions import check_segment_name
+from .options import LoadOptions
+from .results import HistoryEntry, Policy
 
 _DEFAULT = LoadOptions()
 
 
 def publish_ids(
     segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT
-) -> Call[SegmentVersion]:
+) -> Load:
     """Replace the segment's ids. The request holds up to 11 bytes of memory for each."""
-    return replace(_create_load("PUT", segment, "", options), content=_encode_ids(ids))
+    return replace(_create_load("PUT", segment, "", options), content=check_ids(ids))
 
 
-def add_ids(
-    segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT
-) -> Call[SegmentVersion]:
+def add_ids(segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT) -> Load:
     """Add ids to the current version. Without `options.base` it never conflicts."""
-    return replace(_create_load("PUT", segment, "", options, mode="add"), content=_encode_ids(ids))
+    return replace(_create_load("PUT", segment, "", options, mode="add"), content=check_ids(ids))
 
 
-def remove_ids(
-    segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT
-) -> Call[SegmentVersion]:
+def remove_ids(segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT) -> Load:
     """Remove ids from the current version."""
     call = _create_load("PUT", segment, "", options, mode="remove")
-    return replace(call, content=_encode_ids(ids))
+    return replace(call, content=check_ids(ids))
 
 
 def publish_file(
@@ -65,7 +47,7 @@ def publish_file(
     delimiter: str | None = None,
     quoting: Literal["standard", "backslash", "none", "escaped"] | None = None,
     skip_lines: int = 0,
-) -> Call[SegmentVersion]:
+) -> Load:
     """Stream a regular file, which may be compressed with gzip or zstd, to the writer."""
     if not Path(path).is_file():
         raise ValueError(f"path must be a regular file, got {os.fspath(path)!r}")
@@ -76,28 +58,19 @@ def publish_file(
     return replace(call, content=Path(path))
 
 
-def freeze_query(
-    segment: str, expression: str, options: LoadOptions = _DEFAULT
-) -> Call[SegmentVersion]:
+def freeze_query(segment: str, expression: str, options: LoadOptions = _DEFAULT) -> Load:
     """Publish the expression's result on the current versions as `segment`."""
     return replace(_create_load("POST", segment, "/freeze", options), json={"q": expression})
 
 
-def roll_back_segment(
-    segment: str, version: int, options: LoadOptions = _DEFAULT
-) -> Call[SegmentVersion]:
+def roll_back_segment(segment: str, version: int, options: LoadOptions = _DEFAULT) -> Load:
     """Publish a copy of the retained `version`, without any ids that were added after it."""
     return _create_load("POST", segment, "/rollback", options, version=version)
 
 
-def delete_segment(segment: str, options: LoadOptions = _DEFAULT) -> Call[SegmentVersion]:
+def delete_segment(segment: str, options: LoadOptions = _DEFAULT) -> Load:
     """Publish a tombstone, so that queries on the segment fail."""
     return _create_load("DELETE", segment, "", options)
-
-
-def get_segment(segment: str) -> Call[SegmentVersion]:
-    """Return the version that a reader serves, which may be 2 s old."""
-    return Call("reader", "GET", _format_path(segment, ""), partial(parse_value, SegmentVersion))
 
 
 def get_history(
@@ -110,6 +83,7 @@ def get_history(
         _format_path(segment, "/history"),
         lambda body: [parse_value(HistoryEntry, entry) for entry in body["history"]],
         {"limit": limit, "cursor": max_version},
+        get_result_versions=lambda history: {segment: history[0].version} if history else {},
     )
 
 
@@ -131,22 +105,9 @@ def update_policy(
 
 def _create_load(
     method: str, segment: str, suffix: str, options: LoadOptions, **parameters: Any
-) -> Call[SegmentVersion]:
-    if options.load_id is None:
-        options = replace(options, load_id=str(uuid.uuid4()))
-    parse = partial(parse_value, SegmentVersion)
-    return Call(
-        "writer", method, _format_path(segment, suffix), parse, asdict(options) | parameters
-    )
+) -> Load:
+    return Load(segment, method, _format_path(segment, suffix), options, parameters)
 
 
 def _format_path(segment: str, suffix: str) -> str:
-    if not SEGMENT_NAME.fullmatch(segment):
-        raise ValueError(f"segment must match {SEGMENT_NAME.pattern}, got {segment!r}")
-    return f"/v1/segments/{segment}{suffix}"
-
-
-def _encode_ids(ids: Iterable[SupportsIndex]) -> bytes:
-    buffer = io.BytesIO()
-    buffer.writelines(b"%d\n" % value for value in check_ids(ids))
-    return buffer.getvalue()
+    return f"/v1/segments/{check_segment_name(segment)}{suffix}"

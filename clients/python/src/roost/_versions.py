@@ -4,9 +4,11 @@ import re
 import threading
 from collections.abc import Mapping
 
-SEGMENT_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]*")
+from ._process_local import ProcessLocal
+
+_SEGMENT_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]*")
 _OPERAND = re.compile(
-    rf"(?P<name>{SEGMENT_NAME.pattern})(?:@>=(?P<minimum>[0-9]+)|(?P<pin>\s*@\S*?(?=[\s()]|$)))?"
+    rf"(?P<name>{_SEGMENT_NAME.pattern})(?:@>=(?P<minimum>[0-9]+)|(?P<pin>\s*@\S*?(?=[\s()]|$)))?"
 )
 
 
@@ -14,20 +16,26 @@ class LastSeenVersions:
     """The highest version of each segment that a client has read or published. Thread-safe."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         self._versions: dict[str, int] = {}
 
     def record_versions(self, versions: Mapping[str, int]) -> None:
         """Make later queries read at least `versions`, which may come from another process."""
-        with self._lock:
+        with self._lock.get_value():
             for name, version in versions.items():
                 self._versions[name] = max(version, self._versions.get(name, 0))
 
     def get_versions(self, expression: str) -> dict[str, int]:
         """Return the last-seen versions of the expression's segments."""
         names = [match["name"] for match in _OPERAND.finditer(expression)]
-        with self._lock:
+        with self._lock.get_value():
             return {name: self._versions[name] for name in names if name in self._versions}
+
+
+def check_segment_name(segment: str) -> str:
+    if not _SEGMENT_NAME.fullmatch(segment):
+        raise ValueError(f"segment must match {_SEGMENT_NAME.pattern}, got {segment!r}")
+    return segment
 
 
 def require_versions(expression: str, versions: Mapping[str, int]) -> str:

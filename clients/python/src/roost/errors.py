@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from .options import LoadOptions
+
 
 class RoostError(Exception):
     """A refused or failed request.
@@ -30,21 +32,28 @@ class VersionExpiredError(RoostError):
 
 
 class ConflictError(RoostError):
-    """Another load replaced the base version."""
+    """The load would undo a version after its start version or base. No attempt can commit."""
 
 
 class GuardRefusedError(RoostError):
-    """The load is empty, has an unexpected row count, or violates the segment's policy."""
+    """The load is empty, has another row count, needs `allow_removals`, or violates the policy."""
 
 
 class OutcomeUnknownError(RoostError):
-    """The load may have been published. Repeat it with this `load_id` and `base`."""
+    """The load may have been published, or may still be. Repeat the call with `options`."""
 
-    def __init__(self, message: str, load_id: str, base: int | None) -> None:
-        super().__init__("outcome_unknown", f"load_id={load_id!r}, base={base}: {message}")
-        self.args = (message, load_id, base)  # For pickle.
+    def __init__(
+        self, message: str, load_id: str, base: int | None, options: LoadOptions | None = None
+    ) -> None:
+        self.options = options or LoadOptions(load_id=load_id, base=base, may_have_published=True)
         self.load_id = load_id
         self.base = base
+        self.start_version = self.options.start_version
+        super().__init__(
+            "outcome_unknown",
+            f"load_id={load_id!r}, base={base}, start_version={self.start_version}: {message}",
+        )
+        self.args = (message, load_id, base, options)  # For pickle.
 
 
 ERROR_TYPES: Mapping[str, type[RoostError]] = {
