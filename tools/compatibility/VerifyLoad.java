@@ -1,6 +1,9 @@
 import io.roost.client.RoostClient;
+import io.roost.protocol.IdRange;
+import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Queries the segments of upgrade-readers and verifies each answer, until standard input ends. */
 public class VerifyLoad {
@@ -30,11 +34,16 @@ public class VerifyLoad {
   public static void main(String[] addresses) throws IOException {
     try (RoostClient client = RoostClient.connect(addresses)) {
       var load = new VerifyLoad(client);
-      try (var timer = Executors.newSingleThreadScheduledExecutor()) {
-        var sender = timer.scheduleAtFixedRate(load::sendQuery, 0, 500, TimeUnit.MICROSECONDS);
+      try (var timer = Executors.newScheduledThreadPool(2)) {
+        var tasks =
+            List.of(
+                timer.scheduleAtFixedRate(load::sendQuery, 0, 500, TimeUnit.MICROSECONDS),
+                timer.scheduleWithFixedDelay(load::verifyIterator, 0, 2, TimeUnit.SECONDS));
         System.in.readAllBytes();
-        if (sender.isDone()) {
-          throw new AssertionError("sendQuery failed", sender.exceptionNow());
+        for (var task : tasks) {
+          if (task.isDone()) {
+            throw new AssertionError("a periodic task failed", task.exceptionNow());
+          }
         }
       }
       load.pendingQueries.arriveAndAwaitAdvance();
@@ -56,6 +65,21 @@ public class VerifyLoad {
               .countAsync(EXPRESSION)
               .thenApply(
                   result -> result.getValue() == countMembers(result.getVersion("changing"))));
+    } else if (choice == 1) {
+      recordResult(
+          "split",
+          client
+              .splitAsync(EXPRESSION, IdRange.ALL, 4)
+              .thenApply(result ->
+                  result.getValue().stream().mapToLong(ResultPart::count).sum()
+                      == countMembers(result.getVersion("changing"))));
+    } else if (choice == 2) {
+      recordResult(
+          "explain",
+          client
+              .explainAsync(EXPRESSION, ids[0])
+              .thenApply(result ->
+                  isExact(result.getVersion("changing"), ids, result.getValue().isMember())));
     } else if (choice < 10) {
       recordResult(
           "batch",
@@ -74,6 +98,16 @@ public class VerifyLoad {
           client
               .containsAsync("large", largeId)
               .thenApply(result -> result.getValue() == (largeId % LARGE_STRIDE == 0)));
+    }
+  }
+
+  private void verifyIterator() {
+    var result = client.iterateMembers(EXPRESSION);
+    try (var members = result.getValue()) {
+      boolean hasAllIds =
+          streamMembers(result.getVersion("changing"), CHANGING_ID_LIMIT)
+              .allMatch(id -> members.hasNext() && members.nextLong() == id);
+      recordResult("iterator", CompletableFuture.completedFuture(hasAllIds && !members.hasNext()));
     }
   }
 
@@ -101,9 +135,15 @@ public class VerifyLoad {
     return CHANGING_ID_LIMIT / getStride(version) / LARGE_STRIDE * (LARGE_STRIDE - 1);
   }
 
+  static LongStream streamMembers(long version, long idLimit) {
+    return LongStream.range(0, idLimit).filter(id -> isMember(version, id));
+  }
+
+  private static boolean isMember(long version, long id) {
+    return id % getStride(version) == 0 && id % LARGE_STRIDE != 0;
+  }
+
   private static boolean isExact(long version, long[] ids, boolean... answers) {
-    long stride = getStride(version);
-    return IntStream.range(0, answers.length)
-        .allMatch(i -> answers[i] == (ids[i] % stride == 0 && ids[i] % LARGE_STRIDE != 0));
+    return IntStream.range(0, answers.length).allMatch(i -> answers[i] == isMember(version, ids[i]));
   }
 }
