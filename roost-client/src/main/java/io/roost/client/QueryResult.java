@@ -31,7 +31,7 @@ public final class QueryResult<T> {
 
   /**
    * Returns the nonce in the key of the object that {@code segment} was read from. Only the result
-   * of {@link RoostClient#iterateMembers} has one, and only if the reader supports it.
+   * of {@link RoostClient#iterateMembers} has one.
    */
   public OptionalLong findObjectId(String segment) {
     int segmentIndex = getSegmentIndex(segment);
@@ -42,7 +42,7 @@ public final class QueryResult<T> {
 
   /** Returns this page, or throws {@code corrupt_data} if {@code first} came from other objects. */
   QueryResult<T> requireSameObjects(QueryResult<?> first) {
-    for (int i = 0; first.versions.hasObjectIds() && i < expression.getSegmentCount(); i++) {
+    for (int i = 0; i < expression.getSegmentCount(); i++) {
       versions.checkObjectId(i, expression.getSegment(i), first.versions.getObjectId(i));
     }
     return this;

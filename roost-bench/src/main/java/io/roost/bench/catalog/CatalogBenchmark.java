@@ -11,6 +11,7 @@ import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.wire.ReaderStatus;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
@@ -102,8 +103,8 @@ public record CatalogBenchmark(int segmentCount, int readerCount, String memoryL
   private void waitForFullMemberLists(ConnectionPool pool, List<ManagedProcess> readers)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + AGREEMENT_TIMEOUT.toNanos();
-    while (!askReaders(pool, readers, Requests.MEMBER_LIST).stream()
-        .allMatch(members -> members.size() == readerCount)) {
+    while (!askReaders(pool, readers, Requests.createAssignment(Assignment.EMPTY)).stream()
+        .allMatch(assignment -> assignment.serving().topology().getMemberCount() == readerCount)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IllegalStateException(
             "member lists are incomplete after " + AGREEMENT_TIMEOUT.toSeconds() + " s");

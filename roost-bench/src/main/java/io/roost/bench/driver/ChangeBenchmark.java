@@ -249,11 +249,7 @@ public final class ChangeBenchmark {
     return pages;
   }
 
-  /** A reader of an earlier release may lack the sample. */
   private static double sumSamples(List<String> pages, String name) {
-    return pages.stream()
-        .filter(page -> page.contains(name))
-        .mapToDouble(page -> FleetMonitor.parseSample(page, name))
-        .sum();
+    return pages.stream().mapToDouble(page -> FleetMonitor.parseSample(page, name)).sum();
   }
 }

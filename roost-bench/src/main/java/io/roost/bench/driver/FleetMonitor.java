@@ -11,16 +11,21 @@ import java.util.function.Supplier;
 
 /** Samples each reader's metrics, the store's counters and this machine's load. */
 final class FleetMonitor {
-  private static final String FORWARDED_CHECKS_SAMPLE = "roost_checks_forwarded_total";
-  private static final String PEER_REQUESTS_SAMPLE = "roost_peer_requests_total";
+
   private static final Map<Metric, String> SAMPLE_NAMES =
       Map.of(
-          Metric.CACHE_MISSES, "roost_cache_misses_total",
-          Metric.READER_CACHE_CAPACITY_BYTES, "roost_cache_capacity_bytes",
-          Metric.FLEET_CACHED_BYTES, "roost_cache_used_bytes",
-          Metric.PEER_REQUESTS, PEER_REQUESTS_SAMPLE,
+          Metric.CACHE_MISSES,
+          "roost_cache_misses_total",
+          Metric.READER_CACHE_CAPACITY_BYTES,
+          "roost_cache_capacity_bytes",
+          Metric.FLEET_CACHED_BYTES,
+          "roost_cache_used_bytes",
+          Metric.FORWARDED_CHECKS,
+          "roost_checks_forwarded_total",
+          Metric.PEER_REQUESTS,
+          "roost_peer_requests_total",
           Metric.READER_CHECK_REQUESTS,
-              "roost_request_duration_seconds_count{operation=\"check\"}");
+          "roost_request_duration_seconds_count{operation=\"check\"}");
 
   /** The metrics that are sums of the samples with a prefix, of which a reader may have none. */
   private static final Map<Metric, String> SAMPLE_PREFIXES =
@@ -89,10 +94,6 @@ final class FleetMonitor {
       SAMPLE_PREFIXES.forEach((metric, prefix) -> values.put(metric, sumSamples(text, prefix)));
       values.put(
           Metric.READER_CPU_MICROS, (long) (1e6 * parseSample(text, "process_cpu_seconds_total")));
-      // For a build without the counter, the number of peer requests is an upper bound.
-      String forwarded =
-          text.contains(FORWARDED_CHECKS_SAMPLE) ? FORWARDED_CHECKS_SAMPLE : PEER_REQUESTS_SAMPLE;
-      values.put(Metric.FORWARDED_CHECKS, (long) parseSample(text, forwarded));
       values.put(Metric.READER_PEAK_RSS_BYTES, verifyPeakMemory(text));
       long memberCount = (long) parseSample(text, "roost_members");
       memberCountChanges += memberCount == previousMemberCount ? 0 : 1;

@@ -208,8 +208,11 @@ final class ReaderConnection {
 
   private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {
     if (call.isUnacknowledged) {
-      acknowledgeChecksBefore(call);
-      removeOldestCheck();
+      call.isUnacknowledged = false;
+      // Responses arrive in order, so the call is the first in its queue.
+      if (!overdueChecks.remove(call)) {
+        recentChecks.remove(call);
+      }
       recordResponseTime(call);
     }
     if (Frames.isAcknowledgement(input, frameOffset)) {
@@ -240,10 +243,6 @@ final class ReaderConnection {
     long elapsedNanos = idleStartNanos - controlSentNanos;
     if (isEstablished) {
       roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
-      Call<?> check;
-      while ((check = findOldestCheck()) != null && check.sentNanos - controlSentNanos < 0) {
-        acknowledgeOldestCheck();
-      }
       return;
     }
     isEstablished = true;
@@ -252,30 +251,6 @@ final class ReaderConnection {
     if (elapsedNanos > MAX_HANDSHAKE_NANOS) {
       sendControlRequest(Requests.PING);
     }
-  }
-
-  /** Any response proves that the earlier checks arrived. Release f3adcc0 acknowledges none. */
-  private void acknowledgeChecksBefore(Call<?> call) {
-    while (!call.equals(findOldestCheck())) {
-      acknowledgeOldestCheck();
-    }
-  }
-
-  private void acknowledgeOldestCheck() {
-    Call<?> check = removeOldestCheck();
-    if (check.isCancelled) {
-      sendCancellation(check);
-    }
-  }
-
-  private @Nullable Call<?> findOldestCheck() {
-    return (overdueChecks.isEmpty() ? recentChecks : overdueChecks).peek();
-  }
-
-  private Call<?> removeOldestCheck() {
-    Call<?> check = (overdueChecks.isEmpty() ? recentChecks : overdueChecks).remove();
-    check.isUnacknowledged = false;
-    return check;
   }
 
   /** Handles whatever is due, and returns whether the connection still needs the timer. */

@@ -30,7 +30,7 @@ public final class Frames {
   /** Added to a reply's segment count if its versions include object ids. */
   static final int OBJECT_IDS_BIT = 0x8000;
 
-  /** Starts a MEMBER_LIST reply that holds an assignment. No member id has this length. */
+  /** Starts a MEMBER_LIST reply. */
   static final int ASSIGNMENT_MARKER = 0xFFFF;
 
   static final int RANGE_LENGTH = 2 * Integer.BYTES;

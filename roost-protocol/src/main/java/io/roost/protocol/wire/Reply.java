@@ -49,6 +49,6 @@ public final class Reply<T> implements ReplyVersions {
 
   @Override
   public long getObjectId(int segmentIndex) {
-    return requireNonNull(objectIds)[segmentIndex];
+    return requireNonNull(objectIds, "the reply has no object ids")[segmentIndex];
   }
 }

@@ -12,7 +12,7 @@ public interface ReplyVersions {
   /** Returns the version's {@link io.roost.protocol.placement.PartitionScheme} layout. */
   int getLayout(int segmentIndex);
 
-  /** Returns false if the request did not ask for object ids, or the reader predates them. */
+  /** Returns false if the request did not ask for object ids. */
   boolean hasObjectIds();
 
   /** Returns the nonce of the version's object. A restored store can reuse a version number. */
@@ -20,7 +20,7 @@ public interface ReplyVersions {
 
   /** Throws {@code corrupt_data} if {@code segment} was read from another object. */
   default void checkObjectId(int segmentIndex, String segment, long expectedId) {
-    if (hasObjectIds() && getObjectId(segmentIndex) != expectedId) {
+    if (getObjectId(segmentIndex) != expectedId) {
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
           "version %d of segment %s names two objects: the query began on %016x, but a reader has %016x"

@@ -1,7 +1,6 @@
 package io.roost.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.roost.protocol.Member;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
@@ -64,28 +63,13 @@ public final class ReplyWriter {
     Frames.endFrame(output, frameOffset);
   }
 
-  /** Answers MEMBER_LIST in the form that {@code request} asks for. */
+  /** Answers MEMBER_LIST. The reply omits the topology if {@code request} names it. */
   public void writeAssignment(ByteBuf output, RequestFrame request, Assignment assignment) {
-    List<Long> knownIds = request.getKnownTopologyIds();
-    if (knownIds.isEmpty()) {
-      writeMemberList(output, request.getRequestId(), assignment.serving().topology().getMembers());
-      return;
-    }
     int frameOffset = beginReply(output, request.getRequestId());
     AssignmentCodec.writeAssignment(
         output.writeShortLE(Frames.ASSIGNMENT_MARKER),
         Assignment.of(assignment.epoch(), assignment.serving()),
-        knownIds);
-    Frames.endFrame(output, frameOffset);
-  }
-
-  public void writeMemberList(ByteBuf output, int requestId, List<Member> members) {
-    int frameOffset = beginReply(output, requestId);
-    for (Member member : members) {
-      Frames.writeString(output, member.id());
-      Frames.writeString(output, member.address().toString());
-      output.writeLongLE(member.incarnation());
-    }
+        List.of(request.getKnownTopologyId()));
     Frames.endFrame(output, frameOffset);
   }
 

@@ -62,7 +62,8 @@ public final class RequestFrame {
       case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
       case HELLO -> validateHello();
-      case PING, CANCEL, MEMBER_LIST, STATUS, PEER_MESSAGE, FILL -> {}
+      case MEMBER_LIST -> skipLongField();
+      case PING, CANCEL, STATUS, PEER_MESSAGE, FILL -> {}
       case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
     }
   }
@@ -70,6 +71,10 @@ public final class RequestFrame {
   private void validateHello() {
     Arguments.checkRange(
         "protocol version", readShortField(), Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION);
+    skipLongField();
+  }
+
+  private void skipLongField() {
     bodyOffset += Long.BYTES;
     if (bodyOffset > endOffset) {
       throw createTruncationError();
@@ -105,9 +110,9 @@ public final class RequestFrame {
     return Arguments.createError(type + " frame of " + getLength() + " bytes ends inside a field");
   }
 
-  /** Returns the topology that a MEMBER_LIST request names. None asks for only the members. */
-  List<Long> getKnownTopologyIds() {
-    return endOffset - bodyOffset < Long.BYTES ? List.of() : List.of(buffer.getLongLE(bodyOffset));
+  /** Returns the topology that a MEMBER_LIST request names. */
+  long getKnownTopologyId() {
+    return buffer.getLongLE(bodyOffset - Long.BYTES);
   }
 
   public FrameType getType() {

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
-import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.Member;
@@ -27,8 +26,6 @@ import java.util.function.Function;
 public final class Requests {
   public static final Request<Boolean> PING = createEmpty(FrameType.PING, payload -> true);
   public static final Request<Boolean> CANCEL = createEmpty(FrameType.CANCEL, payload -> true);
-  public static final Request<List<Member>> MEMBER_LIST =
-      createEmpty(FrameType.MEMBER_LIST, payload -> readList(payload, Requests::readMember));
   public static final Request<ReaderStatus> STATUS =
       createEmpty(FrameType.STATUS, ReaderStatus::readFrom);
 
@@ -52,8 +49,7 @@ public final class Requests {
   }
 
   /**
-   * Returns a request for the serving placement. A reader of release f3adcc0 ignores the payload
-   * and lists its members, which then get the default assignment.
+   * Returns a request for the serving placement.
    *
    * @param known the caller's assignment, whose topology the reply may reuse
    */
@@ -61,11 +57,7 @@ public final class Requests {
     return new ControlRequest<>(
         FrameType.MEMBER_LIST,
         output -> output.writeLongLE(known.serving().topology().getId()),
-        payload ->
-            payload.isReadable()
-                    && payload.getUnsignedShortLE(payload.readerIndex()) == Frames.ASSIGNMENT_MARKER
-                ? AssignmentCodec.readAssignment(payload.skipBytes(Short.BYTES), known)
-                : Assignment.createDefault(readList(payload, Requests::readMember), 0));
+        payload -> AssignmentCodec.readAssignment(payload.skipBytes(Short.BYTES), known));
   }
 
   public static Request<byte[]> createPeerMessage(byte[] message) {
@@ -194,11 +186,6 @@ public final class Requests {
 
   private static <T> Request<T> createEmpty(FrameType type, Function<ByteBuf, T> decoder) {
     return new ControlRequest<>(type, output -> {}, decoder);
-  }
-
-  private static Member readMember(ByteBuf input) {
-    return new Member(
-        Frames.readString(input), HostPort.parse(Frames.readString(input)), input.readLongLE());
   }
 
   private static <T> List<T> readList(ByteBuf payload, Function<ByteBuf, T> elementDecoder) {

@@ -59,7 +59,7 @@ class FramesTest {
   }
 
   @Test
-  void comparesObjectIdsOnlyInRepliesThatHaveThem() {
+  void comparesObjectIds() {
     var request = transferRequest(Requests.createContains(QUERY, 42));
     assertThat(frame.requestsObjectIds()).isTrue();
     var versions = new Reply<>(new long[] {12}, new byte[1], new long[] {-7}, true);
@@ -71,7 +71,8 @@ class FramesTest {
         .hasMessageContaining("version 12 of segment vip names two objects");
 
     writer.writeContains(buffer, 1, versions, true);
-    readReply(request).checkObjectId(0, "vip", 7);
+    assertThatThrownBy(() -> readReply(request).checkObjectId(0, "vip", -7))
+        .hasMessageContaining("no object ids");
   }
 
   @Test

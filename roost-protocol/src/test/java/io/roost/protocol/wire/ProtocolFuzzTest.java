@@ -12,6 +12,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,7 +23,7 @@ class ProtocolFuzzTest {
   private static final List<Request<?>> REQUESTS =
       List.of(
           Requests.createHello("token"),
-          Requests.MEMBER_LIST,
+          Requests.createAssignment(Assignment.EMPTY),
           Requests.STATUS,
           Requests.createContains(QUERY, 1, -1),
           Requests.createExplain(QUERY, 1),

@@ -24,8 +24,7 @@ import java.util.stream.Stream;
 /**
  * Sends FILL frames from an event loop that serves no checks.
  *
- * <p>Fills have their own connections, because a reader of release f3adcc0 closes one that carries
- * the frame. Those that a check waits for do not queue behind the bulk transfers.
+ * <p>Fills that a check waits for have their own connections, apart from the bulk transfers.
  */
 final class FillTransport implements PeerTransport, AutoCloseable {
   /** Above a slow store read, and short enough for another before a new version must be served. */

@@ -57,8 +57,10 @@ public final class Fleet implements AutoCloseable {
 
   private static final int MAX_REPORTED_SEGMENT_COUNT = 3000;
 
-  /** Set in the incarnation of a reader that compares object ids. Release f3adcc0 never sets it. */
-  private static final long OBJECT_IDS_FEATURE_BIT = 1L << 63;
+  /**
+   * Set in every incarnation, or readers of release b4ced8b issue cursors of an obsolete format.
+   */
+  private static final long INCARNATION_TOP_BIT = 1L << 63;
 
   private record Services(
       SegmentCache cache,
@@ -95,7 +97,7 @@ public final class Fleet implements AutoCloseable {
    * @param identity an id that survives restarts, the advertised address and the zone
    */
   public Fleet(Member identity, long cacheBytes, ObjectStore store, ConnectionPool pool) {
-    long incarnation = new SecureRandom().nextLong() | OBJECT_IDS_FEATURE_BIT;
+    long incarnation = new SecureRandom().nextLong() | INCARNATION_TOP_BIT;
     self = new Member(identity.id(), identity.address(), incarnation, identity.zone());
     this.cacheBytes = cacheBytes;
     this.store = store;
@@ -137,12 +139,6 @@ public final class Fleet implements AutoCloseable {
   /** Returns the readers that callers use. The list is never empty. */
   public List<Member> getMembers() {
     return assignment.getAssignment().serving().topology().getMembers();
-  }
-
-  /** Returns whether every member compares object ids, which is false during an upgrade. */
-  public boolean supportsObjectIds() {
-    return getMembers().stream()
-        .allMatch(member -> (member.incarnation() & OBJECT_IDS_FEATURE_BIT) != 0);
   }
 
   /** Returns whether this reader has taken over its partitions and has not begun to drain. */

@@ -6,15 +6,16 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps this reader's registration in the store and lists the others. Blocking and thread-safe. */
+/**
+ * Keeps this reader's registration in the store and deletes obsolete ones. Blocking and
+ * thread-safe.
+ */
 final class MemberRegistry {
   static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(5);
   static final Duration EXPIRY = Duration.ofMinutes(20);
@@ -40,10 +41,10 @@ final class MemberRegistry {
   }
 
   /**
-   * Registers if that is due, and then lists the other readers. Because of this order, at least one
-   * of two readers that start together finds the other. Expiry uses only the store's clock.
+   * Deletes expired registrations, by the store's clock, and those of earlier processes at this
+   * reader's address. Restores this reader's own registration if it is missing.
    */
-  synchronized Set<Registration> listPeers() {
+  synchronized void deleteObsoleteRegistrations() {
     renewIfDue();
     List<ObjectSummary> objects = store.list(Registration.PREFIX);
     Optional<Instant> registeredAt =
@@ -54,7 +55,11 @@ final class MemberRegistry {
     if (registeredAt.isEmpty()) {
       renewRegistration();
     }
-    return selectPeers(objects, registeredAt.map(time -> time.minus(EXPIRY)).orElse(Instant.MIN));
+    Instant expiredBefore = registeredAt.map(time -> time.minus(EXPIRY)).orElse(Instant.MIN);
+    objects.stream()
+        .flatMap(object -> parseIfObsolete(object, expiredBefore).stream())
+        .limit(MAX_DELETIONS_PER_LISTING)
+        .forEach(this::deleteRegistration);
   }
 
   boolean hasRegistration(Registration peer) {
@@ -83,22 +88,10 @@ final class MemberRegistry {
     }
   }
 
-  private Set<Registration> selectPeers(List<ObjectSummary> objects, Instant expiredBefore) {
-    Set<Registration> peers = new HashSet<>();
-    int deletionCount = 0;
-    for (ObjectSummary object : objects) {
-      Registration registration = Registration.parseKey(object.key()).orElse(null);
-      if (registration == null || registration.equals(self)) {
-        continue;
-      }
-      boolean isPredecessor = registration.address().equals(self.address());
-      if (!isPredecessor && !object.lastModified().isBefore(expiredBefore)) {
-        peers.add(registration);
-      } else if (deletionCount++ < MAX_DELETIONS_PER_LISTING) {
-        deleteRegistration(registration);
-      }
-    }
-    return peers;
+  private Optional<Registration> parseIfObsolete(ObjectSummary object, Instant expiredBefore) {
+    boolean isExpired = object.lastModified().isBefore(expiredBefore);
+    return Registration.parseKey(object.key())
+        .filter(other -> !isSelf(other) && (isExpired || other.address().equals(self.address())));
   }
 
   private void deleteRegistration(Registration registration) {

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -82,12 +81,10 @@ final class PlannerService implements AutoCloseable {
             AssignmentPlanner.DEFAULT_COPY_SHARE,
             Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     rates.forEach(planner::restoreRate);
-    // Readers that do not report must be members before clients learn this planner's assignment.
-    probeRegisteredPeers();
     tasks.start("roost-planner", TICK, this::runTick);
     tasks.start("roost-planner-lease", PlannerLease.DURATION.dividedBy(3), this::renewLease);
     tasks.start("roost-planner-probe", PROBE_INTERVAL, this::probeSilentMembers);
-    tasks.start("roost-planner-list", LISTING_INTERVAL, this::probeRegisteredPeers);
+    tasks.start("roost-planner-list", LISTING_INTERVAL, registry::deleteObsoleteRegistrations);
     tasks.start("roost-planner-save", Duration.ofSeconds(1), this::saveAssignment);
   }
 
@@ -185,32 +182,17 @@ final class PlannerService implements AutoCloseable {
     synchronized (this) {
       members = planner.listSilentMembers();
     }
-    for (Member member : members) {
-      var _ = probePeer(Registration.of(member));
+    members.stream().map(Registration::of).forEach(this::probePeer);
+  }
+
+  private void probePeer(Registration peer) {
+    if (!registry.isSelf(peer) && probedPeers.add(peer)) {
+      var _ =
+          messenger
+              .exchangeStatus(peer)
+              .thenAcceptAsync(this::recordProbeReply, Thread::startVirtualThread)
+              .handle((_, _) -> probedPeers.remove(peer));
     }
-  }
-
-  private void probeRegisteredPeers() {
-    registry.listPeers().stream()
-        .filter(this::needsProbe)
-        .map(this::probePeer)
-        .toList()
-        .forEach(CompletableFuture::join);
-  }
-
-  private synchronized boolean needsProbe(Registration peer) {
-    return planner.needsProbe(peer.incarnation());
-  }
-
-  /** Returns a future that completes normally once the probe has ended. */
-  private CompletableFuture<Boolean> probePeer(Registration peer) {
-    if (registry.isSelf(peer) || !probedPeers.add(peer)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return messenger
-        .exchangeStatus(peer)
-        .thenAcceptAsync(this::recordProbeReply, Thread::startVirtualThread)
-        .handle((_, _) -> probedPeers.remove(peer));
   }
 
   private synchronized void recordProbeReply(StatusMessage reply) {

@@ -10,7 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** A probe and its reply. Readers of every release exchange it, so that they form one fleet. */
+/** A probe and its reply. */
 @SuppressWarnings("EnumOrdinal") // The ordinal of the state is its encoding.
 record StatusMessage(Member sender, MemberState state) {
   /** The first two bytes of the message. */

@@ -113,9 +113,7 @@ final class ScanEndpoints {
         Operation.SCAN,
         page,
         result -> {
-          String nextCursor =
-              ResultCursor.encodeNext(
-                  result.query(), range, result.value(), services.fleet().supportsObjectIds());
+          String nextCursor = ResultCursor.encodeNext(result.query(), range, result.value());
           exchange.sendChunks(
               head,
               new MemberPageEncoder(

@@ -7,6 +7,7 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MemberRegistryTest {
@@ -19,42 +20,46 @@ class MemberRegistryTest {
   private final MemberRegistry first = createRegistry(FIRST);
   private final MemberRegistry second = createRegistry(SECOND);
 
-  @Test
-  void listsOtherReadersUntilTheyDeregisterAndIgnoresForeignKeys() {
-    store.put(
-        Registration.PREFIX + "no address-0000000000000001", new byte[0], WriteCondition.NONE);
-    assertThat(first.listPeers()).isEmpty();
-    assertThat(second.listPeers()).containsExactly(FIRST);
-    assertThat(first.listPeers()).containsExactly(SECOND);
-    second.deregister();
-    second.listPeers();
-    assertThat(first.listPeers()).isEmpty();
+  @BeforeEach
+  void registerReaders() {
+    first.renewIfDue();
+    second.renewIfDue();
   }
 
   @Test
-  void deletesARegistrationThatIsNotRenewed() {
-    second.listPeers();
+  void doesNotRegisterAgainAfterDeregistering() {
+    assertThat(first.hasRegistration(SECOND)).isTrue();
+    second.deregister();
+    second.deleteObsoleteRegistrations();
+    assertThat(first.hasRegistration(SECOND)).isFalse();
+  }
+
+  @Test
+  void deletesARegistrationThatIsNotRenewedAndIgnoresForeignKeys() {
+    String foreignKey = Registration.PREFIX + "no address-0000000000000001";
+    store.put(foreignKey, new byte[0], WriteCondition.NONE);
     nowNanos += MemberRegistry.EXPIRY.toNanos();
-    assertThat(first.listPeers()).containsExactly(SECOND);
+    first.deleteObsoleteRegistrations();
+    assertThat(first.hasRegistration(SECOND)).isTrue();
     nowNanos += MemberRegistry.RENEWAL_INTERVAL.toNanos();
-    assertThat(first.listPeers()).isEmpty();
+    first.deleteObsoleteRegistrations();
     assertThat(store.get(SECOND.getKey())).isEmpty();
+    assertThat(store.get(foreignKey)).isPresent();
   }
 
   @Test
   void registersAgainWhenItsRegistrationDisappears() {
-    first.listPeers();
     store.delete(FIRST.getKey());
-    first.listPeers();
-    assertThat(second.listPeers()).containsExactly(FIRST);
+    first.deleteObsoleteRegistrations();
+    assertThat(second.hasRegistration(FIRST)).isTrue();
   }
 
   @Test
   void deletesTheRegistrationOfACrashedPredecessor() {
-    first.listPeers();
     Registration restarted = new Registration(FIRST.address(), 3);
-    assertThat(createRegistry(restarted).listPeers()).isEmpty();
-    assertThat(second.listPeers()).containsExactly(restarted);
+    createRegistry(restarted).deleteObsoleteRegistrations();
+    assertThat(second.hasRegistration(FIRST)).isFalse();
+    assertThat(second.hasRegistration(restarted)).isTrue();
   }
 
   private MemberRegistry createRegistry(Registration self) {

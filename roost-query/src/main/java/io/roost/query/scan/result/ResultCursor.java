@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -22,35 +21,27 @@ import org.jspecify.annotations.Nullable;
  * The position of a paged query. It holds all state, so it works on any reader.
  *
  * <p>Its text is unpadded URL-safe Base64 of a format version byte, the range's 32-bit bounds, a
- * 64-bit version per segment, the object digest except in format 1, and a CRC32C that also covers
- * the expression's text.
+ * 64-bit version per segment, the object digest, and a CRC32C that also covers the expression's
+ * text.
  *
  * @param versions the version of each segment index, which later pages must pin
  * @param objectDigest a hash of their objects' nonces
  * @param range the ids that remain
  */
-public record ResultCursor(List<Long> versions, OptionalLong objectDigest, IdRange range) {
-  private static final byte FORMAT_WITHOUT_DIGEST = 1;
-  private static final byte FORMAT_WITH_DIGEST = 2;
-  private static final int FIXED_LENGTH = 1 + 3 * Integer.BYTES;
+public record ResultCursor(List<Long> versions, long objectDigest, IdRange range) {
+  private static final byte FORMAT_VERSION = 2;
+  private static final int FIXED_LENGTH = 1 + 3 * Integer.BYTES + Long.BYTES;
 
-  /**
-   * Returns the cursor after {@code page}, a page of {@code range}, or null if it was the last.
-   *
-   * @param hasDigest false if a reader that knows only format 1 may receive the cursor
-   */
-  public static @Nullable String encodeNext(
-      ScanQuery query, IdRange range, ResultPage page, boolean hasDigest) {
+  /** Returns the cursor after {@code page}, a page of {@code range}, or null if it was the last. */
+  public static @Nullable String encodeNext(ScanQuery query, IdRange range, ResultPage page) {
     if (page.getNextId() == ResultPage.NO_NEXT_ID) {
       return null;
     }
-    byte[] bytes = new byte[getLength(query.expression(), hasDigest)];
+    byte[] bytes = new byte[getLength(query.expression())];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    buffer.put(getFormat(hasDigest)).putInt((int) page.getNextId()).putInt((int) range.to());
+    buffer.put(FORMAT_VERSION).putInt((int) page.getNextId()).putInt((int) range.to());
     query.versions().forEach(version -> buffer.putLong(version.version()));
-    if (hasDigest) {
-      buffer.putLong(computeObjectDigest(query));
-    }
+    buffer.putLong(computeObjectDigest(query));
     buffer.putInt(computeChecksum(bytes, query.expression()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
@@ -64,9 +55,8 @@ public record ResultCursor(List<Long> versions, OptionalLong objectDigest, IdRan
       throw createError(cursor);
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    boolean hasDigest = bytes.length != getLength(expression, false);
-    if (bytes.length != getLength(expression, hasDigest)
-        || buffer.get() != getFormat(hasDigest)
+    if (bytes.length != getLength(expression)
+        || buffer.get() != FORMAT_VERSION
         || buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes, expression)) {
       throw createError(cursor);
     }
@@ -76,15 +66,14 @@ public record ResultCursor(List<Long> versions, OptionalLong objectDigest, IdRan
     while (versions.size() < expression.getSegmentCount()) {
       versions.add(Arguments.checkRange("a cursor's version", buffer.getLong(), 1, Long.MAX_VALUE));
     }
-    OptionalLong digest = hasDigest ? OptionalLong.of(buffer.getLong()) : OptionalLong.empty();
-    return new ResultCursor(List.copyOf(versions), digest, new IdRange(from, to));
+    return new ResultCursor(List.copyOf(versions), buffer.getLong(), new IdRange(from, to));
   }
 
   /**
    * Throws {@code corrupt_data} if the earlier pages came from other objects than {@code query}'s.
    */
   public void checkObjects(ScanQuery query) {
-    if (objectDigest.isPresent() && objectDigest.getAsLong() != computeObjectDigest(query)) {
+    if (objectDigest != computeObjectDigest(query)) {
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
           "one of the cursor's versions %s names two objects, so it is from another store or from before a restore; start again without the cursor"
@@ -98,12 +87,8 @@ public record ResultCursor(List<Long> versions, OptionalLong objectDigest, IdRan
         .reduce(0, (digest, nonce) -> 31 * digest + nonce);
   }
 
-  private static byte getFormat(boolean hasDigest) {
-    return hasDigest ? FORMAT_WITH_DIGEST : FORMAT_WITHOUT_DIGEST;
-  }
-
-  private static int getLength(Expression expression, boolean hasDigest) {
-    return FIXED_LENGTH + (expression.getSegmentCount() + (hasDigest ? 1 : 0)) * Long.BYTES;
+  private static int getLength(Expression expression) {
+    return FIXED_LENGTH + expression.getSegmentCount() * Long.BYTES;
   }
 
   private static int computeChecksum(byte[] bytes, Expression expression) {

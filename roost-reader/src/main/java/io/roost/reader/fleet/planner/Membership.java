@@ -131,11 +131,6 @@ final class Membership {
     return entry != null && !entry.isSuspect();
   }
 
-  boolean needsProbe(long incarnation) {
-    Entry entry = entries.get(incarnation);
-    return entry == null || entry.silentTicks >= PROBE_TICKS;
-  }
-
   /** Returns whether every staying member that reports has loaded its share of {@code target}. */
   boolean isWarm(Topology target) {
     return entries.values().stream()

@@ -90,14 +90,9 @@ public final class Planner {
         });
   }
 
-  /** Keeps a reader that answers but does not report, such as one of an earlier release. */
+  /** Keeps a reader that answers but does not report, such as one that cannot read the lease. */
   public void recordProbeReply(Member member, boolean isDraining) {
     membership.recordProbeReply(member, isDraining);
-  }
-
-  /** Returns whether the reader is no member, or has not been heard from lately. */
-  public boolean needsProbe(long incarnation) {
-    return membership.needsProbe(incarnation);
   }
 
   public List<Member> listSilentMembers() {

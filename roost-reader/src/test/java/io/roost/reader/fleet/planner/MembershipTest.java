@@ -84,13 +84,13 @@ final class MembershipTest {
 
   @Test
   void keepsAReaderThatAnswersProbesButDoesNotReport() {
-    Member older = fleet.reportingMembers.removeLast();
+    Member silent = fleet.reportingMembers.removeLast();
     for (int second = 0; second < 10; second++) {
       fleet.runSeconds(1);
-      assertThat(fleet.planner.listSilentMembers()).containsExactly(older);
-      fleet.planner.recordProbeReply(older, false);
+      assertThat(fleet.planner.listSilentMembers()).containsExactly(silent);
+      fleet.planner.recordProbeReply(silent, false);
     }
 
-    assertThat(fleet.getServingMembers()).contains(older);
+    assertThat(fleet.getServingMembers()).contains(silent);
   }
 }
