@@ -1,7 +1,11 @@
 package io.roost.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.roost.bitmap.IdSet;
 import io.roost.reader.ReaderServer;
 import io.roost.storage.publish.LoadOptions;
@@ -10,6 +14,8 @@ import io.roost.storage.store.InMemoryObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +132,50 @@ class QueryCommandTest {
     assertThat(errors.toString().lines())
         .hasSize(2)
         .allSatisfy(line -> assertThat(line).startsWith("roost: " + expectedMessage));
+  }
+
+  @Test
+  void exportRetriesOnlyOnTheStoreThatItFirstReached() throws IOException {
+    var refusingReader =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    refusingReader.createContext(
+        "/",
+        HttpHandlers.of(429, Headers.of("Roost-Store-Id", "first"), "{\"code\":\"overloaded\"}"));
+    refusingReader.start();
+    Path file = directory.resolve("ids.txt");
+    try {
+      String address = "127.0.0.1:" + refusingReader.getAddress().getPort();
+      runCommand(1, "export", "vip", "--output=" + file, "--reader=" + address);
+    } finally {
+      refusingReader.stop(0);
+    }
+
+    assertThat(errors.toString()).contains("The request is for store", "first");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void triesEveryAddressOfAHostName() throws Exception {
+    Path hostsFile =
+        Files.writeString(
+            directory.resolve("hosts"), "127.0.0.2 readers.test\n127.0.0.1 readers.test\n");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djdk.net.hosts.file=" + hostsFile,
+                "--class-path=" + System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "count",
+                "vip@1",
+                "--token=" + TestReaders.TOKEN,
+                "--reader=readers.test:" + reader.getAddress().port())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+
+    assertThat(process.inputReader(UTF_8).readAllLines()).containsExactly("1");
+    assertThat(process.waitFor()).isZero();
   }
 
   @Test

@@ -51,6 +51,9 @@ final class FakeReader implements AutoCloseable {
   volatile long version = 1;
   volatile String token = "";
 
+  /** Null makes the reply to HELLO empty, as that of release b4ced8b is. */
+  volatile List<String> storeIds = List.of("store");
+
   private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("fake-reader", 1);
   private final ReplyWriter replies = new ReplyWriter(() -> assignment.epoch());
 
@@ -112,7 +115,11 @@ final class FakeReader implements AutoCloseable {
           if (!frame.getToken().equals(token)) {
             throw new RoostException(ErrorCode.UNAUTHENTICATED, "wrong token");
           }
-          replies.writeEmpty(output, frame.getRequestId());
+          if (storeIds == null) {
+            replies.writeEmpty(output, frame.getRequestId());
+          } else {
+            replies.writeHello(output, frame.getRequestId(), storeIds);
+          }
         }
         case CANCEL -> cancellations.release();
         case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);

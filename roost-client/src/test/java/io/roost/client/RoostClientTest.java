@@ -7,6 +7,7 @@ import io.roost.client.FakeReader.Fault;
 import io.roost.client.FakeReader.ReceivedCheck;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,27 @@ class RoostClientTest {
     String address = reader.member.address().toString();
     try (var other = RoostClient.builder(address + "," + address).setToken(null).connect()) {
       assertThat(other.containsEach("a", 2, 3)).hasToString("[true, false] at {a=1}");
+    }
+  }
+
+  @Test
+  void usesAMemberWithoutAStoreIdButNoneOfAnotherStore() {
+    try (var released = new FakeReader("released");
+        var foreign = new FakeReader("foreign")) {
+      released.storeIds = null;
+      released.version = 2;
+      foreign.storeIds = List.of("other");
+      foreign.version = 3;
+      reader.assignment = Assignment.createDefault(List.of(released.member, foreign.member), 0);
+
+      try (RoostClient bound = reader.createClientBuilder().connect()) {
+        assertThat(
+                IntStream.range(0, 100)
+                    .mapToObj(i -> bound.contains("s" + i, 2).getVersion("s" + i)))
+            .contains(2L)
+            .doesNotContain(3L);
+        assertThat(foreign.checks).isNotEmpty();
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.ByteArrayOutputStream;
@@ -21,7 +20,7 @@ import tools.jackson.core.json.JsonFactory;
 /** Builds the JSON and error responses of the HTTP API. */
 public final class HttpResponses {
   /** In a request, the store that the client is bound to. In a response, the server's store. */
-  public static final AsciiString STORE_ID_HEADER = AsciiString.cached("Roost-Store-Id");
+  public static final String STORE_ID_HEADER = "Roost-Store-Id";
 
   private static final JsonFactory JSON = new JsonFactory();
 

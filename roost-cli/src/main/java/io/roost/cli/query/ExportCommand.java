@@ -1,5 +1,7 @@
 package io.roost.cli.query;
 
+import static io.roost.server.HttpResponses.STORE_ID_HEADER;
+
 import io.netty.handler.ssl.JdkSslContext;
 import io.roost.cli.options.ClientOptions;
 import io.roost.client.connection.Transports;
@@ -64,6 +66,9 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private final RangeOptions rangeOptions = new RangeOptions();
   @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  /** The store of the first reader that replied, even with a refusal. */
+  private @Nullable String storeId;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -176,7 +181,13 @@ public final class ExportCommand implements Callable<Integer> {
     if (!token.isEmpty()) {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
+    if (storeId != null) {
+      connection.setRequestProperty(STORE_ID_HEADER, storeId);
+    }
     connection.getResponseCode();
+    if (storeId == null) {
+      storeId = connection.getHeaderField(STORE_ID_HEADER);
+    }
     return connection;
   }
 

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -17,8 +17,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -32,6 +35,9 @@ final class FrameSocket extends ByteToMessageDecoder {
   /** Name resolution blocks, so it stays off the event loops. */
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(new DefaultThreadFactory("roost-resolver", true));
+
+  /** Applies to every address of a host but the last, so that a silent one delays only briefly. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1250;
 
   private final ReaderConnection connection;
   private final HostPort address;
@@ -48,15 +54,21 @@ final class FrameSocket extends ByteToMessageDecoder {
 
   /** Starts to connect. A failure is reported by a later task, never during this call. */
   void open() {
-    Runnable resolution =
-        () -> {
-          InetSocketAddress resolved = address.toSocketAddress();
-          connection.scheduler.execute(() -> connect(resolved));
-        };
     if (NetUtil.createByteArrayFromIpAddressString(address.host()) != null) {
-      resolution.run();
+      resolveHost();
     } else {
-      RESOLVER.execute(resolution);
+      RESOLVER.execute(this::resolveHost);
+    }
+  }
+
+  private void resolveHost() {
+    try {
+      List<InetAddress> candidates = Arrays.asList(InetAddress.getAllByName(address.host()));
+      // The connection may time out before the last address, so its successor needs another order.
+      Collections.shuffle(candidates.subList(1, candidates.size()));
+      connection.scheduler.execute(() -> connect(candidates.iterator()));
+    } catch (UnknownHostException failure) {
+      connection.scheduler.execute(() -> reportFailure(new UnknownHostException("unknown host")));
     }
   }
 
@@ -95,27 +107,31 @@ final class FrameSocket extends ByteToMessageDecoder {
     }
   }
 
-  private void connect(InetSocketAddress resolved) {
-    if (resolved.isUnresolved()) {
-      reportFailure(new UnknownHostException("unknown host"));
-    }
+  private void connect(Iterator<InetAddress> candidates) {
     if (isClosed) {
       return;
     }
+    InetAddress candidate = candidates.next();
     ChannelFuture connected =
         new Bootstrap()
             .group(connection.scheduler.eventLoop)
             .channel(Transports.getChannelClass())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                candidates.hasNext() ? CONNECT_TIMEOUT_MILLIS : 0)
             .disableResolver()
-            .handler(new PipelineInitializer())
-            .connect(resolved);
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(candidate, address.port());
     channel = connected.channel();
     connected.addListener(result -> {
-      isConnected = result.isSuccess();
-      if (isConnected) {
+      if (result.isSuccess()) {
+        addHandlers(connected.channel());
+        isConnected = true;
         flush();
+      } else if (candidates.hasNext()) {
+        connect(candidates);
       } else {
         reportFailure(result.cause());
       }
@@ -166,16 +182,14 @@ final class FrameSocket extends ByteToMessageDecoder {
     }
   }
 
-  private final class PipelineInitializer extends ChannelInitializer<Channel> {
-    @Override
-    protected void initChannel(Channel newChannel) {
-      SslContext tlsContext = connection.endpoint.options.tlsContext();
-      if (tlsContext != null) {
-        newChannel
-            .pipeline()
-            .addLast(tlsContext.newHandler(newChannel.alloc(), address.host(), address.port()));
-      }
-      newChannel.pipeline().addLast(FrameSocket.this);
+  /** Runs after the connection is made, because a handler can join only one pipeline. */
+  private void addHandlers(Channel newChannel) {
+    SslContext tlsContext = connection.endpoint.options.tlsContext();
+    if (tlsContext != null) {
+      newChannel
+          .pipeline()
+          .addLast(tlsContext.newHandler(newChannel.alloc(), address.host(), address.port()));
     }
+    newChannel.pipeline().addLast(this);
   }
 }
