@@ -36,3 +36,14 @@ Through `bin/roost` against real readers, five runs each at load 83:
 `list`, `history` and the other store commands now start from the publish cache, which covers the AWS SDK.
 Alternating runs of `roost list` at a load average near 80 on 32 cores took 1.76, 1.60 and 1.98 s with
 `-XX:AOTMode=off`, and 1.08, 1.01 and 1.10 s with the cache.
+
+## The HTTP client of `export`
+
+`HttpURLConnection` tries only the first address of a host name, so `export` failed if that reader was down. Connecting to an
+address literal would lose the TLS host name check. `export` now uses Apache HttpClient, which the AWS SDK already brings.
+Five alternating runs on 6 cores of a shared machine, in seconds:
+
+| Export to `/dev/null` | `HttpURLConnection` | Apache HttpClient |
+| --- | --- | --- |
+| One id | 0.35, 0.32, 0.28, 0.35, 0.41 | 0.39, 0.33, 0.30, 0.40, 0.53 |
+| 50 million ids | 1.60 (cold), 0.80, 0.83, 0.94, 1.30 | 1.09, 0.80, 0.89, 1.03, 1.35 |

@@ -3,8 +3,9 @@ package io.roost.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Modifier;
@@ -129,9 +130,13 @@ class MainTest {
               () -> runCommand("export", "a", "-o", file.toString(), "--reader", reader));
       for (String response : responses) {
         try (Socket socket = server.accept()) {
+          var request =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+          assertThat(request.lines().takeWhile(line -> !line.isEmpty()))
+              .first()
+              .asString()
+              .startsWith("GET /v1/export?");
           socket.getOutputStream().write(response.getBytes(US_ASCII));
-          socket.shutdownOutput();
-          socket.getInputStream().transferTo(OutputStream.nullOutputStream());
         }
       }
       return exitCode.join();

@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -154,12 +156,13 @@ class QueryCommandTest {
     assertThat(file).doesNotExist();
   }
 
-  @Test
-  void triesEveryAddressOfAHostName() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "export"})
+  void triesEveryAddressOfAHostName(String command) throws Exception {
     Path hostsFile =
         Files.writeString(
             directory.resolve("hosts"), "127.0.0.2 readers.test\n127.0.0.1 readers.test\n");
-    Process process =
+    var builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
@@ -167,15 +170,18 @@ class QueryCommandTest {
                 "-Djdk.net.hosts.file=" + hostsFile,
                 "--class-path=" + System.getProperty("java.class.path"),
                 Main.class.getName(),
-                "count",
+                command,
                 "vip@1",
                 "--token=" + TestReaders.TOKEN,
                 "--reader=readers.test:" + reader.getAddress().port())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
 
-    assertThat(process.inputReader(UTF_8).readAllLines()).containsExactly("1");
-    assertThat(process.waitFor()).isZero();
+    try (var refusingSocket = new Socket()) {
+      refusingSocket.bind(new InetSocketAddress("127.0.0.2", reader.getAddress().port()));
+      Process process = builder.start();
+      assertThat(process.inputReader(UTF_8).readAllLines()).containsExactly("1");
+      assertThat(process.waitFor()).isZero();
+    }
   }
 
   @Test

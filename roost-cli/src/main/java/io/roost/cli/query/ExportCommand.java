@@ -12,8 +12,6 @@ import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +24,21 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import javax.net.ssl.HttpsURLConnection;
+import java.util.concurrent.TimeUnit;
+import org.apache.hc.client5.http.classic.HttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.BasicHttpClientConnectionManager;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,8 +88,16 @@ public final class ExportCommand implements Callable<Integer> {
     if (outputFile != null) {
       validateOutputFile(outputFile.toAbsolutePath());
     }
-    HttpURLConnection connection = startExport(target);
-    try (InputStream body = connection.getInputStream()) {
+    try (CloseableHttpClient http = createHttpClient()) {
+      copyResponse(startExport(http, target));
+    }
+    return 0;
+  }
+
+  /** Leaves the body open, because closing it would read the rest of an abandoned export. */
+  private void copyResponse(ClassicHttpResponse response) throws IOException {
+    try {
+      InputStream body = response.getEntity().getContent();
       if (outputFile == null) {
         // System.out would hide a full disk or a closed pipe.
         body.transferTo(StandardOutput.STREAM);
@@ -87,8 +107,25 @@ public final class ExportCommand implements Callable<Integer> {
     } catch (IOException failure) {
       throw new IOException("the export is incomplete: " + failure.getMessage(), failure);
     }
-    System.err.println("versions: " + connection.getHeaderField("Roost-Versions"));
-    return 0;
+    System.err.println("versions: " + findHeader(response, "Roost-Versions"));
+  }
+
+  /** Unlike the JDK's clients, this one tries every address of a host name. */
+  private CloseableHttpClient createHttpClient() {
+    var connections =
+        BasicHttpClientConnectionManager.create(
+            _ -> clientOptions.usesTls() ? createTlsStrategy() : null);
+    connections.setConnectionConfig(
+        ConnectionConfig.custom()
+            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .setSocketTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .build());
+    return HttpClients.createMinimal(connections);
+  }
+
+  private TlsSocketStrategy createTlsStrategy() {
+    var tls = (JdkSslContext) Transports.createClientTlsContext(clientOptions.trustedCertificates);
+    return new DefaultClientTlsStrategy(tls.context(), HostnameVerificationPolicy.BUILTIN, null);
   }
 
   private String createRequestTarget() {
@@ -117,11 +154,12 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   /** Retries refusals for as long as the Java client does for the other queries. */
-  private HttpURLConnection startExport(String target) throws InterruptedException {
+  private ClassicHttpResponse startExport(HttpClient http, String target)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     while (true) {
       try {
-        return connectToAnyReader(target);
+        return connectToAnyReader(http, target);
       } catch (RoostException error) {
         if (!isTransientRefusal(error) || System.nanoTime() - deadlineNanos > 0) {
           throw error;
@@ -136,17 +174,17 @@ public final class ExportCommand implements Callable<Integer> {
         || error.getCode() == ErrorCode.STORE_UNAVAILABLE;
   }
 
-  /** Returns the connection to the first reader that accepts the export. */
-  private HttpURLConnection connectToAnyReader(String target) {
+  /** Returns the response of the first reader that accepts the export. */
+  private ClassicHttpResponse connectToAnyReader(HttpClient http, String target) {
     IOException lastFailure = null;
     RoostException lastRefusal = null;
     for (HostPort reader : clientOptions.getReaders()) {
       try {
-        HttpURLConnection connection = sendRequest(reader, target);
-        if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
-          return connection;
+        ClassicHttpResponse response = sendRequest(http, reader, target);
+        if (response.getCode() == HttpStatus.SC_OK) {
+          return response;
         }
-        lastRefusal = readError(connection);
+        lastRefusal = readError(response);
         if (!isTransientRefusal(lastRefusal)) {
           break;
         }
@@ -162,40 +200,39 @@ public final class ExportCommand implements Callable<Integer> {
             lastFailure);
   }
 
-  private HttpURLConnection sendRequest(HostPort reader, String target) throws IOException {
+  private ClassicHttpResponse sendRequest(HttpClient http, HostPort reader, String target)
+      throws IOException {
     URI uri = URI.create((clientOptions.usesTls() ? "https://" : "http://") + reader + target);
-    var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secureConnection) {
-      var tls =
-          (JdkSslContext) Transports.createClientTlsContext(clientOptions.trustedCertificates);
-      secureConnection.setSSLSocketFactory(tls.context().getSocketFactory());
-    }
-    connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-    connection.setReadTimeout(READ_TIMEOUT_MILLIS);
+    var request = new HttpGet(uri);
     String token = clientOptions.getToken();
     if (token.chars().anyMatch(Character::isISOControl)) {
-      // The JDK's own error would print the token.
       throw Arguments.createError("the token must not contain control characters");
     }
     if (!token.isEmpty()) {
-      connection.setRequestProperty("Authorization", "Bearer " + token);
+      request.setHeader("Authorization", "Bearer " + token);
     }
     if (storeId != null) {
-      connection.setRequestProperty(STORE_ID_HEADER, storeId);
+      request.setHeader(STORE_ID_HEADER, storeId);
     }
-    connection.getResponseCode();
+    ClassicHttpResponse response = http.executeOpen(HttpHost.create(uri), request, null);
     if (storeId == null) {
-      storeId = connection.getHeaderField(STORE_ID_HEADER);
+      storeId = findHeader(response, STORE_ID_HEADER);
     }
-    return connection;
+    return response;
   }
 
-  private static RoostException readError(HttpURLConnection connection) throws IOException {
-    String statusMessage = "the reader replied with HTTP status " + connection.getResponseCode();
-    try (InputStream body = connection.getErrorStream()) {
+  private static @Nullable String findHeader(ClassicHttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    return header == null ? null : header.getValue();
+  }
+
+  private static RoostException readError(ClassicHttpResponse response) throws IOException {
+    String statusMessage = "the reader replied with HTTP status " + response.getCode();
+    try (response) {
+      HttpEntity body = response.getEntity();
       JsonNode error =
-          JsonMapper.shared().readTree(body == null ? InputStream.nullInputStream() : body);
+          JsonMapper.shared()
+              .readTree(body == null ? InputStream.nullInputStream() : body.getContent());
       ErrorCode code =
           Arrays.stream(ErrorCode.values())
               .filter(candidate -> candidate.getWireName().equals(error.path("code").asString("")))
