@@ -56,7 +56,8 @@ and clients reconnected and accepted its answers. `AddressReuseTest` got a wrong
 | HELLO names the expected process incarnation | Chosen. It adds no round trip and no work per request. |
 
 The cost is that a client cannot use a restarted reader until another member or a seed names the new incarnation.
-The incarnation is part of the member list hash, so the next reply triggers that refresh.
+The incarnation is part of the member list hash, so the next reply triggers that refresh. Seed addresses stayed
+unprotected, until [store-identity.md](store-identity.md) added the store id after all.
 
 ## One member list
 
@@ -69,6 +70,9 @@ keeps the only list.
 | A dead reader stays in the serving placement until its successors are warm | Remove it at once | Callers avoid it anyway, and joining, draining and dying then share one path. |
 | The planner probes registered readers that do not report | Separate fleets during an upgrade | The last old reader, or the first new one, would attract every client. |
 | A restarted planner serves no saved member before it answers | Serve the saved list | In a copied bucket, those members belong to the original. |
+
+The probes of registered readers were deleted with the support for f3adcc0, whose readers never report. The planner still
+probes silent members, such as one that has lost the store and cannot find a new planner.
 
 Two first versions were wrong. A lease counted as free once it looked 5 s old, so a clock skew left two planners for good; a reader
 now tries the holder first. That was not enough: the fault harness then showed readers with skewed clocks taking the lease from

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.ErrorCode;
@@ -13,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -68,6 +70,13 @@ public final class HttpResponses {
       response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response.setStatus(HttpResponseStatus.valueOf(code.getHttpStatus()));
+  }
+
+  /** Adds {@link #STORE_ID_HEADER} unless {@code storeId} is null. */
+  public static void addStoreId(HttpResponse response, @Nullable String storeId) {
+    if (storeId != null) {
+      response.headers().add(STORE_ID_HEADER, storeId);
+    }
   }
 
   /** Writes the property {@code versions}. */

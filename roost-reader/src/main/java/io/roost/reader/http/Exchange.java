@@ -132,7 +132,7 @@ final class Exchange {
     head.headers().add(HttpHeaderNames.CONTENT_TYPE, contentType);
     HttpUtil.setTransferEncodingChunked(head, true);
     HttpUtil.setKeepAlive(head, isKeepAlive);
-    addStoreId(head);
+    HttpResponses.addStoreId(head, storeId);
     return head;
   }
 
@@ -198,14 +198,8 @@ final class Exchange {
     }
   }
 
-  private void addStoreId(HttpResponse response) {
-    if (storeId != null) {
-      response.headers().add(HttpResponses.STORE_ID_HEADER, storeId);
-    }
-  }
-
   private void writeFullResponse(FullHttpResponse response) {
-    addStoreId(response);
+    HttpResponses.addStoreId(response, storeId);
     HttpUtil.setKeepAlive(response.headers(), version, isKeepAlive);
     if (isHead) {
       response.content().clear();

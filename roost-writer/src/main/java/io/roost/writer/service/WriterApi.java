@@ -14,6 +14,7 @@ import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.publish.OutcomeUnknownException;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ final class WriterApi {
       Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
   private final AccessToken token;
+  private final StoreIdentity storeIdentity;
   private final SegmentEndpoints endpoints;
   private final LoadAdmission admission;
   private final Maintenance maintenance;
@@ -53,11 +55,13 @@ final class WriterApi {
 
   WriterApi(
       AccessToken token,
+      StoreIdentity storeIdentity,
       SegmentEndpoints endpoints,
       LoadAdmission admission,
       Maintenance maintenance,
       WriterMetrics metrics) {
     this.token = token;
+    this.storeIdentity = storeIdentity;
     this.endpoints = endpoints;
     this.admission = admission;
     this.maintenance = maintenance;
@@ -75,6 +79,7 @@ final class WriterApi {
       RequestBody body,
       Runnable callerCheck,
       Consumer<FullHttpResponse> responder) {
+    Consumer<FullHttpResponse> identifiedResponder = responder;
     try {
       if (request.decoderResult().isFailure()) {
         throw Arguments.createError("The HTTP request line or headers are malformed or too long");
@@ -82,31 +87,48 @@ final class WriterApi {
       var parameters = new QueryParameters(request.uri());
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
         token.authenticate(request);
+        String clientId = request.headers().get(HttpResponses.STORE_ID_HEADER);
+        String storeId = storeIdentity.selectId(clientId);
+        identifiedResponder =
+            response -> {
+              HttpResponses.addStoreId(response, storeId);
+              responder.accept(response);
+            };
+        StoreIdentity.checkClientId(clientId, storeId);
       }
-      SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, callerCheck);
-      if (call == null) {
-        Thread.startVirtualThread(() ->
-            responder.accept(
-                createResponse(() -> serveMonitoring(request.method(), parameters.getPath()))));
-        return;
-      }
-      boolean isSmall = call.isSmall();
-      boolean isQueued = call.isQueued();
-      admission.admitLoad(isSmall);
-      if (isQueued) {
-        body.startReadAhead(call.queueEntry()::enqueue);
-      }
-      Thread.startVirtualThread(() -> {
-        try {
-          responder.accept(createResponse(() -> serveCall(call)));
-        } finally {
-          call.queueEntry().close();
-          admission.finishLoad(isSmall);
-        }
-      });
+      startCall(request, parameters, body, callerCheck, identifiedResponder);
     } catch (RuntimeException failure) {
-      responder.accept(reportFailure(RoostException.from(failure)));
+      identifiedResponder.accept(reportFailure(RoostException.from(failure)));
     }
+  }
+
+  private void startCall(
+      HttpRequest request,
+      QueryParameters parameters,
+      RequestBody body,
+      Runnable callerCheck,
+      Consumer<FullHttpResponse> responder) {
+    SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, callerCheck);
+    if (call == null) {
+      Thread.startVirtualThread(() ->
+          responder.accept(
+              createResponse(() -> serveMonitoring(request.method(), parameters.getPath()))));
+      return;
+    }
+    boolean isSmall = call.isSmall();
+    boolean isQueued = call.isQueued();
+    admission.admitLoad(isSmall);
+    if (isQueued) {
+      body.startReadAhead(call.queueEntry()::enqueue);
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        responder.accept(createResponse(() -> serveCall(call)));
+      } finally {
+        call.queueEntry().close();
+        admission.finishLoad(isSmall);
+      }
+    });
   }
 
   private FullHttpResponse createResponse(Supplier<FullHttpResponse> handler) {

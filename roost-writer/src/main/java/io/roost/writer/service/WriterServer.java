@@ -11,6 +11,7 @@ import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ public final class WriterServer implements AutoCloseable {
   private final Publisher publisher;
   private final LoadAdmission admission;
   private final Maintenance maintenance;
+  private final StoreIdentity storeIdentity;
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
@@ -44,9 +46,12 @@ public final class WriterServer implements AutoCloseable {
     admission = new LoadAdmission(settings.maxLoadCount());
     var metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, metrics);
+    storeIdentity = new StoreIdentity(store);
+    storeIdentity.startRefreshing();
     api =
         new WriterApi(
             settings.token(),
+            storeIdentity,
             new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
             admission,
             maintenance,
@@ -112,6 +117,7 @@ public final class WriterServer implements AutoCloseable {
   @Override
   public void close() {
     maintenance.close();
+    storeIdentity.close();
     eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     publisher.close();

@@ -12,6 +12,7 @@ import io.roost.client.connection.Transports;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
 import io.roost.server.ServerTls;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
@@ -118,6 +119,22 @@ class WriterServerTest {
       }
       assertThat(metadata.readHead().orElseThrow().snapshot().entryCount()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void refusesALoadForAnotherStore() throws Exception {
+    var identity = new StoreIdentity(backend);
+    identity.refreshIds();
+    String header = "Roost-Store-Id: " + identity.selectId(null) + "\r\n";
+    waitUntilContains("/v1/segments/a/version", header);
+    String load = formatHead("a", header + "Content-Length: 1\r\n") + "1";
+
+    assertThat(sendRequest(load.replace(header, "Roost-Store-Id: other\r\n")))
+        .startsWith("HTTP/1.1 503")
+        .contains(header, "store_unavailable");
+    assertThat(readVersion()).isZero();
+    assertThat(sendRequest(load.replace("secret", "other"))).doesNotContain(header);
+    assertThat(sendRequest(load)).startsWith("HTTP/1.1 200").contains(header);
   }
 
   @Test

@@ -1,0 +1,50 @@
+# Store identity
+
+## Problem
+
+In b4ced8b a Java client checked members by incarnation but trusted its seeds. With a reader of another store at the seed
+address, a pause of the remaining member sent one query to the seed, whose assignment the client then adopted:
+`contains(opted-out, 7)` changed from true to false, and stayed false. HTTP clients had no check at all.
+
+## What identifies a store
+
+Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Endpoint and bucket | One store has many endpoint spellings, and two stores can share one. |
+| The catalog's incarnation | Every rebuild would disconnect all clients. |
+| A hash of the oldest history record | An empty bucket has none, and finding it needs a listing of all segments. |
+| One random id that publishers write under `guard/` | Readers are upgraded first and may write only `members/`, so they would have no id and could not restore it. |
+| One random id under `members/`, which running servers restore | A server that starts between a deletion and the restoration creates another. Whichever id wins, the other's clients fail until they are restarted. Waiting before the creation slows every first start, and does not cover a paused server. |
+| A grow-only set of random ids under `members/` | Chosen. Servers merge what they know into the key and accept every id in it. `If-None-Match` keeps it at one id unless the key was damaged. |
+
+[membership.md](membership.md#address-reuse) had rejected a stored id because a copied bucket keeps it, and a staging copy is the
+likeliest other store. So the id includes a hash of the bucket name and prefix. The costs: one bucket under two names, such as
+access point aliases, counts as two stores, and a copy under the same name on another server counts as the same one.
+
+A server whose own endpoint leads to another store with the same bucket name merges the ids of both. It then serves that store's
+data anyway.
+
+## Where it is checked
+
+| Path | Check | Reason |
+| --- | --- | --- |
+| Native | By the client, in the reply to HELLO | HELLO ends with the token, so a new field would break b4ced8b's readers. Its client ignores the reply's payload. Requests are read-only and still follow HELLO at once. |
+| HTTP | By the server, in every request | A load balancer hides connections, and a writer must refuse before it publishes. |
+| Between readers | None | Every connection already names an incarnation that is registered in the caller's bucket. |
+
+A starting reader accepts connections before it has read the key, and clients probe a dead address every 25 to 500 ms. If it
+answered like a reader of b4ced8b meanwhile, bound clients would accept it. Not serving until the key is read would let a failure
+of `members/` stop a reader. So it sends an empty list, which only bound clients refuse.
+
+The refresh adds one GET per server every 5 s to a reader's 25 catalog GETs.
+
+## The upgrade
+
+b4ced8b's readers issue cursors without a digest while any member's incarnation lacks the top bit. The code that read the bit
+is deleted, but readers must still set it: with the bit cleared, `tools/compatibility/upgrade-readers` failed with
+`invalid_argument` for an old reader's cursor.
+
+`.ci/checks/upgrade` took 123 s on 6 cores, including builds of both releases. Each Java client got about 139,000 exact answers
+and no failure, and 280 cursors crossed from each release to the other.
