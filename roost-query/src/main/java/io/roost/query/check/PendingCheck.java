@@ -372,6 +372,9 @@ final class PendingCheck {
     for (int i = 0; i < lookup.rowCount; i++) {
       int row = lookup.rows[i];
       if (needsLoad(row, lookup.segmentIndex)) {
+        if (applyRefusal(engine.findOutageRefusal(version, ids[row]))) {
+          return;
+        }
         idRowPairs[missCount++] = Integer.toUnsignedLong(ids[row]) * ids.length + row;
       }
     }
@@ -413,20 +416,22 @@ final class PendingCheck {
     return value == UNKNOWN;
   }
 
-  /**
-   * Returns whether a load may start. A refusal takes effect like a failed request, once the window
-   * is filled, so that the other operands can decide the check whatever their order.
-   */
+  /** Returns whether a single check's load may start. */
   private boolean admitMiss(int row, int segmentIndex) {
-    RoostException refusal = engine.findOutageRefusal(versions.getVersion(segmentIndex), ids[row]);
-    if (refusal == null) {
-      refusal = engine.admission.findMissRefusal(estimateBytes(expression, ids.length));
-    }
+    return !applyRefusal(engine.findOutageRefusal(versions.getVersion(segmentIndex), ids[row]))
+        && !applyRefusal(engine.admission.findMissRefusal(estimateBytes(expression, ids.length)));
+  }
+
+  /**
+   * Returns whether there is a {@code refusal}. It takes effect like a failed request, once the
+   * window is filled, so that the other operands can decide the check whatever their order.
+   */
+  private boolean applyRefusal(@Nullable RoostException refusal) {
     if (refusal != null) {
       registerReplyCallback(
           1, CompletableFuture.failedFuture(refusal), _ -> {}, error -> failure = error);
     }
-    return refusal == null;
+    return refusal != null;
   }
 
   @SuppressWarnings("UndefinedEquals") // pendingReplies compares by identity.

@@ -394,25 +394,27 @@ class CheckEngineTest {
     assertThat(checkIds("a", 1, 7)).containsExactly(false, true);
   }
 
-  @Test
-  void onlyAReplicaLoadsPagesAroundAStoreOutage() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void onlyAReplicaLoadsPagesAroundAStoreOutage(int idCount) {
+    int[] ids = IntStream.generate(() -> 2).limit(idCount).toArray();
     var replica = new Member("replica", new HostPort("127.0.0.1", 1), 1);
     var other = new Member("other", new HostPort("127.0.0.1", 2), 2);
     Assignment assignment = Assignment.createDefault(List.of(replica), 0);
     assignCache(new LocalAssignment(assignment, other));
     fixture.advanceMillis(1000);
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", ids));
 
     fixture.advanceMillis(1000);
     fixture.resolver.pollCatalog();
-    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", 1));
+    assertFailsWith(ErrorCode.STORE_UNAVAILABLE, () -> checkIds("a", ids));
     assignCache(new LocalAssignment(assignment, replica));
-    assertThat(checkIds("a", 1)).containsExactly(true);
+    assertThat(checkIds("a", ids)).hasSize(idCount).containsOnly(true);
 
     assignCache(new LocalAssignment(assignment, other));
     fixture.advanceMillis(1000);
     fixture.resolver.pollCatalog();
-    assertThat(checkIds("b", 2)).containsExactly(true);
+    assertThat(checkIds("b", ids)).hasSize(idCount).containsOnly(true);
   }
 
   @Test
