@@ -1,0 +1,84 @@
+# Rules that keep an acknowledged addition
+
+## Problem
+
+On b4ced8b every version was exact, and yet five sequences lost an acknowledged unsubscribe. With two real writers and a
+store of 20-80 ms, one run each:
+
+| Sequence | b4ced8b | ff7f472 |
+| --- | --- | --- |
+| `publish-all` of an export that predates a stream of additions | Exit 0, all additions gone | Exit 4 |
+| `remove(X)`, then `add(X)` 30 ms later, beside 20 additions a second | X absent in 6 of 20 pairs | 0 of 20, and no removal failed |
+| A removal times out at a paused writer, the other acknowledges `add(X)`, the first resumes | X absent | X present |
+| An addition is replayed with its load id after a rollback | The old version, nothing added | One new version, through both writers |
+
+The fifth is a client's retry of a replacement, which took a newer base than its first attempt.
+
+The common cause: a load's base was whatever was current when some process got to it. Nothing recorded what the caller knew.
+
+## Start versions, and what a conflict means
+
+The start version is that record. The harder question was when a client may report failure, since an attempt at a paused
+writer can commit at any later time.
+
+| Option | Why not, or why |
+| --- | --- |
+| Report every failure after an unanswered attempt as unknown | Safe, but a lost 409 then never resolves |
+| Write a "failed" marker for the load id | The marker and the pointer are two keys, so a stalled swap can pass the check and still commit |
+| Send the start version as the base | It waives the guard, and a removal starves beside a stream |
+| Make a conflict a function of the committed history | Chosen: all attempts compute the same answer, so one conflict ends them all |
+
+So losing a swap is no longer a conflict for a queued load. It moves to the new base and applies the rules again. For the same
+reason a missing list of ids is `corrupt_data`: a stalled attempt may have read the list before it was lost. The limit
+of 1,024 skipped versions can be a conflict, because versions only rise. `base=0` fits every tombstone, so its conflict
+could end; with a start version it means that one tombstone only.
+
+A removal also conflicts with a replacement or rollback after its start, because an export can carry a new opt-out too.
+Rollbacks and deletions pass additions: they are explicit, and would otherwise never commit beside a stream.
+
+The change set could not serve as an update's ids. It omits ids that were present, exists only for large objects, and is
+collected. A note would put up to megabytes into the pointer eight times. The ids have their own key, uploaded beside the
+object. A losing attempt leaves its list behind, and nothing collects lists yet.
+
+## Searching the history
+
+The guard needs the latest addition, a repeat needs the later rollbacks, and a list can have 86,400 versions a day.
+
+| Option | Why not, or why |
+| --- | --- |
+| A field in the pointer | Records are positional, so b4ced8b could not read it |
+| A flag under its own key | b4ced8b's additions would not set it, and deleting the key would disable the guard, which was the load index's fault |
+| The computed state in each record's note | The first addition after the upgrade would wait for a scan of the whole history |
+| Links that only promise "none in between" | Chosen: a publish computes them without a read, and only a search that needs old records scans them |
+
+With 300 records without links, the first replacement reads about 300 records and the next fewer than 5.
+
+## Replays
+
+An addition that is applied again gets the stored id `ID~V`. Letting one id win twice was rejected: its key under `loads/` is
+written without a condition, so a stalled publisher could put the older record back.
+
+The load index's marker is no longer read for look-ups. The links say whether a segment ever had an addition, and if so the
+blocks are read or built. New blocks also hold each version's own load id, which covers a deleted key under `loads/` for a day.
+
+## Order in the writer
+
+A load now joins its queue on the event loop, when its last byte arrives, and reads the store and parses while it waits.
+That can deadlock: the first load waits for the only large memory permit, which a load behind it holds. So a load that must wait
+for memory leaves the queue and joins again. That is safe for a removal too, whose start version is already fixed: it gets a conflict.
+
+Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
+would race with the load's thread when a paused process resumes.
+
+## Cost
+
+`bin/roost bench-unsubscribe --seed 41`, alternating on an idle 32-core VM:
+
+| | b4ced8b | ff7f472 |
+| --- | --- | --- |
+| Acknowledged, p50, s | 1.58, 1.42, 1.43, 1.40 | 1.37, 1.35, 1.39, 1.37 |
+| On every reader, p99, s | 4.65, 4.21, 4.29, 3.71 | 4.66, 3.78, 3.69, 3.56 |
+| Slowest removal, s | 2.37, 1.96, 1.88, 2.16 | 2.37, 2.00, 1.97, 1.94 |
+
+The same commit deleted the catalog read between the swap and the record, which only a running f3adcc0 publisher made
+necessary. The two were not measured separately. An update costs one more PUT.
