@@ -284,9 +284,9 @@ final class ExportListing {
           }
           long length = opener.apply(directory + suffix).getLength();
           if (length != expected) {
-            throw createError(
-                directory + suffix,
-                "it has %d bytes, but %s gives %d".formatted(length, manifest.name(), expected));
+            throw Arguments.createError(
+                "%s: it has %d bytes, but %s gives %d; copy or export it again"
+                    .formatted(root + directory + suffix, length, manifest.name(), expected));
           }
         });
   }

@@ -18,6 +18,7 @@ final class PlainRowScanner {
   private final int columnIndex;
   private final int columnCount;
   private final long headerId;
+  private final boolean hasRowIndex;
 
   /** Has a line feed at {@link #limit}, which ends every scan. */
   private byte[] buffer = new byte[0];
@@ -35,6 +36,7 @@ final class PlainRowScanner {
     columnIndex = layout.columnIndex();
     columnCount = layout.columnCount();
     headerId = layout.findHeaderId();
+    hasRowIndex = layout.otherColumns() == TableLayout.OtherColumns.ROW_INDEX;
   }
 
   /** Selects the bytes to scan, and overwrites the one at {@code limit}. */
@@ -53,6 +55,10 @@ final class PlainRowScanner {
     while (index < ids.length) {
       int end = scanRow();
       if (end < 0 || fieldCount != columnCount || id < 0 || id == headerId || total.isTotal(id)) {
+        break;
+      }
+      if (hasRowIndex
+          && parseDigits(position, skipText(position, delimiter)) != total.getRowCount()) {
         break;
       }
       total.addId(id);

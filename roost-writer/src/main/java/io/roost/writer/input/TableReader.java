@@ -39,7 +39,7 @@ final class TableReader {
   void readRows(RowBuffer rows) throws IOException {
     var scanner = new PlainRowScanner(layout, total);
     boolean canScan =
-        quotings.contains(Quoting.STANDARD) && layout.otherColumns() == OtherColumns.ANY;
+        quotings.contains(Quoting.STANDARD) && layout.otherColumns() != OtherColumns.EMPTY;
     int idCount = 0;
     while (rows.hasByte(0)) {
       long id = readRow(rows);
