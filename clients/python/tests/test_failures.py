@@ -94,6 +94,17 @@ def test_another_stores_writer_acknowledges_nothing(servers: MockServers) -> Non
     assert len(servers.requests) == 1
 
 
+def test_a_load_that_raced_the_binding_has_an_unknown_outcome(servers: MockServers) -> None:
+    def publish_after_binding() -> httpx.Response:
+        client.count("a")
+        return httpx.Response(200, json=PUBLISHED.json(), headers={"Roost-Store-Id": "second"})
+
+    servers.outcomes = [publish_after_binding, create_count(1, "first")]
+    client = roost.Client(servers.urls, servers.urls, retry_timeout=0)
+    with client, pytest.raises(roost.OutcomeUnknownError):
+        client.publish_ids("a", [1], roost.LoadOptions(base=7))
+
+
 def test_a_forked_child_shares_no_connection_or_lock(servers: MockServers) -> None:
     client = servers.create_client(*[create_count()] * 3)
     client.count("a")

@@ -56,7 +56,9 @@ class StoreBinding:
         if store_id and store_id != self.headers.setdefault(_STORE_ID_HEADER, store_id):
             expected = self.headers[_STORE_ID_HEADER]
             message = f"{url} serves store {store_id}, but this client is bound to {expected}"
-            raise RoostError("store_unavailable", message, 0)
+            # A request that was sent before the client was bound may have been applied.
+            is_refused = _STORE_ID_HEADER in response.request.headers
+            raise RoostError("store_unavailable" if is_refused else "invalid_response", message, 0)
 
 
 class Servers:
