@@ -8,7 +8,7 @@ formatting and refuse anything that needs a guess.
 | Is a non-numeric first line a header? | With one column, if it looks like a name (not `NULL`, `unknown`, `O12`) and the input's first part has the same one. With several, only if it is named, declared or like `user_id`. | Accepting any row of words dropped the data row `unknown,DE` |
 | `0` or `0,1,2` as the first row of a CSV | Refused without `--header` or `--no-header` | Reading it as data added id 0 or 1 to a pandas export |
 | `7.0`, `1.10e+01` | Accepted if every digit down to the units is written. `1.23E+09` may be rounded and `1.000` may be 1000. | f3adcc0 refused them all, and with them ordinary pandas and NumPy exports |
-| A column beside a pandas index | Selected only if its name denotes an id | Always selecting it would load the scores of `,score`, where the ids are the index |
+| A column beside a pandas index | Selected only if its name denotes an id and the index is 0, 1, 2 and so on | The name alone, which [loaded counts](#guesses-that-loaded-wrong-ids) |
 | Table directories | Refused, also from a partition or file inside | Replaying four kinds of transaction log, with deletion vectors |
 | A list of files in `_SUCCESS` | Must equal the parts, unless it has 100 names | Hadoop truncates the list at 100 (`SUCCESS_MARKER_FILE_LIMIT`), so equality would refuse every large export |
 | `curl -d` | Form data without a line break is refused | Refusing the content type: `curl --data-binary` sends it too |
@@ -65,6 +65,61 @@ use f3adcc0's jars, and differ only in the `input` package.
 The multi-line file first took 19 s, because every field was decoded under every convention. Three changes, measured
 only together, gave the figure above: decoding fields on demand, searching bytes in a tight loop, and skipping the
 conventions with escapes in a row without a backslash.
+
+## Guesses that loaded wrong ids
+
+b4ced8b loaded twelve sample exports wrongly with exit 0. `TableReaderTest` could not find them, because it writes only
+undamaged tables.
+
+| Input | The wrong guess | Now |
+| --- | --- | --- |
+| `"Reed, Bo",90210,22` below four names | Any convention that gives the right number of fields is right. `none` did, and found the zip code. | The first convention that splits the row must not contradict the id. |
+| `22,"first line` and a line break at the end | An unclosed quote is literal, unless the last line is incomplete | Deleted: it needs `--quoting none` anywhere. |
+| `11` and `22` above `user_id,name` | A line with another number of fields is a title | Deleted: an id in any field, under any delimiter, needs `--skip-lines`. |
+| `,user_id` from `value_counts()` | A column named like an id holds the ids, whatever the index holds | Every index value must equal its row's index. In Parquet, a stored index always needs `--column`. |
+| Parquet with a range index of 1001, 1002, ... | A file with one column has no other | A named or non-default range in the `pandas` metadata needs `--column`. |
+| The header `0`, repeated | A row that parses as an id is no header | Refused, also in the two fast parsers |
+| Two manifests, an empty list, a short part, `_metadata` | The union of the listed names suffices, and an empty list is none | Each manifest must match by itself, with lengths. `publish-all` keeps the union for its root. |
+
+Inputs of the same kinds that are now refused too: a truncated JSON manifest, which was ignored; a missing part of a
+Databricks commit; and two Athena results in one directory. The Databricks, Athena, Hadoop and Redshift samples are
+imitations, not those programs' output. Hardwood drops `file_path`, so `ParquetSummary` walks the Thrift footer.
+
+Alternatives:
+
+- Deleting the pandas rule altogether would refuse every plain `to_csv()`, although with an index of 0, 1, 2 the other
+  reading needs ids that are exactly the row indexes. R's row names start at 1, as serial ids do, so they need `--column`.
+- Requiring the first split to find the same id refused Spark's `"a\",b",1`, which RFC 4180 splits into three fields.
+  So in a row with too many fields, only another id contradicts.
+
+| Refused without `--quoting`, of 20,000 random tables | `standard` | `backslash` | `none` | `escaped` |
+| --- | ---: | ---: | ---: | ---: |
+| b4ced8b | 510 | 1,744 | 2,235 | 5,458 |
+| The first split must find the same id | 510 | 4,476 | 11,320 | 16,660 |
+| Chosen | 510 | 3,998 | 11,262 | 15,782 |
+
+None is misread, and all load with the option. A fifth or a seventh of these tables' text is quotes, and a field such as
+`"a` is identical to a truncated one. So the test's limit on refusals went from 50% to 85% for the last two conventions,
+and to 25% for the first two.
+
+Of 168 generated variants of five samples, 134 gave the expected ids, 34 were refused, and none was misread.
+
+CPU seconds of `InputReader.readPath`, the lower of two calls in a process, alternating on five cores of a busy machine.
+Both sides use b4ced8b's jars, and differ only in the `input` package.
+
+| Input | b4ced8b | Now |
+| --- | --- | --- |
+| Text, 100 million ids | 4.64, 5.54, 5.77, 5.51 | 5.22, 5.34, 5.43, 5.45 |
+| CSV, 30 million rows of 3 columns | 2.58, 2.81, 2.89, 2.94 | 2.52, 3.24, 2.96, 3.44 |
+| The same, 8 more pairs | 2.37 to 3.11, median 2.88 | 2.33 to 3.23, median 2.79 |
+| Parquet, 100 million ids | 7.42, 7.52, 8.15, 7.26 | 7.54, 7.63, 7.45, 7.30 |
+| CSV, 5 million rows with Spark's escapes | 3.30, 1.94, 2.60, 3.70 | 3.02, 3.25, 2.89, 2.74 |
+| CSV, 5 million rows with a pandas index, without `--column` | 0.51, 0.51, 0.55, 0.70 | 0.73, 0.65, 0.73, 0.72 |
+
+Only the last row differs by more than the noise: it now parses two numbers a row. Checking the index outside
+`PlainRowScanner` was slower, at 2.4 to 2.8 s for a whole dry run against 1.8 to 2.4 s (b4ced8b: 1.8 to 2.0 s).
+Whole dry runs of the Spark file were equal in one series (5.3 to 5.6 s before, 4.9 to 5.7 s after) and not in another
+(3.9 to 4.4 s, 5.1 to 5.9 s), which is why the table uses CPU time.
 
 ## A deadlock in `publish-all`
 

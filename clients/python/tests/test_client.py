@@ -104,3 +104,17 @@ def test_another_client_resumes_a_cursor_on_its_versions(
             return [id async for page in pages for id in page.ids]
 
     assert first.ids + asyncio.run(resume_iteration()) == list(range(8))
+
+
+def test_refuses_the_writer_of_another_store(cluster: Cluster, tmp_path: Path) -> None:
+    with Cluster(tmp_path) as other:
+        other.environment = cluster.environment | {"ROOST_STORE": "s3://other"}
+        writer = other.launch_service("writer", "--token", "publish")
+        other.wait_until_ready(writer)
+        with roost.Client(**dict(cluster.settings, writers=writer, retry_timeout=0)) as client:
+            with pytest.raises(roost.SegmentNotFoundError):
+                client.count("f")
+            with pytest.raises(roost.RoostError, match=r"^store_unavailable: .* is bound to"):
+                client.publish_ids("f", [1], roost.LoadOptions(base=0))
+        with roost.Client(writers=writer, publish_token="publish") as client:
+            assert client.publish_ids("f", [1]).version == 1
