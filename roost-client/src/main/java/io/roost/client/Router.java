@@ -41,8 +41,7 @@ final class Router {
   /** What a query is routed by: its operands in a placement, and one unsigned id. */
   record Route(Function<Placement, SegmentPlacement[]> operands, int id) {}
 
-  /** {@code epoch} is the reply header's, where release f3adcc0 sends a hash of its members. */
-  private record View(int epoch, Assignment assignment, ReplicaSelector selector) {}
+  private record View(Assignment assignment, ReplicaSelector selector) {}
 
   private final ConnectionPool pool;
   private final List<ReaderEndpoint> seeds;
@@ -64,9 +63,7 @@ final class Router {
     nextRefreshNanos = new AtomicLong(nanoClock.getAsLong());
     view =
         new View(
-            0,
-            Assignment.EMPTY,
-            ReplicaSelector.forClient(Topology.EMPTY, pool::getEndpoint, zone));
+            Assignment.EMPTY, ReplicaSelector.forClient(Topology.EMPTY, pool::getEndpoint, zone));
   }
 
   /** Installs the assignment of the first seed that answers. Fails if every seed fails. */
@@ -88,7 +85,7 @@ final class Router {
 
   /** Fetches the assignment of {@code source} if its epoch supersedes ours, at a bounded rate. */
   void recordEpoch(Endpoint source, int epoch) {
-    int epochDifference = epoch - view.epoch();
+    int epochDifference = epoch - view.assignment().epoch();
     Deadline deadline = mismatchDeadline;
     if (epochDifference == 0) {
       if (deadline != null) {
@@ -119,7 +116,7 @@ final class Router {
         new CallListener<Assignment>() {
           @Override
           public void onReply(Assignment assignment, int epoch) {
-            installAssignment(previous, assignment, epoch);
+            installAssignment(previous, assignment);
             firstReply.complete(assignment);
           }
 
@@ -136,8 +133,8 @@ final class Router {
   }
 
   /** Replaces {@code previous}, or a view with an older epoch that has replaced it meanwhile. */
-  private synchronized void installAssignment(View previous, Assignment assignment, int epoch) {
-    if (!view.equals(previous) && epoch - view.epoch() <= 0) {
+  private synchronized void installAssignment(View previous, Assignment assignment) {
+    if (!view.equals(previous) && assignment.epoch() - view.assignment().epoch() <= 0) {
       return;
     }
     Topology topology = assignment.serving().topology();
@@ -148,7 +145,7 @@ final class Router {
       topology.getMembers().forEach(member -> retained.add(pool.getEndpoint(member)));
       pool.retainEndpoints(retained);
     }
-    view = new View(epoch, assignment, selector);
+    view = new View(assignment, selector);
     mismatchDeadline = null;
   }
 
