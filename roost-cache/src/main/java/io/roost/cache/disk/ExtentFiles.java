@@ -169,9 +169,7 @@ final class ExtentFiles {
     // A concurrent read that finds no file must not find the extent in the index either.
     index.removeExtent(extent);
     try {
-      if (Files.isRegularFile(getPath(extent), NOFOLLOW_LINKS)) {
-        Files.deleteIfExists(getPath(extent));
-      } else {
+      if (!hasFile(extent) || !Files.deleteIfExists(getPath(extent))) {
         // The file may have been renamed, in which case no space was freed.
         isWritable = false;
       }
@@ -219,8 +217,9 @@ final class ExtentFiles {
     return Files.readAttributes(lockFile, BasicFileAttributes.class).fileKey();
   }
 
-  /** Adds every complete file to the index, and deletes those whose write was interrupted. */
+  /** Makes the index list exactly the complete files, and deletes those of interrupted writes. */
   private void listFiles() throws IOException {
+    index.getExtents().stream().filter(extent -> !hasFile(extent)).forEach(index::removeExtent);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
         Extent extent = Extent.parseFileName(file.getFileName().toString());
@@ -233,6 +232,10 @@ final class ExtentFiles {
         }
       }
     }
+  }
+
+  private boolean hasFile(Extent extent) {
+    return Files.isRegularFile(getPath(extent), NOFOLLOW_LINKS);
   }
 
   private Path getPath(Extent extent) {

@@ -151,6 +151,34 @@ final class DiskFaultTest {
   }
 
   @Test
+  void staysWithinItsLimitWhenFilesAreRenamed() throws IOException {
+    disk.startTier(5 * MIB);
+    for (Path file : disk.listFiles(version)) {
+      Files.move(file, file.resolveSibling("0000" + file.getFileName().toString().substring(4)));
+    }
+    SegmentVersion next = disk.publishSegment("large", 4200);
+    for (int i = 0; i < 2; i++) {
+      disk.runNextPlan();
+      assertThat(disk.sumFileLengths()).isLessThan(5 * MIB);
+    }
+    assertThat(disk.countMisses(next)).isZero();
+  }
+
+  @Test
+  void findsAllMissingFilesWithOneListing() throws IOException {
+    SegmentVersion other = disk.publishSegment("other", 64);
+    disk.startTier(8 * MIB);
+    Files.delete(disk.listFiles(version).getFirst());
+    Files.delete(disk.listFiles(other).getFirst());
+    assertThat(disk.countMisses(other)).isPositive();
+    disk.runNextPlan();
+    disk.runNextPlan();
+
+    assertThat(disk.countMisses(other)).isZero();
+    assertThat(disk.countMisses(version)).isZero();
+  }
+
+  @Test
   void leavesFilesThatNoReaderCreated() throws IOException {
     String extentName = new Extent(version, 7, 9).getFileName();
     Files.createDirectories(disk.extentDirectory);
