@@ -4,6 +4,7 @@ import io.roost.bitmap.Page;
 import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.MetadataBudget;
 import io.roost.cache.index.ProbeBuffer;
 import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.DirectoryLoader;
@@ -39,12 +40,10 @@ final class CacheController {
   private static final int READ_AHEAD_SECONDS = 60;
   private static final int MIN_WINDOW_BYTES = 512 << 10;
 
-  /** One part in this many of the metadata budget may hold whole directories. */
-  private static final int DIRECTORY_BUDGET_DIVISOR = 10;
-
   final CacheClock clock = new CacheClock();
   final ProbeBuffer probes = new ProbeBuffer();
   final PageStore store;
+  final MetadataBudget metadataBudget;
   final VersionIndex index;
   final EvictionQueue queue;
   final Popularity popularity;
@@ -65,11 +64,9 @@ final class CacheController {
     this.settings = settings;
     this.store = store;
     var weights = new KeyWeights();
-    var directories =
-        new DirectoryLoader(
-            pageSource, cacheThread, settings.metadataBytes() / DIRECTORY_BUDGET_DIVISOR);
-    directoryLoader = directories;
-    index = new VersionIndex(() -> settings.metadataBytes() - directories.getHeapBytes());
+    metadataBudget = new MetadataBudget(settings.metadataBytes());
+    directoryLoader = new DirectoryLoader(pageSource, cacheThread, metadataBudget);
+    index = new VersionIndex(metadataBudget);
     queue = new EvictionQueue(store);
     derivedPages = new DerivedPages(store, probes, clock);
     popularity = new Popularity(settings, clock, weights);

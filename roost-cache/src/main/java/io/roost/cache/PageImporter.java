@@ -63,7 +63,7 @@ final class PageImporter {
       boolean isScanned) {
     int key = directory.getFirstKey(pageIndex);
     if (controller.index.findCovering(version, key, key) == null
-        && controller.index.isAboveBudgetShare(1)) {
+        && !controller.index.hasTableBudget(version)) {
       return;
     }
     PageTable table = controller.versions.addDirectory(version, directory, key, key).table;

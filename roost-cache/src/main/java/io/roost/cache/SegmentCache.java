@@ -359,7 +359,7 @@ public final class SegmentCache {
         missCount.sum(),
         queue.getCachedBytes(),
         store.getCapacityBytes(),
-        index.getHeapBytes() + controller.directoryLoader.getHeapBytes(),
+        controller.metadataBudget.getUsedBytes(),
         queue.getPageCount(),
         queue.getEvictionCount(),
         controller.versions.prefetcher.getPrefetchedBytes());

@@ -211,7 +211,7 @@ class CachePolicyTest {
   }
 
   @Test
-  void concurrentMissesOnLargeSegmentsStayNearTheMetadataBudget() {
+  void concurrentMissesOnLargeSegmentsStayWithinTheMetadataBudget() {
     SegmentVersion template = addObject("large", 1, 4_000_000);
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
@@ -221,9 +221,7 @@ class CachePolicyTest {
     }
     fixture.runTasks();
     assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
-    // Each miss in flight needs a record of up to 1 KiB, even if the budget is exhausted.
-    assertThat(fixture.cache.getStatistics().metadataBytes())
-        .isLessThan((1024L + answers.size()) << 10);
+    assertThat(fixture.cache.getStatistics().metadataBytes()).isLessThan(1 << 20);
   }
 
   @Test

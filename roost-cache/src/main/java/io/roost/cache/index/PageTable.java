@@ -267,6 +267,11 @@ public final class PageTable {
     return PageDirectory.parse(object, MemorySegment.ofBuffer(bytes.flip()));
   }
 
+  /** Returns the heap of the entries of all pages of {@code object}. */
+  static int getMaxEntryBytes(ObjectDescriptor object) {
+    return (object.directoryLength() / PageDirectory.ENTRY_LENGTH + 1) * ENTRY_HEAP_BYTES;
+  }
+
   int getHeapBytes() {
     return lastKeys.length * ENTRY_HEAP_BYTES
         + (recordCount + (emptyPage == null ? 0 : 1)) * PAGE_HEAP_BYTES;

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionIndex {
   private final ConcurrentHashMap<String, CachedVersion> newestVersions = new ConcurrentHashMap<>();
-  private final LongSupplier budgetBytes;
-  private final AtomicLong heapBytes = new AtomicLong();
+  private final MetadataBudget budget;
 
   /** Null while this reader is a replica of everything. */
   private volatile @Nullable LocalAssignment assignment;
 
-  public VersionIndex(LongSupplier budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  public VersionIndex(MetadataBudget budget) {
+    this.budget = budget;
   }
 
   public @Nullable CachedVersion findNewest(String segment) {
@@ -80,7 +77,7 @@ public final class VersionIndex {
       CachedVersion cached, PageDirectory directory, int firstKey, int lastKey) {
     PageTable previous = cached.table;
     SegmentRoles roles = findRoles(cached.version);
-    boolean hasBudget = !isAboveBudgetShare(1);
+    boolean hasBudget = hasTableBudget(cached.version);
     var selected = new BitSet();
     for (int i = 0; i < directory.getPageCount(); i++) {
       // A page's entry also answers for the empty keys before it.
@@ -157,16 +154,17 @@ public final class VersionIndex {
   /** Charges the version's current size to the metadata budget. */
   public void updateHeapBytes(CachedVersion cached) {
     int currentBytes = cached.isRemoved ? 0 : cached.getHeapBytes();
-    heapBytes.addAndGet((long) currentBytes - cached.chargedHeapBytes);
+    budget.addRecordBytes((long) currentBytes - cached.chargedHeapBytes);
     cached.chargedHeapBytes = currentBytes;
   }
 
   public boolean isAboveBudgetShare(double share) {
-    return heapBytes.get() > share * budgetBytes.getAsLong();
+    return budget.isAboveShare(share);
   }
 
-  public long getHeapBytes() {
-    return heapBytes.get();
+  /** Returns whether the budget has room for the version's whole table. */
+  public boolean hasTableBudget(SegmentVersion version) {
+    return budget.getFreeBytes() >= PageTable.getMaxEntryBytes(version.object());
   }
 
   public List<CachedVersion> listVersions() {

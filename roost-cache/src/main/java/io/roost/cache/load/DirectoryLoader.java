@@ -6,6 +6,7 @@ import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.MetadataBudget;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,19 +46,20 @@ public final class DirectoryLoader {
   private final PageSource pageSource;
   private final Executor cacheThread;
   private final Cache<SegmentVersion, PageDirectory> directories;
-  private final AtomicLong heapBytes = new AtomicLong();
+  private final MetadataBudget budget;
 
   /** The key includes the priority, so that a check never waits behind a prefetch. */
   private final Map<DirectoryRequest, CompletableFuture<LoadedDirectory>> pendingReads =
       new HashMap<>();
 
-  public DirectoryLoader(PageSource pageSource, Executor cacheThread, long capacityBytes) {
+  public DirectoryLoader(PageSource pageSource, Executor cacheThread, MetadataBudget budget) {
+    this.budget = budget;
     this.pageSource = pageSource;
     this.cacheThread = cacheThread;
     directories =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(capacityBytes)
+            .maximumWeight(budget.getDirectoryLimitBytes())
             .<SegmentVersion, PageDirectory>weigher(
                 (_, directory) -> ENTRY_OVERHEAD_BYTES + directory.getHeapBytes())
             .build();
@@ -69,13 +70,9 @@ public final class DirectoryLoader {
     return directories.getIfPresent(version);
   }
 
-  /** Returns the size of the cached directories. Any thread may call this. */
-  public long getHeapBytes() {
-    return heapBytes.get();
-  }
-
-  /** Caches the directory. Any thread may call this. */
+  /** Caches the directory if the budget allows. Any thread may call this. */
   public void retainDirectory(SegmentVersion version, PageDirectory directory) {
+    directories.policy().eviction().orElseThrow().setMaximum(budget.getDirectoryLimitBytes());
     directories.put(version, directory);
     updateHeapBytes();
   }
@@ -95,6 +92,7 @@ public final class DirectoryLoader {
             : pendingReads.computeIfAbsent(
                 new DirectoryRequest(version, CachedVersion.isReadWhole(version), priority),
                 this::readDirectory);
+    budget.setDirectoryReadCount(pendingReads.size());
     return loaded.thenApply(action);
   }
 
@@ -106,6 +104,7 @@ public final class DirectoryLoader {
             .whenCompleteAsync(
                 (range, failure) -> {
                   var _ = pendingReads.remove(request);
+                  budget.setDirectoryReadCount(pendingReads.size());
                   if (failure != null) {
                     result.completeExceptionally(failure);
                     return;
@@ -124,6 +123,7 @@ public final class DirectoryLoader {
   }
 
   private void updateHeapBytes() {
-    heapBytes.set(directories.policy().eviction().orElseThrow().weightedSize().orElseThrow());
+    budget.setDirectoryBytes(
+        directories.policy().eviction().orElseThrow().weightedSize().orElseThrow());
   }
 }

@@ -332,7 +332,8 @@ public final class Prefetcher {
   private boolean selectEntry(Job job, int entry, int minRank) {
     CachedVersion version = job.key.version;
     if (version.table.getRole(entry) != job.key.role
-        || (!version.table.isPage(entry) && (version.isOpening || index.isAboveBudgetShare(1)))) {
+        || (!version.table.isPage(entry)
+            && (version.isOpening || !index.hasTableBudget(version.version)))) {
       return false;
     }
     int rank = ranker.getPrefetchRank(version, entry);
