@@ -4,7 +4,8 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 
 /**
- * Divides the limit on a reader's resident memory. The cache gets what the other budgets leave.
+ * Divides the limit on a reader's resident memory. The cache gets what the other budgets leave,
+ * plus {@link #OVERCOMMIT_BYTES}.
  *
  * @param limitBytes the limit for the whole process
  * @param heapBytes the Java heap, which {@link JvmLimits} derives from the limit
@@ -13,7 +14,7 @@ import io.roost.protocol.RoostException;
  * @param networkBytes off-heap connection buffers
  * @param tlsHeapBytes the heap beyond {@code heapBytes} for TLS sessions with the store and peers
  * @param fetchBytes off-heap buffers of store reads and scan windows
- * @param cacheBytes off-heap cached pages
+ * @param cacheBytes off-heap cached pages, unless the {@link MemoryMonitor} allows less
  */
 public record MemoryPlan(
     long limitBytes,
@@ -29,6 +30,12 @@ public record MemoryPlan(
 
   /** The classes, compiled code and compiler arenas of handshakes and ciphers. */
   private static final long TLS_RUNTIME_BYTES = 20 * MIB;
+
+  /**
+   * The other budgets are seldom all in use, and the {@link MemoryMonitor} shrinks the cache when
+   * they are. journal/memory-monitor.md has the measurements.
+   */
+  private static final long OVERCOMMIT_BYTES = 32 * MIB;
 
   /** Returns the plan for a process without TLS. */
   public static MemoryPlan create(
@@ -65,9 +72,13 @@ public record MemoryPlan(
                   + " heap of %d MiB. Raise the limit, or lower -Xmx if you set it.")
               .formatted(limitBytes / MIB, overheadBytes / MIB, maxHeapBytes / MIB));
     }
-    long cacheBytes = Math.min(limitBytes - overheadBytes, cacheLimitBytes) / MIB * MIB;
+    long cacheBytes = planCacheBytes(limitBytes - overheadBytes, cacheLimitBytes);
     return new MemoryPlan(
         limitBytes, heapBytes, runtimeBytes, networkBytes, tlsHeapBytes, fetchBytes, cacheBytes);
+  }
+
+  private static long planCacheBytes(long freeBytes, long cacheLimitBytes) {
+    return Math.min(freeBytes + OVERCOMMIT_BYTES, cacheLimitBytes) / MIB * MIB;
   }
 
   /** Returns the share of the heap that the cache's page directories and statistics may use. */
@@ -100,7 +111,7 @@ public record MemoryPlan(
         networkBytes,
         tlsHeapBytes,
         fetchBytes,
-        Math.min(cacheBytes, freeBytes / MIB * MIB));
+        planCacheBytes(freeBytes, cacheBytes));
   }
 
   public MemoryPlan withFetchBytes(long byteCount) {

@@ -11,7 +11,7 @@ class MemoryPlanTest {
   private static final long MIB = 1 << 20;
 
   @ParameterizedTest
-  @CsvSource({"false, 85", "true, 84"})
+  @CsvSource({"false, 86", "true, 85"})
   void leavesMostOfFourGibibytesToCache(boolean hasTls, int expectedPercent) {
     var plan = MemoryPlan.create(JvmLimits.create(4096 * MIB, hasTls, hasTls), Long.MAX_VALUE);
     assertThat(plan.cacheBytes()).isGreaterThan(4096 * MIB * expectedPercent / 100);
@@ -22,7 +22,7 @@ class MemoryPlanTest {
   void takesTlsMemoryOnlyFromCache(boolean hasStoreTls, boolean hasServerTls, long expectedMib) {
     var plan =
         MemoryPlan.create(JvmLimits.create(512 * MIB, hasStoreTls, hasServerTls), Long.MAX_VALUE);
-    assertThat(plan.cacheBytes()).isEqualTo((176 - expectedMib) * MIB);
+    assertThat(plan.cacheBytes()).isEqualTo((208 - expectedMib) * MIB);
     assertThat(plan.heapBytes()).isEqualTo(112 * MIB);
   }
 
