@@ -219,6 +219,7 @@ public final class ReaderServer implements AutoCloseable {
     fleet.start(cache, resolver, checks::drainForwardedCounts);
     return new ReaderServices(
         resolver,
+        cache,
         checks,
         new ScanRunner(resolver, scans, admission.getScanBudgets().pending()),
         admission,
@@ -292,6 +293,10 @@ public final class ReaderServer implements AutoCloseable {
   /** Returns what {@code /readyz} reports. */
   public boolean isReady() {
     return services.monitor().isReady();
+  }
+
+  ReaderServices getServices() {
+    return services;
   }
 
   Fleet getFleet() {

@@ -1,16 +1,15 @@
 package io.roost.reader;
 
 import static io.roost.devstore.Polling.waitUntil;
+import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
-import io.roost.protocol.Member;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,7 +31,7 @@ final class FleetTest {
     ReaderServer first = fleet.startReader();
     ReaderServer second = fleet.startReader();
     ReaderServer third = fleet.startReader();
-    waitForMembers(first, second, third);
+    waitForMembers(List.of(first, second, third));
     assertThat(first.getFleet().isPlanner()).isTrue();
 
     first.close();
@@ -41,7 +40,7 @@ final class FleetTest {
     }
 
     assertAllAnswers(second);
-    waitForMembers(second, third);
+    waitForMembers(List.of(second, third));
     assertAllAnswers(third);
   }
 
@@ -52,7 +51,7 @@ final class FleetTest {
     sendChecksAndAwaitSave(first);
     sendChecksAndAwaitSave(first);
     ReaderServer second = fleet.startReader();
-    waitForMembers(first, second);
+    waitForMembers(List.of(first, second));
 
     first.drain();
     assertThat(first.getFleet().getMembers()).containsExactly(second.getFleet().getSelf());
@@ -63,6 +62,16 @@ final class FleetTest {
     second.drain();
     second.close();
     waitForCachedSegments(fleet.startReader());
+  }
+
+  @Test
+  void aPlannerSavesItsRatesWhenItDrains() throws InterruptedException {
+    ReaderServer reader = fleet.startReader();
+    waitUntil(() -> readAssignmentEtag().isPresent());
+    fleet.store.delete("members/assignment");
+
+    reader.drain();
+    assertThat(readAssignmentEtag()).isPresent();
   }
 
   @Test
@@ -90,16 +99,6 @@ final class FleetTest {
 
   private static void waitForCachedSegments(ReaderServer reader) {
     waitUntil(() -> reader.getStatistics().cache().pageCount() >= SEGMENT_COUNT);
-  }
-
-  private static void waitForMembers(ReaderServer... readers) {
-    List<Member> expected = Stream.of(readers).map(reader -> reader.getFleet().getSelf()).toList();
-    for (ReaderServer reader : readers) {
-      waitUntil(() -> {
-        List<Member> members = reader.getFleet().getMembers();
-        return members.size() == expected.size() && members.containsAll(expected);
-      });
-    }
   }
 
   private static void assertAllAnswers(ReaderServer reader) {

@@ -8,6 +8,7 @@ import io.roost.cache.disk.DiskSettings;
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
@@ -148,6 +149,17 @@ final class ReaderFleet implements AutoCloseable {
         return client.getReaders().size() == expectedCount;
       }
     });
+  }
+
+  /** Waits until each of {@code readers} has exactly these readers as its members. */
+  static void waitForMembers(List<ReaderServer> readers) {
+    List<Member> expected = readers.stream().map(reader -> reader.getFleet().getSelf()).toList();
+    for (ReaderServer reader : readers) {
+      waitUntil(() -> {
+        List<Member> members = reader.getFleet().getMembers();
+        return members.size() == expected.size() && members.containsAll(expected);
+      });
+    }
   }
 
   @Override

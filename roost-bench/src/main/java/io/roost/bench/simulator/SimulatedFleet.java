@@ -169,7 +169,7 @@ final class SimulatedFleet {
     if (isNewTopology || tickCount - lastRatesTick >= planner.getRateIntervalTicks()) {
       lastRatesTick = tickCount;
       rates =
-          planner.listRates(
+          planner.startSave(
               replay.traffic.getDataset().getSegments().stream().map(SyntheticSegment::getName));
     }
     List<List<SegmentRate>> slices = rates.stream().gather(Gatherers.windowFixed(1000)).toList();

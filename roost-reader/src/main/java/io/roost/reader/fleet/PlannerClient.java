@@ -3,7 +3,9 @@ package io.roost.reader.fleet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,9 +15,15 @@ import org.slf4j.LoggerFactory;
 final class PlannerClient implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlannerClient.class);
 
+  /** {@link PeerMessenger#sendMessage}, so that tests can inject failures. */
+  interface MessageSender {
+    CompletableFuture<byte[]> sendMessage(Registration peer, byte[] message);
+  }
+
   private final MemberRegistry registry;
   private final PlannerLease lease;
-  private final PeerMessenger messenger;
+  private final MessageSender sender;
+  private final LongSupplier nanoClock;
   private final Supplier<PlannerService> serviceFactory;
   private @Nullable Registration planner;
   private @Nullable Registration unreachable;
@@ -29,9 +37,19 @@ final class PlannerClient implements AutoCloseable {
       PlannerLease lease,
       PeerMessenger messenger,
       Supplier<PlannerService> serviceFactory) {
+    this(registry, lease, messenger::sendMessage, System::nanoTime, serviceFactory);
+  }
+
+  PlannerClient(
+      MemberRegistry registry,
+      PlannerLease lease,
+      MessageSender sender,
+      LongSupplier nanoClock,
+      Supplier<PlannerService> serviceFactory) {
     this.registry = registry;
     this.lease = lease;
-    this.messenger = messenger;
+    this.sender = sender;
+    this.nanoClock = nanoClock;
     this.serviceFactory = serviceFactory;
   }
 
@@ -61,7 +79,7 @@ final class PlannerClient implements AutoCloseable {
       return startService().handleReport(report);
     }
     try {
-      byte[] reply = messenger.sendMessage(target, report.encode()).join();
+      byte[] reply = sender.sendMessage(target, report.encode()).join();
       planner = target;
       failedPlanner = null;
       return PlanMessage.decode(reply, known);
@@ -75,12 +93,13 @@ final class PlannerClient implements AutoCloseable {
     }
   }
 
-  /** Stops planning, and lets another reader take the lease at once. */
+  /** Stops planning, saves the rates, and lets another reader take the lease at once. */
   void resign() {
-    boolean wasPlanner = service != null;
+    PlannerService stopped = service;
     close();
-    if (wasPlanner) {
+    if (stopped != null && !stopped.isReplaced()) {
       try {
+        stopped.saveAssignment();
         lease.release();
       } catch (RoostException failure) {
         LOGGER.debug("Left {} to expire", PlannerLease.KEY, failure);
@@ -98,10 +117,10 @@ final class PlannerClient implements AutoCloseable {
   private void recordFailure(Registration target, ErrorCode code) {
     if (!target.equals(failedPlanner)) {
       failedPlanner = target;
-      firstFailureNanos = System.nanoTime();
+      firstFailureNanos = nanoClock.getAsLong();
     }
     if (code == ErrorCode.READER_UNAVAILABLE
-        || System.nanoTime() - firstFailureNanos > 2 * PlannerLease.DURATION.toNanos()) {
+        || nanoClock.getAsLong() - firstFailureNanos > 2 * PlannerLease.DURATION.toNanos()) {
       unreachable = target;
     }
   }

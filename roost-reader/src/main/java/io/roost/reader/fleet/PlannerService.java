@@ -46,7 +46,6 @@ final class PlannerService implements AutoCloseable {
   private long changeId = ThreadLocalRandom.current().nextLong();
   private long saveId = ThreadLocalRandom.current().nextLong();
   private int savedEpoch;
-  private boolean hasUnsavedLoad;
   private int ticksSinceSave;
 
   /**
@@ -85,7 +84,7 @@ final class PlannerService implements AutoCloseable {
     tasks.start("roost-planner-lease", PlannerLease.DURATION.dividedBy(3), this::renewLease);
     tasks.start("roost-planner-probe", PROBE_INTERVAL, this::probeSilentMembers);
     tasks.start("roost-planner-list", LISTING_INTERVAL, registry::deleteObsoleteRegistrations);
-    tasks.start("roost-planner-save", Duration.ofSeconds(1), this::saveAssignment);
+    tasks.start("roost-planner-save", Duration.ofSeconds(1), this::saveAssignmentIfDue);
   }
 
   /** Returns an epoch that is newer than those of earlier planners, which add one per tick. */
@@ -100,7 +99,6 @@ final class PlannerService implements AutoCloseable {
 
   synchronized PlanMessage handleReport(ReportMessage report) {
     planner.recordReport(report.status(), report.load());
-    hasUnsavedLoad |= !report.load().segments().isEmpty();
     long newCount = changeId - report.changeId();
     int firstIndex =
         newCount < 0 || newCount > changes.size() ? 0 : changes.size() - (int) newCount;
@@ -144,19 +142,26 @@ final class PlannerService implements AutoCloseable {
     }
   }
 
-  private void saveAssignment() {
+  private void saveAssignmentIfDue() {
+    if (isSaveDue()) {
+      saveAssignment();
+    }
+  }
+
+  private synchronized boolean isSaveDue() {
+    return ticksSinceSave >= planner.getRateIntervalTicks()
+        && (planner.hasUnsavedRates() || planner.getAssignment().epoch() != savedEpoch);
+  }
+
+  /** Writes the assignment and the rates. It blocks, and fails if the store does. */
+  void saveAssignment() {
     Assignment assignment;
     List<SegmentRate> rates;
     synchronized (this) {
       assignment = planner.getAssignment();
-      if (ticksSinceSave < planner.getRateIntervalTicks()
-          || (!hasUnsavedLoad && assignment.epoch() == savedEpoch)) {
-        return;
-      }
       ticksSinceSave = 0;
-      hasUnsavedLoad = false;
       savedEpoch = assignment.epoch() - 1;
-      rates = planner.listRates(streamCatalog());
+      rates = planner.startSave(streamCatalog());
     }
     SavedAssignment.write(store, assignment, rates);
     synchronized (this) {

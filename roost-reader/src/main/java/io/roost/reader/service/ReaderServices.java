@@ -1,5 +1,6 @@
 package io.roost.reader.service;
 
+import io.roost.cache.SegmentCache;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.memory.MemoryMonitor;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
  */
 public record ReaderServices(
     VersionResolver resolver,
+    SegmentCache cache,
     CheckEngine checks,
     ScanRunner scans,
     AdmissionController admission,

@@ -26,6 +26,9 @@ public final class Planner {
 
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
+  /** Half of the rate changes that one reply can carry. */
+  private static final int MAX_UNSAVED_RATE_COUNT = 1024;
+
   private final Membership membership = new Membership();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
   private final RateEstimator rates;
@@ -66,12 +69,19 @@ public final class Planner {
   }
 
   /**
-   * Returns the rates of the probed segments, highest first, and then of others in {@code catalog}.
+   * Returns the rates to save: those of the probed segments, highest first, and then of others in
+   * {@code catalog}.
    */
-  public List<SegmentRate> listRates(Stream<String> catalog) {
+  public List<SegmentRate> startSave(Stream<String> catalog) {
+    rates.recordSaveStart();
     return Stream.concat(
             rates.listRates(Double.MIN_VALUE).stream(), rates.listUnprobedRates(catalog).stream())
         .toList();
+  }
+
+  /** Returns whether the rates have changed since {@link #startSave}. */
+  public boolean hasUnsavedRates() {
+    return rates.hasChangedSinceSave();
   }
 
   /** Returns how long to wait before all rates are distributed again. Young rates change fast. */
@@ -118,13 +128,19 @@ public final class Planner {
     if (cacheBytes == 0) {
       return List.of();
     }
+    long previousTargetId = assignment.target().topology().getId();
     updateTopologies(cacheBytes);
-    if (tickCount % TICKS_PER_SECOND != 0) {
+    boolean startsHandover = assignment.target().topology().getId() != previousTargetId;
+    if (tickCount % TICKS_PER_SECOND != 0 && !startsHandover) {
       return List.of();
     }
     List<SegmentRate> changes = rates.endInterval((nowNanos - intervalStartNanos) / 1e9f);
     intervalStartNanos = nowNanos;
     changes.addAll(updateRules(cacheBytes));
+    if (startsHandover) {
+      // Readers report that they are warm once they have loaded by these and the saved rates.
+      rates.listUnsavedRates().stream().limit(MAX_UNSAVED_RATE_COUNT).forEach(changes::add);
+    }
     return changes;
   }
 

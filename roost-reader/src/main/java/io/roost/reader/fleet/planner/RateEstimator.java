@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,7 @@ final class RateEstimator {
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then three more.
+  // A history is one array: three exponentially decayed fields per window, then four more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -32,6 +33,9 @@ final class RateEstimator {
   private static final int NEW_COUNT = LONGEST + WINDOW_LENGTH;
   private static final int NEW_SPREAD_COUNT = NEW_COUNT + 1;
   private static final int ANNOUNCED_RATE = NEW_COUNT + 2;
+
+  /** The number of saves that had started before the segment's first probe. */
+  private static final int SAVE_COUNT = NEW_COUNT + 3;
 
   /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
   private static final float MAX_BURST_COUNT = 5;
@@ -42,9 +46,10 @@ final class RateEstimator {
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[ANNOUNCED_RATE + 1];
+  private final float[] emptyHistory = new float[SAVE_COUNT + 1];
   private final int maxSegmentCount;
   private boolean hasNewProbes;
+  private boolean hasChangedSinceSave;
   private double totalRate;
 
   RateEstimator(long heapBytes) {
@@ -72,6 +77,7 @@ final class RateEstimator {
       emptyHistory[window + EXPOSURE] = Math.max(emptyHistory[window + EXPOSURE], exposure);
     }
     history[ANNOUNCED_RATE] = rate.probeRate();
+    history[SAVE_COUNT] = Float.NEGATIVE_INFINITY;
     if (histories.size() < maxSegmentCount) {
       histories.put(rate.segment(), history);
       totalRate += rate.probeRate();
@@ -88,6 +94,7 @@ final class RateEstimator {
       return changes;
     }
     hasNewProbes = false;
+    hasChangedSinceSave = true;
     float[] decays = new float[WINDOW_SECONDS.length];
     for (int i = 0; i < decays.length; i++) {
       decays[i] = (float) Math.exp(-seconds / WINDOW_SECONDS[i]);
@@ -116,10 +123,28 @@ final class RateEstimator {
     return totalRate;
   }
 
+  boolean hasChangedSinceSave() {
+    return hasChangedSinceSave;
+  }
+
+  void recordSaveStart() {
+    emptyHistory[SAVE_COUNT]++;
+    hasChangedSinceSave = false;
+  }
+
+  /** Returns the rates, highest first, of the segments that the last complete save may lack. */
+  List<SegmentRate> listUnsavedRates() {
+    return selectRates(history -> history[SAVE_COUNT] >= emptyHistory[SAVE_COUNT] - 1);
+  }
+
   /** Returns the rates of at least {@code minRate}, highest first. */
   List<SegmentRate> listRates(double minRate) {
+    return selectRates(history -> getRate(history) >= minRate);
+  }
+
+  private List<SegmentRate> selectRates(Predicate<float[]> historyFilter) {
     return histories.entrySet().stream()
-        .filter(entry -> getRate(entry.getValue()) >= minRate)
+        .filter(entry -> historyFilter.test(entry.getValue()))
         .map(entry -> toRate(entry.getKey(), entry.getValue()))
         .sorted(Comparator.comparingDouble(SegmentRate::probeRate).reversed())
         .toList();

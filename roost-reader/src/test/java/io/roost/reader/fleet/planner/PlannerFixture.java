@@ -6,6 +6,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ final class PlannerFixture {
   final List<Member> staleMembers = new ArrayList<>();
   final Map<String, Integer> probeRates = new HashMap<>();
   final Map<List<String>, Integer> forwardedRates = new HashMap<>();
+  final List<SegmentRate> announcedRates = new ArrayList<>();
   boolean confirmsSuspects = true;
   boolean isWarm = true;
 
@@ -68,7 +70,7 @@ final class PlannerFixture {
         load = LoadReport.EMPTY;
       }
       nowNanos += 1_000_000_000 / Planner.TICKS_PER_SECOND;
-      planner.runTick(nowNanos);
+      announcedRates.addAll(planner.runTick(nowNanos));
     }
   }
 
