@@ -60,11 +60,18 @@ def test_the_start_version_precedes_the_input(servers: MockServers) -> None:
 def test_a_given_start_version_or_base_needs_no_read(servers: MockServers) -> None:
     client = servers.create_client(PUBLISHED, PUBLISHED)
     client.publish_ids("a", [1], roost.LoadOptions(start_version=0, allow_removals=True))
-    client.publish_ids("a", [1], roost.LoadOptions(base=0))
+    client.publish_ids("a", [1], roost.LoadOptions(base=1))
 
     assert not servers.version_requests
     assert get_sent_values(servers, "start_version") == {"0", None}
     assert get_sent_values(servers, "allow_removals") == {"true", None}
+
+
+def test_base_0_gets_a_start_version(servers: MockServers) -> None:
+    servers.create_client(PUBLISHED).publish_ids("a", [1], roost.LoadOptions(base=0))
+
+    assert get_sent_values(servers, "base") == {"0"}
+    assert get_sent_values(servers, "start_version") == {"7"}
 
 
 def respond_after_pause() -> httpx.Response:

@@ -65,7 +65,8 @@ class Loader:
         key = (load.segment, load_id)
         earlier = self._unsettled.get(key)
         options = replace(load.options, load_id=load_id)
-        if options.base is None and options.start_version is None:
+        # Base 0 fits any later tombstone too, so alone it would not make a conflict final.
+        if options.base in (None, 0) and options.start_version is None:
             if earlier:
                 options = replace(options, base=earlier.base, start_version=earlier.start_version)
             else:
