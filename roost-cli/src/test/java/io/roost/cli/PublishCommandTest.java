@@ -45,6 +45,8 @@ class PublishCommandTest {
         .contains("no such file");
     assertThat(runCommand(2, "publish a", ids, "--add", ids)).contains("exactly one of");
 
+    assertThat(runCommand(4, "publish a --remove", ids)).contains("the result for a has no ids");
+
     Path empty = writeFile("empty.txt", "\n");
     assertThat(runCommand(4, "publish a --dry-run --json", empty))
         .contains("\"removed_sample\":[1,2]");

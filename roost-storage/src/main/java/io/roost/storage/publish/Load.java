@@ -150,7 +150,7 @@ public final class Load {
     if (ids.getCardinality() == 0 && !options.allowEmpty()) {
       throw new RoostException(
           ErrorCode.GUARD_REFUSED,
-          "the input for "
+          (update == null ? "the input for " : "the result for ")
               + getSegment()
               + " has no ids; use --allow-empty to publish an empty set");
     }
