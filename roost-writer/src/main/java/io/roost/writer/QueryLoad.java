@@ -138,12 +138,7 @@ public final class QueryLoad {
   /** Throws {@code invalid_argument} unless the store has the object that the reader used. */
   private static void checkSourceObject(
       MetadataReader metadata, QueryResult<?> result, String operand) {
-    long objectId =
-        result
-            .findObjectId(operand)
-            .orElseThrow(() ->
-                Arguments.createError(
-                    "the reader does not report which objects it read; upgrade the readers before using --from-query"));
+    long objectId = result.findObjectId(operand).orElseThrow();
     long version = result.getVersion(operand);
     Pointer pointer = readVerifiedPointer(metadata, operand);
     SegmentVersion stored =

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
@@ -152,6 +153,10 @@ final class WriterApi {
       case "GET /readyz" -> {
         admission.checkNotDraining();
         maintenance.checkStore();
+        if (storeIdentity.getIds().isEmpty()) {
+          throw new RoostException(
+              ErrorCode.STORE_UNAVAILABLE, "The writer has not read " + StoreIdentity.KEY);
+        }
         yield HttpResponses.createJson(json -> json.writeStringProperty("status", "ready"));
       }
       case "GET /metrics" ->

@@ -238,6 +238,16 @@ class WriterServerTest {
   }
 
   @Test
+  void isNotReadyWithoutTheStoreId() throws Exception {
+    server.close();
+    isFailingKey = StoreIdentity.KEY::equals;
+    server = startServer(null);
+    waitUntilContains("/metrics", "\nroost_writer_store_reachable 1");
+
+    assertThat(getPath("/readyz")).contains(" 503 ", StoreIdentity.KEY);
+  }
+
+  @Test
   void servesTls() throws Exception {
     X509Bundle identity =
         new CertificateBuilder()
