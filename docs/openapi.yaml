@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Roost
   version: 0.1.0
-  description: Exact set queries over segments of unsigned 32-bit ids.
+  description: >-
+    Exact set queries over segments of unsigned 32-bit ids. Authenticated responses name the store in the header
+    Roost-Store-Id. A request whose header names another store gets 503 store_unavailable.
 servers:
   - url: http://127.0.0.1:7400
 security:
