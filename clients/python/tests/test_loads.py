@@ -74,6 +74,13 @@ def test_base_0_gets_a_start_version(servers: MockServers) -> None:
     assert get_sent_values(servers, "start_version") == {"7"}
 
 
+def test_a_removal_reports_its_start_version_as_the_base(servers: MockServers) -> None:
+    with pytest.raises(roost.OutcomeUnknownError) as raised:
+        servers.create_client(UNKNOWN, REFUSED).remove_ids("a", [1])
+
+    assert (raised.value.base, raised.value.options.base) == (7, None)
+
+
 def respond_after_pause() -> httpx.Response:
     time.sleep(0.25)
     return create_version(9)

@@ -88,7 +88,11 @@ class Loader:
             if len(self._unsettled) > _MAX_UNSETTLED_LOADS:
                 self._unsettled.popitem(last=False)
             if isinstance(failure, Exception):
-                raise OutcomeUnknownError(str(failure), load_id, options.base, options) from failure
+                base = options.base
+                # As a base, the start version would waive a replacement's guard.
+                if base is None and load.parameters.get("mode") == "remove":
+                    base = options.start_version
+                raise OutcomeUnknownError(str(failure), load_id, base, options) from failure
             raise
         self._unsettled.pop(key, None)
         return published
