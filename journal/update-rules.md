@@ -70,6 +70,19 @@ for memory leaves the queue and joins again. That is safe for a removal too, who
 Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
 would race with the load's thread when a paused process resumes.
 
+## Faults of the first version
+
+- A rollback of a mistaken `allow_removals` load brought the additions back, but not the guard. An undone load no longer resets it.
+- Without the marker's lower bound, the index read every old record, so one damaged record failed every load with a load id.
+  It now counts as lost, and no block that covers it is stored.
+- Repeating an undone freeze failed with `internal`.
+- A Python removal that was repeated with the error's load id and base, as b4ced8b's manual said, got a new start version.
+
+One limit remains. If a client's read of the start version waits at a paused writer, `age_ms` recovers the version at the
+call, but only as exactly as the publishers' clocks agree. With clocks skewed by 5 s to 30 days, one removal took out an id that was added
+while its call was in progress. The alternative without clocks, a conflict after every slow read, would fail healthy removals:
+the read takes up to 160 ms, and no threshold is provably shorter than an addition.
+
 ## Cost
 
 `bin/roost bench-unsubscribe --seed 41`, alternating on an idle 32-core VM:

@@ -5,6 +5,7 @@ import io.roost.storage.StorageEnvironment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -43,10 +44,36 @@ public final class HistoryLinks {
         .collect(Collectors.joining(" "));
   }
 
-  /** Returns the latest version after {@code startVersion} that is of one of {@code kinds}. */
-  public Optional<VersionRecord> findLatest(
-      Pointer pointer, long startVersion, VersionKind... kinds) {
-    return findInRange(pointer, startVersion, pointer.getVersion(), kinds);
+  /** Returns the latest version after {@code startVersion} that is of {@code kind}. */
+  public Optional<VersionRecord> findLatest(Pointer pointer, long startVersion, VersionKind kind) {
+    return findInRange(
+        pointer, startVersion, pointer.getVersion(), metadata::readRecordOrLost, kind);
+  }
+
+  /**
+   * Returns the latest addition, or 0 if there is none or if a load with {@code allow_removals}
+   * follows it and is not undone. A damaged record counts as an addition.
+   */
+  public long findProtectedAddition(Pointer pointer) {
+    long lastVersion = pointer.getVersion();
+    while (true) {
+      VersionRecord record =
+          findInRange(
+                  pointer,
+                  0,
+                  lastVersion,
+                  metadata::readRecordOrAssumeLost,
+                  VersionKind.ADDITION,
+                  VersionKind.ALLOWED_REMOVALS)
+              .orElse(null);
+      if (record != null && VersionKind.ADDITION.matchesRecord(record)) {
+        return record.version();
+      }
+      if (record == null || !isUndone(pointer, record.version())) {
+        return 0;
+      }
+      lastVersion = record.version() - 1;
+    }
   }
 
   /**
@@ -57,7 +84,7 @@ public final class HistoryLinks {
     long ancestor = pointer.getVersion();
     while (ancestor > version) {
       ancestor =
-          findInRange(pointer, version, ancestor, VersionKind.ROLLBACK)
+          findInRange(pointer, version, ancestor, metadata::readRecordOrLost, VersionKind.ROLLBACK)
               .map(rollback -> VersionKind.findRollbackTarget(rollback).orElseThrow())
               .orElse(version);
     }
@@ -76,7 +103,11 @@ public final class HistoryLinks {
   }
 
   private Optional<VersionRecord> findInRange(
-      Pointer pointer, long startVersion, long lastVersion, VersionKind... kinds) {
+      Pointer pointer,
+      long startVersion,
+      long lastVersion,
+      BiFunction<Pointer, Long, VersionRecord> reader,
+      VersionKind... kinds) {
     long upperBound = lastVersion;
     while (true) {
       long version = 0;
@@ -86,7 +117,7 @@ public final class HistoryLinks {
       if (version <= startVersion) {
         return Optional.empty();
       }
-      VersionRecord record = metadata.readRecordOrLost(pointer, version);
+      VersionRecord record = reader.apply(pointer, version);
       if (Arrays.stream(kinds).anyMatch(kind -> kind.matchesRecord(record))) {
         return Optional.of(record);
       }

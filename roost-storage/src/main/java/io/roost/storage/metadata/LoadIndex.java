@@ -15,9 +15,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,9 @@ public final class LoadIndex {
 
   /** Blocks that were built since the last {@link #saveBlocks}, by key. */
   private final Map<String, LoadIndexBlock> unsavedBlocks = new ConcurrentHashMap<>();
+
+  /** Their records may be restored, so no block that covers one is stored. */
+  private final SortedSet<Long> lostVersions = new ConcurrentSkipListSet<>();
 
   private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
 
@@ -242,7 +247,12 @@ public final class LoadIndex {
       return LoadIndexBlock.EMPTY;
     }
     if (range.versionCount() == 1) {
-      return LoadIndexBlock.of(metadata.readRecordOrLost(pointer, range.firstVersion()));
+      // An addition of a damaged record may be applied twice, which is safer than refusing all.
+      VersionRecord record = metadata.readRecordOrAssumeLost(pointer, range.firstVersion());
+      if (record.isLost()) {
+        lostVersions.add(record.version());
+      }
+      return LoadIndexBlock.of(record);
     }
     String key =
         VersionRecord.getLoadIndexPrefix(segment)
@@ -264,7 +274,9 @@ public final class LoadIndex {
             .toList();
     LoadIndexBlock block =
         LoadIndexBlock.mergeBlocks(loadBlocks(children, previous, pointer).values());
-    unsavedBlocks.put(key, block);
+    if (lostVersions.subSet(range.firstVersion(), range.getEndVersion()).isEmpty()) {
+      unsavedBlocks.put(key, block);
+    }
     return block;
   }
 }

@@ -198,11 +198,14 @@ public final class Load {
 
   /**
    * Acknowledges a {@linkplain #isRepeated repeated} load without its ids, whose sources may have
-   * been collected.
+   * been collected. If a rollback has undone it, this fails with {@code conflict}.
    *
    * @param hasSameContent tests the original version; false fails with {@code invalid_argument}
    */
   public VersionRecord repeatVersion(Predicate<VersionRecord> hasSameContent) {
+    if (!isRepeated()) {
+      transaction.getLookup().checkReplay(null);
+    }
     return transaction.repeatVersion(hasSameContent);
   }
 
@@ -280,12 +283,7 @@ public final class Load {
       return 0;
     }
     if (protectedVersion == null) {
-      protectedVersion =
-          links
-              .findLatest(getPointer(), 0, VersionKind.ADDITION, VersionKind.ALLOWED_REMOVALS)
-              .filter(VersionKind.ADDITION::matchesRecord)
-              .map(VersionRecord::version)
-              .orElse(0L);
+      protectedVersion = links.findProtectedAddition(getPointer());
     }
     return protectedVersion;
   }

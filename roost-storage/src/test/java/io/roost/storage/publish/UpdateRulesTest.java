@@ -66,6 +66,29 @@ class UpdateRulesTest extends StorageFixture {
   }
 
   @Test
+  void aRollbackOfALoadThatAllowedRemovalsRestoresTheGuard() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT);
+    publisher.publishSegment("a", IdSet.of(1), DEFAULT.withAllowRemovals(true));
+    publisher.rollBackSegment("a", 2, DEFAULT);
+
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("a", IdSet.of(1, 2)));
+  }
+
+  @Test
+  void aDamagedOldRecordStopsOnlyAReplacementThatDropsIds() {
+    IntStream.range(0, 30).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2)));
+    removeLinks();
+    store.delete(VersionRecord.getKey("a", 3));
+    var upgraded = new Publisher(store, environment);
+
+    assertFails(ErrorCode.GUARD_REFUSED, () -> upgraded.publishSegment("a", IdSet.of(1)));
+    upgraded.publishSegment("a", IdSet.of(1, 2, 3), DEFAULT.withLoadId("replacement"));
+    upgraded.addIds("a", IdSet.of(4), DEFAULT.withLoadId("addition"));
+    assertContent("a", 1, 2, 3, 4);
+    assertThat(listKeys("history/a/combined/")).isEmpty();
+  }
+
+  @Test
   void recordsWithoutLinksAreScannedOnceAndTheirAdditionsCount() {
     publisher.addIds("a", IdSet.of(3), DEFAULT);
     IntStream.range(0, 300).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2, 3)));

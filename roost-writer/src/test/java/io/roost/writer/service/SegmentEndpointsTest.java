@@ -192,6 +192,16 @@ class SegmentEndpointsTest {
   }
 
   @Test
+  void repeatingAFreezeThatARollbackUndidIsAConflict() {
+    String body = "{\"q\":\"a\"}";
+    sendRequest("POST a/freeze?load_id=x", body);
+    sendRequest("POST a/rollback?version=1", "");
+
+    assertThat(sendRequest("POST a/freeze?load_id=x", body).path("code").asString())
+        .isEqualTo("conflict");
+  }
+
+  @Test
   void aBodyIsParsedOnlyAfterItsLastByte() {
     byte[] content = "1\n".repeat(1_500_000).getBytes(UTF_8);
     var body = new ByteArrayInputStream(content);
