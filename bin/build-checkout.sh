@@ -9,7 +9,8 @@ builds_directory=$ROOST_HOME/.roost/builds
 is_build_stale() {
   [[ -f $tools_jar ]] || return 0
   [[ -z ${ROOST_SKIP_BUILD:-} &&
-    -n $(find "$ROOST_HOME"/pom.xml "$ROOST_HOME"/roost-*/{pom.xml,src/main} -newer "$tools_jar" -print -quit) ]]
+    -n $(find "$ROOST_HOME"/pom.xml "$ROOST_HOME"/roost-*/{pom.xml,src/main} "$ROOST_HOME"/clients/python/src/roost/*.py \
+      -newer "$tools_jar" -print -quit) ]]
 }
 
 get_build_directory() {

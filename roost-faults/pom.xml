@@ -36,4 +36,24 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <!-- Python imports the client and its driver from the jar. -->
+    <resources>
+      <resource>
+        <directory>src/main/python</directory>
+        <targetPath>python</targetPath>
+        <includes>
+          <include>*.py</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>../clients/python/src</directory>
+        <targetPath>python</targetPath>
+        <includes>
+          <include>roost/*.py</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

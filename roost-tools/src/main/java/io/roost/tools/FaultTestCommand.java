@@ -51,6 +51,14 @@ final class FaultTestCommand implements Callable<Integer> {
   private boolean usesTls;
 
   @Option(
+      names = "--python",
+      paramLabel = "FILE",
+      defaultValue = "${env:ROOST_PYTHON:-python3}",
+      description =
+          "A Python interpreter with httpx, for the mixed scenario. Default: ROOST_PYTHON or python3.")
+  private String python = "";
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIR",
       description = "A new directory for the trace, logs and report. Default: a temporary one.")
@@ -83,7 +91,8 @@ final class FaultTestCommand implements Callable<Integer> {
     var trace =
         new Trace(
             outputDirectory == null ? Files.createTempDirectory("roost-faults-") : outputDirectory);
-    var settings = new FaultRun.Settings(scenario, seed, duration, checksPerSecond, usesTls);
+    var settings =
+        new FaultRun.Settings(scenario, seed, duration, checksPerSecond, usesTls, python);
     System.err.println("Recording " + settings + " in " + trace.directory());
     // An interrupted run must not leave a paused command behind.
     Runtime.getRuntime()

@@ -6,17 +6,24 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the injected faults that overlap an interval. */
 final class FaultTimeline {
   private final Map<Event.Effect, List<Event.Injection>> injectionsByEffect;
   private final List<Event.PointerDamage> pointerDamages;
+  private final List<Event.Pause> pauses;
 
   FaultTimeline(Trace trace) throws IOException {
     injectionsByEffect =
         trace.readEvents(Event.Injection.class).stream()
             .collect(Collectors.groupingBy(Event.Injection::effect));
     pointerDamages = trace.readEvents(Event.PointerDamage.class);
+    pauses = trace.readEvents(Event.Pause.class);
+  }
+
+  Stream<Event.Pause> findPauses(String process) {
+    return pauses.stream().filter(pause -> pause.process().equals(process));
   }
 
   List<Event.Injection> getInjections(Event.Effect effect) {

@@ -1,6 +1,6 @@
 package io.roost.faults.check;
 
-/** What a violation breaks. P1 to P10 are listed in docs/guarantees.md. */
+/** What a violation breaks. P1 to P11 are listed in docs/guarantees.md. */
 public enum Promise {
   P1,
   P2,
@@ -12,6 +12,9 @@ public enum Promise {
   P8,
   P9,
   P10,
+  P11,
+  /** The run reached every case of the update rules. */
+  COVERAGE,
   /** An error code has only its documented causes. */
   ERROR_CODES,
   /** A request without the required token is refused. */

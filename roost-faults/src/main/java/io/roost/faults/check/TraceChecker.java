@@ -43,6 +43,7 @@ public final class TraceChecker {
     var publishChecker = new PublishChecker(stored, faults, report);
     publishChecker.checkAttempts(attempts);
     publishChecker.checkPointerReads(trace.readEvents(Event.PointerRead.class));
+    UpdateChecker.checkUpdates(trace, faults, report);
     var retentionChecker = new RetentionChecker(trace, report);
     trace
         .readEvents(Event.Listing.class)

@@ -33,7 +33,7 @@ public final class HttpCalls {
     return sendWithToken(ClusterAccess.READ_TOKEN, method, uri, body);
   }
 
-  static HttpResponse<byte[]> sendWithToken(
+  public static HttpResponse<byte[]> sendWithToken(
       @Nullable String token, String method, URI uri, byte... body)
       throws IOException, InterruptedException {
     var publisher = body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body);
@@ -67,7 +67,7 @@ public final class HttpCalls {
             .orElseThrow(() -> new IllegalStateException(request.uri() + " has no metric " + name));
   }
 
-  static JsonNode parseBody(HttpResponse<byte[]> response) {
+  public static JsonNode parseBody(HttpResponse<byte[]> response) {
     return JsonMapper.shared().readTree(response.body());
   }
 

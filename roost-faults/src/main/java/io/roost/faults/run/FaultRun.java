@@ -13,6 +13,9 @@ import io.roost.faults.load.TaskGroup;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
+import io.roost.faults.update.PythonClient;
+import io.roost.faults.update.UpdateClients;
+import io.roost.faults.update.UpdateLoad;
 import io.roost.storage.publish.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,9 +63,15 @@ public final class FaultRun {
    * @param seed fixes the data, the queries and the order of faults, but not their interleaving
    * @param duration the minimum; a run also lasts until it has injected each of its faults once
    * @param usesTls whether every connection to the store, a reader or a writer uses TLS
+   * @param python the interpreter that runs the Python client in the mixed scenario
    */
   public record Settings(
-      Scenario scenario, long seed, Duration duration, int checksPerSecond, boolean usesTls) {}
+      Scenario scenario,
+      long seed,
+      Duration duration,
+      int checksPerSecond,
+      boolean usesTls,
+      String python) {}
 
   private final Settings settings;
   private final Testbed testbed;
@@ -87,6 +96,9 @@ public final class FaultRun {
   /** Leaves the trace and the services' logs in the trace's directory, and deletes the bucket. */
   public static void recordTrace(Settings settings, Trace trace)
       throws IOException, InterruptedException {
+    if (settings.scenario() == Scenario.MIXED) {
+      PythonClient.checkInterpreter(settings.python());
+    }
     try (var writer = new TraceWriter(trace);
         var temporary =
             new TemporaryCluster("cluster-", trace.directory(), trace.directory().resolve("logs"));
@@ -125,7 +137,7 @@ public final class FaultRun {
     observer.recordFinalState();
   }
 
-  private void runMixedFaults(TaskGroup load) throws InterruptedException {
+  private void runMixedFaults(TaskGroup load) throws IOException, InterruptedException {
     var forbiddenRequests = new ForbiddenRequests(testbed.commands, testbed.trace);
     testbed.probeWriterWithoutPublishToken(forbiddenRequests);
     forbiddenRequests.startUnauthenticatedRequests(load, testbed.writers);
@@ -147,6 +159,26 @@ public final class FaultRun {
     queries.startScans(load, MAX_PAGE_PAUSE.dividedBy(clockSpeed));
     queries.startRepeatedSegments(load);
     publishes.startOverlappingRepeats(load, queries);
+    var updateRandom = new SplittableRandom(settings.seed() + 3);
+    try (var python =
+        new PythonClient(
+            settings.python(), testbed.writers, testbed.certificateFile, testbed.trace)) {
+      var updates =
+          new UpdateLoad(
+              new UpdateClients(python, testbed.writers, testbed.commands, testbed.trace),
+              updateRandom);
+      try (var updateTasks = new TaskGroup()) {
+        updates.startUpdates(updateTasks);
+        new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
+        injectMixedFaults(load, firstPointerFault, pointerRandom);
+      }
+      updates.finishUpdates();
+    }
+  }
+
+  private void injectMixedFaults(
+      TaskGroup load, TaskGroup.Task firstPointerFault, SplittableRandom pointerRandom)
+      throws InterruptedException {
     Path commandLog = testbed.store.getLogFile().resolveSibling("commands.log");
     try (var faults = new TaskGroup()) {
       startFaults(faults, "store-faults", () -> {}, storeFaults.listFaults());

@@ -60,10 +60,13 @@ record ProcessFaults(
       throws IOException, InterruptedException {
     ManagedProcess service = chooseService();
     service.pause();
+    long startMicros = testbed.trace.getTimeMicros();
     if (shiftsClock) {
       shiftClock(service);
     }
     Thread.sleep(duration.multipliedBy(3).plus(FaultAction.FRESHNESS_LIMIT));
+    testbed.trace.writeEvent(
+        new Event.Pause(service.getName(), startMicros, testbed.trace.getTimeMicros()));
     service.resume();
   }
 

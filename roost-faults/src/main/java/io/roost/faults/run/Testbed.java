@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The processes under test, and the means to observe and disturb them. */
 final class Testbed implements AutoCloseable {
@@ -42,6 +43,7 @@ final class Testbed implements AutoCloseable {
   final TraceWriter trace;
   final LocalCluster cluster;
   final WallClocks clocks;
+  final @Nullable Path certificateFile;
   final ManagedProcess store;
   final StoreControlClient storeControl;
   final ObjectStore bucket;
@@ -65,9 +67,7 @@ final class Testbed implements AutoCloseable {
     cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS);
     cluster.setEnvironment("ROOST_TOKEN", ClusterAccess.READ_TOKEN);
     cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
-    if (settings.usesTls()) {
-      enableTls(temporary.directory);
-    }
+    certificateFile = settings.usesTls() ? enableTls(temporary.directory).certificateFile() : null;
     clocks.selectClock(cluster, "store");
     store =
         cluster.startStore(temporary.directory.resolve("data"), LocalCluster.ANY_PORT, List.of());
@@ -102,7 +102,7 @@ final class Testbed implements AutoCloseable {
   }
 
   /** Must precede this JVM's first use of TLS, which reads the trust store's properties. */
-  private void enableTls(Path directory) throws IOException, InterruptedException {
+  private TlsIdentity enableTls(Path directory) throws IOException, InterruptedException {
     TlsIdentity identity = TlsIdentity.generateIdentity(directory);
     List<String> options = new ArrayList<>();
     identity
@@ -115,6 +115,7 @@ final class Testbed implements AutoCloseable {
     cluster.setEnvironment("JDK_JAVA_OPTIONS", String.join(" ", options));
     cluster.setEnvironment("ROOST_TLS_CA", identity.certificateFile().toString());
     cluster.enableTls(identity.certificateFile(), identity.keyFile());
+    return identity;
   }
 
   /**

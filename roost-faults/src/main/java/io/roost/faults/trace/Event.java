@@ -4,7 +4,9 @@ import io.roost.faults.model.Query;
 import io.roost.faults.model.Segment;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything in a trace other than queries. Times are microseconds since the trace began. */
@@ -16,7 +18,7 @@ public sealed interface Event {
     REMOVE,
     DELETE,
     ROLLBACK,
-    /** {@code publish --from-query}. */
+    /** {@code publish --from-query}, or a writer's {@code freeze}. */
     QUERY
   }
 
@@ -60,6 +62,54 @@ public sealed interface Event {
       int segmentIndex, long version, List<String> loadIds, Map<String, Long> sourceVersions)
       implements Event {}
 
+  /**
+   * One call of a client, with its retries.
+   *
+   * @param publisher {@link #PYTHON}, {@link #PUBLISH_ALL} or the writer of a plain HTTP request
+   * @param startVersions the start version that each attempt sent, or {@link Update#NO_VERSION}
+   * @param sentMicros a time by which a plain request was complete, or by which the Python client
+   *     had begun to read its input or to send its first attempt
+   */
+  record UpdateCall(
+      Update update,
+      String publisher,
+      List<Long> startVersions,
+      long startMicros,
+      long sentMicros,
+      long endMicros,
+      Response response)
+      implements Event {
+    public static final String PYTHON = "python";
+    public static final String PUBLISH_ALL = "publish-all";
+
+    public boolean usesPython() {
+      return publisher.equals(PYTHON);
+    }
+
+    public boolean usesPlainHttp() {
+      return !usesPython() && !publisher.equals(PUBLISH_ALL);
+    }
+
+    /** Returns the version that the caller or its client fixed as the base or the start. */
+    public Optional<Long> findStartVersion() {
+      return Stream.concat(
+              Stream.of(update.baseVersion(), update.startVersion()), startVersions.stream())
+          .filter(version -> version != Update.NO_VERSION)
+          .findFirst();
+    }
+  }
+
+  /** A reader's answer for all ids of a pinned version. */
+  record UpdateRead(String segment, long version, Outcome outcome, Set<Long> ids)
+      implements Event {}
+
+  /** An entry of the history that a writer returns at the end of the run. */
+  record UpdateVersion(String segment, long version, String loadId, List<String> combinedLoadIds)
+      implements Event {}
+
+  /** A process was stopped for at least this interval. */
+  record Pause(String process, long startMicros, long endMicros) implements Event {}
+
   /** A direct read of a pointer. The reads of one segment do not overlap. */
   record PointerRead(int segmentIndex, long startMicros, long endMicros, long version)
       implements Event {}
@@ -88,7 +138,9 @@ public sealed interface Event {
     /** The reader's process was replaced within the interval. */
     RESTART,
     /** A share of the store's responses was lost or throttled, and checks must still succeed. */
-    DEGRADATION
+    DEGRADATION,
+    /** An index of load ids was damaged, which excuses nothing. */
+    LOAD_INDEX_DAMAGE
   }
 
   /**

@@ -1,0 +1,112 @@
+package io.roost.faults.check;
+
+import io.roost.faults.trace.Event.LoadKind;
+import io.roost.faults.trace.Update;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** The model of one segment under the update rules: each version's loads and expected ids. */
+final class UpdateHistory {
+  /**
+   * One version.
+   *
+   * @param isGuarded whether there was an addition since the last load that allowed removals
+   */
+  private record Version(List<Update> updates, Set<Long> ids, boolean isGuarded) {}
+
+  /** The commit times and the ancestry. */
+  final SegmentHistory timeline = new SegmentHistory();
+
+  private final List<Version> versions =
+      new ArrayList<>(List.of(new Version(List.of(), Set.of(), false)));
+
+  /** Appends the version that applies {@code updates} in their order. */
+  void appendVersion(List<Update> updates, long startMicros) {
+    Set<Long> ids = versions.getLast().ids();
+    boolean isGuarded = versions.getLast().isGuarded();
+    for (Update update : updates) {
+      ids = applyUpdate(update, ids);
+      isGuarded = update.kind() == LoadKind.ADD || (isGuarded && !update.allowsRemovals());
+    }
+    versions.add(new Version(updates, ids, isGuarded));
+    timeline.appendVersion(null, startMicros);
+    if (updates.getFirst().kind() == LoadKind.ROLLBACK) {
+      timeline.markRollback(updates.getFirst().targetVersion());
+    }
+  }
+
+  private Set<Long> applyUpdate(Update update, Set<Long> baseIds) {
+    Set<Long> ids =
+        new HashSet<>(
+            switch (update.kind()) {
+              case ADD, REMOVE -> baseIds;
+              case ROLLBACK, QUERY -> getIds(update.targetVersion());
+              case REPLACE, DELETE -> Set.<Long>of();
+            });
+    if (update.kind() == LoadKind.REMOVE) {
+      ids.removeAll(update.ids());
+    } else {
+      ids.addAll(update.ids());
+    }
+    return ids;
+  }
+
+  List<Update> getUpdates(long version) {
+    return versions.get((int) version).updates();
+  }
+
+  Set<Long> getIds(long version) {
+    return versions.get((int) version).ids();
+  }
+
+  /** Returns whether the segment does not exist at {@code version}. */
+  boolean isAbsent(long version) {
+    return version == 0 || getUpdates(version).getFirst().kind() == LoadKind.DELETE;
+  }
+
+  /** Returns the versions up to {@code lastVersion} that applied {@code update}. */
+  LongStream findVersions(Update update, long lastVersion) {
+    return LongStream.rangeClosed(1, lastVersion)
+        .filter(version ->
+            getUpdates(version).stream().anyMatch(other -> other.loadId().equals(update.loadId())));
+  }
+
+  /** Returns whether {@code version} or one of its ancestors applied {@code update}. */
+  boolean isInEffect(Update update, long version) {
+    return findVersions(update, version).anyMatch(applied -> !timeline.isUndone(applied, version));
+  }
+
+  /** Returns whether {@code update} was applied up to {@code version}, but by no ancestor of it. */
+  boolean isUndone(Update update, long version) {
+    return findVersions(update, version).findAny().isPresent() && !isInEffect(update, version);
+  }
+
+  /** Returns whether {@code update} needs a waiver of the guard on {@code baseVersion}. */
+  boolean dropsGuardedIds(Update update, long baseVersion) {
+    return update.replacesContent()
+        && versions.get((int) baseVersion).isGuarded()
+        && !applyUpdate(update, Set.of()).containsAll(getIds(baseVersion));
+  }
+
+  /** Returns whether {@code update} may move from {@code startVersion} to {@code baseVersion}. */
+  boolean canRebase(Update update, long startVersion, long baseVersion) {
+    return LongStream.rangeClosed(startVersion + 1, baseVersion)
+        .allMatch(
+            version -> getUpdates(version).stream().allMatch(other -> canFollow(update, other)));
+  }
+
+  private static boolean canFollow(Update update, Update other) {
+    return switch (update.kind()) {
+      case REPLACE, QUERY -> false;
+      case ADD -> other.kind() != LoadKind.DELETE;
+      case REMOVE ->
+          other.kind() == LoadKind.REMOVE
+              || (other.kind() == LoadKind.ADD && Collections.disjoint(update.ids(), other.ids()));
+      case ROLLBACK, DELETE -> other.kind() == LoadKind.ADD || other.kind() == LoadKind.REMOVE;
+    };
+  }
+}

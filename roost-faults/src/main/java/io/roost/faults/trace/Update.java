@@ -1,0 +1,54 @@
+package io.roost.faults.trace;
+
+import java.util.Set;
+
+/**
+ * A load of one of the small segments on which the update rules are checked.
+ *
+ * @param ids the input of an addition, a removal or a replacement
+ * @param targetVersion the version that a rollback or a frozen query copies
+ * @param baseVersion the base that the caller names, or {@link #NO_VERSION}
+ * @param startVersion the start version that the caller names, or {@link #NO_VERSION}
+ */
+public record Update(
+    String segment,
+    String loadId,
+    Event.LoadKind kind,
+    Set<Long> ids,
+    long targetVersion,
+    boolean allowsRemovals,
+    long baseVersion,
+    long startVersion) {
+  public static final long NO_VERSION = -1;
+
+  public static Update create(
+      String segment, String loadId, Event.LoadKind kind, Set<Long> ids, long targetVersion) {
+    return new Update(segment, loadId, kind, ids, targetVersion, false, NO_VERSION, NO_VERSION);
+  }
+
+  public Update withAllowRemovals() {
+    return new Update(segment, loadId, kind, ids, targetVersion, true, baseVersion, startVersion);
+  }
+
+  public Update withBaseVersion(long version) {
+    return new Update(
+        segment, loadId, kind, ids, targetVersion, allowsRemovals, version, startVersion);
+  }
+
+  public Update withStartVersion(long version) {
+    return new Update(
+        segment, loadId, kind, ids, targetVersion, allowsRemovals, baseVersion, version);
+  }
+
+  public boolean replacesContent() {
+    return kind == Event.LoadKind.REPLACE || kind == Event.LoadKind.QUERY;
+  }
+
+  public boolean waivesGuard() {
+    return allowsRemovals || baseVersion != NO_VERSION;
+  }
+
+  public boolean copiesVersion() {
+    return kind == Event.LoadKind.ROLLBACK || kind == Event.LoadKind.QUERY;
+  }
+}
