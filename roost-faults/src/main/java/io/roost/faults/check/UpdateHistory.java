@@ -11,28 +11,20 @@ import java.util.stream.LongStream;
 
 /** The model of one segment under the update rules: each version's loads and expected ids. */
 final class UpdateHistory {
-  /**
-   * One version.
-   *
-   * @param isGuarded whether there was an addition since the last load that allowed removals
-   */
-  private record Version(List<Update> updates, Set<Long> ids, boolean isGuarded) {}
+  private record Version(List<Update> updates, Set<Long> ids) {}
 
   /** The commit times and the ancestry. */
   final SegmentHistory timeline = new SegmentHistory();
 
-  private final List<Version> versions =
-      new ArrayList<>(List.of(new Version(List.of(), Set.of(), false)));
+  private final List<Version> versions = new ArrayList<>(List.of(new Version(List.of(), Set.of())));
 
   /** Appends the version that applies {@code updates} in their order. */
   void appendVersion(List<Update> updates, long startMicros) {
     Set<Long> ids = versions.getLast().ids();
-    boolean isGuarded = versions.getLast().isGuarded();
     for (Update update : updates) {
       ids = applyUpdate(update, ids);
-      isGuarded = update.kind() == LoadKind.ADD || (isGuarded && !update.allowsRemovals());
     }
-    versions.add(new Version(updates, ids, isGuarded));
+    versions.add(new Version(updates, ids));
     timeline.appendVersion(null, startMicros);
     if (updates.getFirst().kind() == LoadKind.ROLLBACK) {
       timeline.markRollback(updates.getFirst().targetVersion());
@@ -88,8 +80,22 @@ final class UpdateHistory {
   /** Returns whether {@code update} needs a waiver of the guard on {@code baseVersion}. */
   boolean dropsGuardedIds(Update update, long baseVersion) {
     return update.replacesContent()
-        && versions.get((int) baseVersion).isGuarded()
+        && isGuarded(baseVersion)
         && !applyUpdate(update, Set.of()).containsAll(getIds(baseVersion));
+  }
+
+  /** Returns whether an addition follows the last load that allowed removals and is not undone. */
+  private boolean isGuarded(long baseVersion) {
+    for (long version = baseVersion; version > 0; version--) {
+      Update update = getUpdates(version).getLast();
+      if (update.kind() == LoadKind.ADD) {
+        return true;
+      }
+      if (update.allowsRemovals() && !timeline.isUndone(version, baseVersion)) {
+        return false;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code update} may move from {@code startVersion} to {@code baseVersion}. */

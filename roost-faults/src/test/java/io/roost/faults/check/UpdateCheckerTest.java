@@ -203,6 +203,17 @@ class UpdateCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,", "2, dropped ids"})
+  void rollbackOfAllowRemovalsRestoresTheGuard(long targetVersion, String expected)
+      throws IOException {
+    publishUpdate(createUpdate(ADD, 3), 1000);
+    publishUpdate(createUpdate(REPLACE, 4).withAllowRemovals(), 2000);
+    publishUpdate(Update.create(SEGMENT, "rollback", ROLLBACK, Set.of(), targetVersion), 3000);
+    publishUpdate(createUpdate(REPLACE, 1), 4000);
+    assertViolation(expected);
+  }
+
   @Test
   void rejectsAnErrorForARepeatOfALoadInEffect() throws IOException {
     Update addition = createUpdate(ADD, 3);
