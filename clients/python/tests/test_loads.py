@@ -74,11 +74,18 @@ def test_base_0_gets_a_start_version(servers: MockServers) -> None:
     assert get_sent_values(servers, "start_version") == {"7"}
 
 
-def test_a_removal_reports_its_start_version_as_the_base(servers: MockServers) -> None:
+def test_a_generated_load_id_keeps_its_start_version_on_another_client(
+    servers: MockServers,
+) -> None:
     with pytest.raises(roost.OutcomeUnknownError) as raised:
         servers.create_client(UNKNOWN, REFUSED).remove_ids("a", [1])
+    servers.current_version = 9
+    options = roost.LoadOptions(load_id=raised.value.load_id, base=raised.value.base)
+    with pytest.raises(roost.OutcomeUnknownError):
+        servers.create_client(REFUSED).remove_ids("a", [1], options)
 
-    assert (raised.value.base, raised.value.options.base) == (7, None)
+    assert get_sent_values(servers, "start_version") == {"7"}
+    assert get_sent_values(servers, "base") == {None}
 
 
 def respond_after_pause() -> httpx.Response:

@@ -5,6 +5,7 @@ undoes a version that followed the start, and a conflict holds for all of them. 
 holds only for its own attempt. See journal/python-retries.md.
 """
 
+import re
 import time
 import uuid
 from collections import OrderedDict
@@ -26,6 +27,8 @@ from .results import SegmentVersion
 
 _START_TOLERANCE_SECONDS = 0.1
 _MAX_UNSETTLED_LOADS = 100_000
+# A generated load id holds its start version, so that a repeat with only that id is safe.
+_GENERATED_LOAD_ID = re.compile(r"[0-9a-f-]{36}\.start-([0-9]+)")
 
 
 @dataclass(frozen=True)
@@ -61,20 +64,19 @@ class Loader:
     def _run_load(
         self, load: Load, start_time: float, seen_version: int
     ) -> Operation[SegmentVersion]:
-        load_id = str(uuid.uuid4()) if load.options.load_id is None else load.options.load_id
-        key = (load.segment, load_id)
-        earlier = self._unsettled.get(key)
-        options = replace(load.options, load_id=load_id)
+        options = self._restore_options(load)
         # Base 0 fits any later tombstone too, so alone it would not make a conflict final.
         if options.base in (None, 0) and options.start_version is None:
-            if earlier:
-                options = replace(options, base=earlier.base, start_version=earlier.start_version)
-            else:
-                version = yield from self._read_start_version(load, start_time, seen_version)
-                options = replace(options, start_version=version)
+            version = yield from self._read_start_version(load, start_time, seen_version)
+            options = replace(options, start_version=version)
+        load_id = options.load_id
+        if load_id is None:
+            load_id = f"{uuid.uuid4()}.start-{options.base or options.start_version}"
+            options = replace(options, load_id=load_id)
+        key = (load.segment, load_id)
 
         exchange: Exchange[SegmentVersion] = self._begin_exchange(_create_call(load, options))
-        exchange.may_have_published = options.may_have_published or earlier is not None
+        exchange.may_have_published = options.may_have_published
         try:
             with _open_content(load.content) as content:
                 published = yield from exchange.run_attempts(content)
@@ -88,14 +90,23 @@ class Loader:
             if len(self._unsettled) > _MAX_UNSETTLED_LOADS:
                 self._unsettled.popitem(last=False)
             if isinstance(failure, Exception):
-                base = options.base
-                # As a base, the start version would waive a replacement's guard.
-                if base is None and load.parameters.get("mode") == "remove":
-                    base = options.start_version
-                raise OutcomeUnknownError(str(failure), load_id, base, options) from failure
+                raise OutcomeUnknownError(str(failure), load_id, options.base, options) from failure
             raise
         self._unsettled.pop(key, None)
         return published
+
+    def _restore_options(self, load: Load) -> LoadOptions:
+        """Complete the options from an earlier call with their load id, if it is unsettled."""
+        options = load.options
+        load_id = options.load_id or ""
+        earlier = self._unsettled.get((load.segment, load_id))
+        if earlier is None and (generated := _GENERATED_LOAD_ID.fullmatch(load_id)):
+            earlier = LoadOptions(base=options.base, start_version=int(generated[1]))
+        if earlier is None:
+            return options
+        if options.base in (None, 0) and options.start_version is None:
+            options = replace(options, base=earlier.base, start_version=earlier.start_version)
+        return replace(options, may_have_published=True)
 
     def _read_start_version(
         self, load: Load, start_time: float, seen_version: int
