@@ -125,7 +125,7 @@ final class AdditionWorkload {
       boolean isFinal =
           !isShared || (code == ErrorCode.CONFLICT && !checker.wasDamaged(addition.getSegment()));
       if (code != ErrorCode.OUTCOME_UNKNOWN && isFinal) {
-        checker.checkFailure(addition.getSegment(), loadId);
+        checker.checkFailure(addition.getSegment(), loadId, code);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.roost.query.simulation;
 
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
@@ -234,9 +235,11 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   /** Records that a load was told that it did not win, or that a rollback has undone it. */
-  void checkFailure(String segment, String loadId) {
-    if (getCommits(segment).stream()
-        .anyMatch(commit -> commit.containsLoad(loadId) && wasUndone(segment, commit.version()))) {
+  void checkFailure(String segment, String loadId, ErrorCode code) {
+    if (code == ErrorCode.CONFLICT
+        && getCommits(segment).stream()
+            .anyMatch(
+                commit -> commit.containsLoad(loadId) && wasUndone(segment, commit.version()))) {
       return;
     }
     failedLoads.add(loadId);
@@ -291,6 +294,7 @@ final class PromiseChecker extends InterceptingObjectStore {
             "policy",
             record + " removed ids");
       }
+      checkReplacement(record, commits);
       commits.add(record);
     }
     int archivedCount = commits.size() - pointer.history().size();
@@ -305,6 +309,24 @@ final class PromiseChecker extends InterceptingObjectStore {
           "history",
           "wrong record " + archivedCount);
     }
+  }
+
+  /** A simulated replacement drops all ids, so it needs a waiver after the latest addition. */
+  private void checkReplacement(VersionRecord record, List<VersionRecord> commits) {
+    if (record.isDeleted()
+        || commits.isEmpty()
+        || commits.getLast().getCardinality() == 0
+        || Stream.of("update", "rollback_of", "allow_removals")
+            .anyMatch(record.notes()::containsKey)) {
+      return;
+    }
+    check(
+        commits.reversed().stream()
+            .takeWhile(commit -> !commit.notes().containsKey("allow_removals"))
+            .noneMatch(
+                commit -> listCallerIds(commit).stream().anyMatch(additionsByLoad::containsKey)),
+        "updates",
+        record + " replaced an addition without allow_removals");
   }
 
   /** If additions made {@code record}, expects their ids and those of the version before it. */

@@ -154,7 +154,7 @@ final class Simulation {
         LoadOptions.DEFAULT
             .withLoadId(loadId)
             .withOverridePolicy(random.nextBoolean())
-            .withAllowRemovals(!isRollback && ids.length > 0);
+            .withAllowRemovals(!isRollback && ids.length > 0 && loadCount % 4 != 0);
     long baseVersion = commits.size();
     for (int attempt = 0; attempt < 3; attempt++) {
       try {
@@ -182,7 +182,7 @@ final class Simulation {
         checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
         // Only a conflict resolves the unknown outcome of an earlier attempt.
         if (isConflict || attempt == 0) {
-          checker.checkFailure(segment, loadId);
+          checker.checkFailure(segment, loadId, failure.getCode());
           return;
         }
       }

@@ -34,6 +34,7 @@ class StorageSimulationTest {
               "addition_combined",
               "addition_rebased",
               "addition_conflict",
+              "addition_applied_again",
               "addition_repeated_from_index",
               "addition_outcome_unknown",
               "addition_segment_not_found",

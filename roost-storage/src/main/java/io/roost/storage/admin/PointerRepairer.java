@@ -24,6 +24,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
@@ -263,6 +264,13 @@ public final class PointerRepairer {
         ObjectKey key = new ObjectKey(segment, version, epoch, nonce);
         data = ObjectUploader.uploadObject(store, environment.createRetrier(), key, ids);
       }
+      Map<String, String> notes = new HashMap<>();
+      if (source != null) {
+        notes.put("copy_of", source.getObjectKey());
+        if (objectKey != null) {
+          notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(source.version()));
+        }
+      }
       return new VersionRecord(
           segment,
           version,
@@ -270,7 +278,7 @@ public final class PointerRepairer {
           "repair-" + HexFormat.of().toHexDigits(nonce),
           Instant.ofEpochMilli(environment.time().currentTimeMillis()),
           "repair",
-          source == null ? Map.of() : Map.of("copy_of", source.getObjectKey()));
+          notes);
     }
 
     /** Returns empty for a missing object, and for one that two reads return equally corrupt. */

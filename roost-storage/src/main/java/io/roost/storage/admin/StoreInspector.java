@@ -48,6 +48,7 @@ public final class StoreInspector {
   private final PointerVerifier verifier;
   private final ObjectLoader loader;
   private final CatalogTable catalog;
+  private final Semaphore scanPermits = HistoryLinks.createScanPermits();
   private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
 
   /**
@@ -211,7 +212,11 @@ public final class StoreInspector {
       hasCombinedLoads |= record.notes().containsKey(CombinedLoads.NOTE);
     }
     if (hasCombinedLoads) {
-      new LoadIndex(store, environment, new HistoryLinks(metadata, environment), pointer.segment())
+      new LoadIndex(
+              store,
+              environment,
+              new HistoryLinks(metadata, environment, scanPermits),
+              pointer.segment())
           .listDamage(pointer)
           .forEach(damage -> warnings.add(damage + "; publishers rebuild it from the history"));
     }

@@ -5,6 +5,7 @@ import io.roost.storage.StorageEnvironment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -22,19 +23,28 @@ import java.util.stream.LongStream;
 public final class HistoryLinks {
   public static final String NOTE = "roost.links";
 
-  private static final int SCAN_LENGTH = 64;
+  private static final int SCAN_LENGTH = 2048;
+  private static final int SCAN_PARALLELISM = 256;
 
   private final MetadataReader metadata;
   private final StorageEnvironment environment;
+  private final Semaphore scanPermits;
   private final SingleFlight scan = new SingleFlight();
 
   /** By kind, the scanned versions that are not of that kind. Guarded by {@code this}. */
   private final BitSet[] excludedVersions = new BitSet[VersionKind.values().length];
 
-  public HistoryLinks(MetadataReader metadata, StorageEnvironment environment) {
+  public HistoryLinks(
+      MetadataReader metadata, StorageEnvironment environment, Semaphore scanPermits) {
+    this.scanPermits = scanPermits;
     this.metadata = metadata;
     this.environment = environment;
     Arrays.setAll(excludedVersions, _ -> new BitSet());
+  }
+
+  /** Returns the limit on concurrent reads that the scans of all segments share. */
+  public static Semaphore createScanPermits() {
+    return new Semaphore(SCAN_PARALLELISM, true);
   }
 
   /** Returns the {@link #NOTE} of the version that follows {@code pointer}'s. */
@@ -62,7 +72,7 @@ public final class HistoryLinks {
                   pointer,
                   0,
                   lastVersion,
-                  metadata::readRecordOrAssumeLost,
+                  this::readOrAssumeLost,
                   VersionKind.ADDITION,
                   VersionKind.ALLOWED_REMOVALS)
               .orElse(null);
@@ -91,8 +101,35 @@ public final class HistoryLinks {
     return ancestor < version;
   }
 
+  /** Returns false only if no version is an addition. */
+  boolean mayHaveAdditions(Pointer pointer) {
+    return findInRange(
+            pointer, 0, pointer.getVersion(), this::readOrAssumeLost, VersionKind.ADDITION)
+        .isPresent();
+  }
+
+  /** Reads one of many archived records, which no later search then reads again. */
+  VersionRecord scanRecord(Pointer pointer, long version) {
+    scanPermits.acquireUninterruptibly();
+    try {
+      VersionRecord record = readOrAssumeLost(pointer, version);
+      if (!record.isLost()) {
+        excludeVersions(record);
+      }
+      return record;
+    } finally {
+      scanPermits.release();
+    }
+  }
+
+  /** Returns a lost record in place of one that is missing or corrupt. */
+  private VersionRecord readOrAssumeLost(Pointer pointer, long version) {
+    return MetadataReader.ignoreCorruption(() -> metadata.readRecordOrLost(pointer, version))
+        .orElseGet(() -> VersionRecord.createLost(pointer.segment(), version));
+  }
+
   /** Returns the latest version up to {@code lastVersion} that may be of {@code kind}, or 0. */
-  synchronized long findCandidate(Pointer pointer, long lastVersion, VersionKind kind) {
+  private synchronized long findCandidate(Pointer pointer, long lastVersion, VersionKind kind) {
     long version = lastVersion;
     for (VersionRecord record : pointer.history().reversed()) {
       if (record.version() == version && !kind.matchesRecord(record)) {
@@ -135,10 +172,8 @@ public final class HistoryLinks {
         LongStream.range(Math.max(startVersion + 1, endVersion - SCAN_LENGTH), endVersion)
             .boxed()
             .toList(),
-        SCAN_LENGTH,
-        version ->
-            MetadataReader.ignoreCorruption(() -> metadata.readRecordOrLost(pointer, version))
-                .ifPresent(this::excludeVersions));
+        SCAN_PARALLELISM,
+        version -> scanRecord(pointer, version));
   }
 
   private synchronized void excludeVersions(VersionRecord archived) {

@@ -145,7 +145,7 @@ public final class LoadIndex {
   }
 
   private Optional<VersionRecord> findCombinedLoad(Pointer pointer, String loadId) {
-    if (links.findCandidate(pointer, pointer.getVersion(), VersionKind.ADDITION) == 0) {
+    if (!links.mayHaveAdditions(pointer)) {
       return Optional.empty();
     }
     long hash = LoadIndexBlock.computeHash(loadId);
@@ -200,7 +200,7 @@ public final class LoadIndex {
         ranges.add(getLargestRangeBefore(version));
         version = ranges.getLast().firstVersion();
       }
-      for (var block : loadBlocks(ranges, previous, pointer).entrySet()) {
+      for (var block : loadBlocks(ranges, FAN_OUT, previous, pointer).entrySet()) {
         Range range = block.getKey();
         if (range.versionCount() == LoadIndexBlock.MAX_VERSION_COUNT
             && isExpired(block.getValue())) {
@@ -229,11 +229,11 @@ public final class LoadIndex {
   }
 
   private Map<Range, LoadIndexBlock> loadBlocks(
-      List<Range> ranges, Snapshot previous, Pointer pointer) {
+      List<Range> ranges, int parallelism, Snapshot previous, Pointer pointer) {
     Map<Range, LoadIndexBlock> blocks = new ConcurrentHashMap<>();
     environment.forEachInParallel(
         ranges,
-        FAN_OUT,
+        parallelism,
         range ->
             blocks.put(
                 range,
@@ -248,7 +248,7 @@ public final class LoadIndex {
     }
     if (range.versionCount() == 1) {
       // An addition of a damaged record may be applied twice, which is safer than refusing all.
-      VersionRecord record = metadata.readRecordOrAssumeLost(pointer, range.firstVersion());
+      VersionRecord record = links.scanRecord(pointer, range.firstVersion());
       if (record.isLost()) {
         lostVersions.add(record.version());
       }
@@ -272,8 +272,10 @@ public final class LoadIndex {
         LongStream.range(0, FAN_OUT)
             .mapToObj(index -> new Range(range.firstVersion() + index * childLength, childLength))
             .toList();
+    // One larger child already has as many records as a process scans at a time.
+    int parallelism = childLength > FAN_OUT ? 1 : FAN_OUT;
     LoadIndexBlock block =
-        LoadIndexBlock.mergeBlocks(loadBlocks(children, previous, pointer).values());
+        LoadIndexBlock.mergeBlocks(loadBlocks(children, parallelism, previous, pointer).values());
     if (lostVersions.subSet(range.firstVersion(), range.getEndVersion()).isEmpty()) {
       unsavedBlocks.put(key, block);
     }

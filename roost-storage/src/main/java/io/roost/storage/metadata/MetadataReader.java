@@ -159,12 +159,6 @@ public final class MetadataReader {
         .orElseThrow(() -> new RoostException(ErrorCode.CORRUPT_DATA, key + " is missing"));
   }
 
-  /** Like {@link #readRecordOrLost}, but a missing or corrupt record counts as lost too. */
-  VersionRecord readRecordOrAssumeLost(Pointer pointer, long version) {
-    return ignoreCorruption(() -> readRecordOrLost(pointer, version))
-        .orElseGet(() -> VersionRecord.createLost(pointer.segment(), version));
-  }
-
   /** Reads the record of {@code version} from the history, whatever the pointer holds. */
   public Optional<VersionRecord> findArchivedRecord(String segment, long version) {
     return readArchivedRecord(VersionRecord.getKey(segment, version));

@@ -64,6 +64,12 @@ final class CatalogView {
     }
   }
 
+  /** As {@link #readEntry}, from a read that starts after this call. */
+  CatalogEntry readLatestEntry(String segment) {
+    refresh.awaitActiveRun();
+    return readEntry(segment);
+  }
+
   private Optional<Table> readTable(String segment) {
     try {
       return metadata

@@ -124,9 +124,7 @@ public final class Load {
   /** Publishes the base version with {@code update} applied. A repeat needs no base object. */
   public VersionRecord publishUpdate(IdUpdate update) {
     return publishUpdate(
-        update,
-        Map.of(VersionKind.UPDATE_NOTE, update.summary()),
-        record -> update.matchesLoad(record, transaction.getLookup().storedId()));
+        update, Map.of(), record -> update.matchesLoad(record, transaction.getLookup().storedId()));
   }
 
   VersionRecord publishUpdate(
@@ -184,6 +182,8 @@ public final class Load {
   private VersionRecord publishVersion(
       IdSet ids, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
+    findUpdatedSet(ids)
+        .ifPresent(updated -> notes.put(VersionKind.UPDATE_NOTE, updated.getUpdate().summary()));
     notes.putAll(extraNotes);
     if (options.allowRemovals()) {
       notes.put(VersionKind.ALLOW_REMOVALS_NOTE, "true");

@@ -39,7 +39,11 @@ public record LoadOptions(
   public static final int MAX_ANNOTATION_LENGTH = 65_536;
 
   private static final List<String> RESERVED_NOTES =
-      List.of(CombinedLoads.NOTE, HistoryLinks.NOTE, VersionKind.ALLOW_REMOVALS_NOTE);
+      List.of(
+          CombinedLoads.NOTE,
+          HistoryLinks.NOTE,
+          VersionKind.ALLOW_REMOVALS_NOTE,
+          VersionKind.ROLLBACK_NOTE);
 
   public static final LoadOptions DEFAULT =
       new LoadOptions(null, null, null, "", Map.of(), false, false, false);

@@ -13,6 +13,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
@@ -59,6 +60,7 @@ final class PointerTransaction {
   private final MetadataReader metadata;
   private final Announcer announcer;
   private final EvidenceWriter evidence;
+  private final CatalogView catalog;
   private final HistoryLinks links;
   private final LoadIndex loadIndex;
   private final Supplier<VerifiedPointer> pointerReader;
@@ -89,6 +91,7 @@ final class PointerTransaction {
     this.retrier = environment.createRetrier();
     this.metadata = publisher.metadata;
     this.announcer = publisher.announcer;
+    this.catalog = publisher.catalog;
     this.links = publisher.links;
     this.loadIndex = publisher.loadIndex;
     this.evidence = new EvidenceWriter(store, environment);
@@ -247,9 +250,18 @@ final class PointerTransaction {
         hasUnresolvedWrite = true;
         throw failure;
       }
+      checkCatalog();
       evidence.recordCurrentVersion(getPointer());
     }
     return committed;
+  }
+
+  /** Fails if the CAS reused a number that was announced and whose record is missing. */
+  private void checkCatalog() {
+    var announced = catalog.readLatestEntry(segment);
+    if (PointerVerifier.compareCatalog(getPointer(), announced).isPresent()) {
+      var _ = pointerReader.get();
+    }
   }
 
   /** Creates a version 0 pointer before the first upload, so that no object lacks a pointer. */

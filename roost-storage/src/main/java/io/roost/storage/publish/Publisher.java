@@ -9,6 +9,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
@@ -17,6 +18,7 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -37,6 +39,7 @@ public final class Publisher implements AutoCloseable {
   private final StorageEnvironment environment;
   private final Announcer announcer;
   private final CatalogView catalog;
+  private final Semaphore scanPermits = HistoryLinks.createScanPermits();
 
   /** In order of last use. Guarded by {@code this}. */
   private final LinkedHashMap<String, SegmentPublisher> segments = new LinkedHashMap<>();
@@ -157,7 +160,7 @@ public final class Publisher implements AutoCloseable {
   private synchronized SegmentPublisher getSegment(String name) {
     SegmentPublisher segment = segments.get(SegmentNames.checkName(name));
     if (segment == null) {
-      segment = new SegmentPublisher(name, store, environment, announcer, catalog);
+      segment = new SegmentPublisher(name, store, environment, announcer, catalog, scanPermits);
     }
     segments.putLast(name, segment);
     if (segments.size() > MAX_CACHED_SEGMENT_COUNT) {

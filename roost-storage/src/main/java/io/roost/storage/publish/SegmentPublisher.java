@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,12 @@ final class SegmentPublisher {
   final StorageEnvironment environment;
   final MetadataReader metadata;
   final Announcer announcer;
+  final CatalogView catalog;
   final HistoryLinks links;
   final LoadIndex loadIndex;
   final TicketLock lock;
   final RebaseRules rules;
 
-  private final CatalogView catalog;
   private final SingleFlight startRead = new SingleFlight();
 
   /** The result of the last {@code startRead}. It is not verified. */
@@ -45,14 +46,15 @@ final class SegmentPublisher {
       ConditionCheckingStore store,
       StorageEnvironment environment,
       Announcer announcer,
-      CatalogView catalog) {
+      CatalogView catalog,
+      Semaphore scanPermits) {
     this.segment = segment;
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.announcer = announcer;
     this.catalog = catalog;
-    this.links = new HistoryLinks(metadata, environment);
+    this.links = new HistoryLinks(metadata, environment, scanPermits);
     this.loadIndex = new LoadIndex(store, environment, links, segment);
     this.lock = new TicketLock(store, environment, segment);
     this.startPointer = Pointer.createInitial(segment);

@@ -68,6 +68,32 @@ class PointerRepairerTest extends DamageFixture {
   }
 
   @Test
+  void loadThatSpansARestoreDoesNotReplaceAVersionThatOnlyTheCatalogKnows() {
+    publishVersions(2);
+    var load = publisher.beginLoad("vip", LoadOptions.DEFAULT);
+    byte[] pointerCopy = store.get(POINTER_KEY).orElseThrow().content();
+    store.delete(publisher.publishSegment("vip", IdSet.of(3)).getKey());
+    store.put(POINTER_KEY, pointerCopy, WriteCondition.NONE);
+
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> load.publishIds(IdSet.of(99)));
+
+    assertRepair(Outcome.REPUBLISHED, 4, 3);
+  }
+
+  @Test
+  void anAdditionThatARepairUndidCanBeReplayed() {
+    String key = publisher.publishSegment("vip", IdSet.of(1)).data().getObjectKey();
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("addition");
+    publisher.addIds("vip", IdSet.of(2), options);
+    store.delete(POINTER_KEY);
+    new PointerRepairer(store, environment).repairPointer("vip", key);
+
+    publisher.addIds("vip", IdSet.of(2), options);
+
+    assertContent("vip", 1, 2);
+  }
+
+  @Test
   void versionWithoutAnyRecordIsLost() {
     publishVersions(3);
     deleteEvidence();

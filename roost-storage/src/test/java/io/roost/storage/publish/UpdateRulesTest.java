@@ -75,6 +75,14 @@ class UpdateRulesTest extends StorageFixture {
   }
 
   @Test
+  void anAppliedUpdateCountsAsAnAddition() {
+    Load load = publisher.beginLoad("a", DEFAULT);
+    load.publishIds(load.applyUpdate(IdUpdate.of(IdSet.of(3), null)));
+
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("a", IdSet.of(1, 2)));
+  }
+
+  @Test
   void aDamagedOldRecordStopsOnlyAReplacementThatDropsIds() {
     IntStream.range(0, 30).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2)));
     removeLinks();
