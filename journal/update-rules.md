@@ -77,6 +77,21 @@ would race with the load's thread when a paused process resumes.
   It now counts as lost, and no block that covers it is stored.
 - Repeating an undone freeze failed with `internal`.
 - A Python removal that was repeated with the error's load id and base, as b4ced8b's manual said, got a new start version.
+  Reporting the start version as that base was wrong too: the repeat then conflicted while the first attempt could still commit.
+  A generated load id now contains its start version.
+- **Wrong guess: only a running f3adcc0 publisher needs the catalog read between the swap and the record.** Deleting a version's
+  record and restoring its pointer has the same effect, and one number was acknowledged twice. The read and its test are back.
+- A repair from an older object undid additions like a rollback, but their replays added nothing. It now has a rollback's note.
+- `publishIds(applyUpdate(...))` in the Java API was not recorded as an addition.
+- The first scan of an old history was slow and unbounded. The links read 64 records between barriers, while the index nested
+  four fan-outs of 16, read the same records again, and delayed another segment's load by 25 s. They now share 256 permits and their
+  results. One run each, at 20-80 ms on a shared machine; "after" is a whole `roost publish` command:
+
+  | First load on a history of b4ced8b | Before | After |
+  | --- | --- | --- |
+  | A repeat of version 101 of 20,000 combined ones | 44.7 s | 9.2 s |
+  | A replacement after 5,000 replacements | 17.9 s | 3.8 s; the next 1.8 s |
+  | An addition after single additions | 38.8 s for 50,000 | 15.9 s for 20,000; the next 3.7 s |
 
 One limit remains. If a client's read of the start version waits at a paused writer, `age_ms` recovers the version at the
 call, but only as exactly as the publishers' clocks agree. With clocks skewed by 5 s to 30 days, one removal took out an id that was added
