@@ -306,3 +306,84 @@ followed by 5, 6 and 0 misses. The new failover code lacks the two rules of [Out
 and **both failed**. In the first, beside another fault run, 13,712 queries of f3adcc0's client and 11,339 of the new one failed
 at unrecorded times. In the second, 1,752 and 1,727 of 200,000 failed, all in the clients' first 15 s, against cold readers of
 f3adcc0. None failed after that, through the four replacements.
+
+## The outage rule counts fetches again
+
+f3adcc0's rule allowed no miss and no background load. Its counter of copy loads is gone, and a new one could leave out a
+path again. So the rule now reads the store's own count of the readers' requests under `data/`, and adds their page requests to peers.
+
+| Readers, in `--scenario outage --duration 2m --seed 741353` | Outages under load with misses | With fetches |
+| --- | --- | --- |
+| b4ced8b, two runs | 2 and 4 of 8, with 3-36 | The same, with 1-3 |
+| The same, refusing a batch's misses around an outage | 0 of 8 | 0 of 8 |
+| That, with a planted fault: each refused miss loads its page in the background (`--duration 1m`) | 0 of 4 | 3 of 4, with 4-12 |
+| da0396c | 0 of 8 | 0 of 8 |
+
+**b4ced8b failed even the looser rule.** The first guess was a failover after the first second, caused by a build on the same
+cores. A log line showed that no single check had loaded a page. Batches took another path, without the refusal. 3942695 added it.
+
+## The update rules
+
+b4ced8b passed every mixed run and lost unsubscribes. Removals named a base, loads rarely shared ids, and the only client that
+retried was the harness.
+
+| Promise | Evidence | Cases that a run must reach |
+| --- | --- | --- |
+| Each version is the result of its loads | A reader's list of its ids | `VERSION_READ` |
+| A replacement drops no id after an addition without a waiver, and is refused only then | The calls' ids and options | `GUARD_REFUSAL`, `GUARD_WAIVER` |
+| A load moves only past the versions that its kind allows, and conflicts only with others | Its start version, or bounds from its call's times | `REPLACEMENT_CONFLICT`, `REMOVAL_CONFLICT`, `REBASED_REMOVAL`, `REBASED_ROLLBACK`, `REFUSAL_AFTER_DELETION` |
+| Python fixes the start version before its input and keeps it | Each attempt's parameters, seen in httpx | `PYTHON_RETRY` |
+| A failure is final, and a conflict is permanent | Results, compared with later commits | `COMMIT_WITH_UNKNOWN_OUTCOME` |
+| A writer keeps the order of arrival | Send times and acknowledged versions | `ORDERED_PAIR` |
+| A writer drops a removal or rollback whose caller has disconnected | Calls that began and ended within a pause | `ABANDONED_AT_PAUSED_WRITER` |
+| A repeat returns its version, whatever happened to the index | Acknowledged versions | `REPEAT`, `REPEAT_AFTER_INDEX_DAMAGE` |
+| After a rollback, a repeated addition is applied and any other repeat conflicts | The rollbacks' targets, from their calls | `UNDONE_ADDITION_REPEAT`, `UNDONE_LOAD_CONFLICT` |
+
+Not checked: the warning of `roost verify`, a start version that is too old (it causes only refusals), the order of slow uploads,
+additions of b4ced8b or of over 2^20 ids, and the asyncio client. These segments' pointers are not damaged.
+
+### Decisions
+
+- **The history proposes an order and proves nothing.** Many calls have no result, and a removal of absent ids or a rollback cannot be
+  identified from content. So the checker takes each version's load ids from the public history, and everything else from the calls.
+  Each addition and replacement has an id of its own, so a false entry for one contradicts a reader's answer.
+- **The same two writers, and no new process faults.** Two more writers would also repair the catalog sooner, and more pauses would
+  change each seed's schedule. New choices come from their own random stream.
+- **Python's faults are injected in httpx's transport.** A proxy that records parameters would have to terminate TLS, and would
+  hide the client's disconnect from the writer.
+- **Plain requests use sockets that connect in advance.** A paused writer completes no TLS handshake, so an HTTP library's request
+  would never reach it.
+- **The jar contains the Python client**, so a checkout and the tools tarball run it in the same way.
+- **Four segments were too few.** Under faults a call took up to 15 s, and a short run made 228 calls, with 2 or 3 of several cases.
+  Index faults ended before most keys existed. Now there are eight segments, index faults last as long as the workload, and each
+  directed sequence runs once more after the last fault. The workload ended 13 and 25 s after that fault in two runs.
+
+### The harness against b4ced8b
+
+`--duration 150s --rate 3000 --tls --seed 2`, without the parameters that b4ced8b refuses, made 703 calls and broke 12 rules.
+
+| Fault | Reported |
+| --- | --- |
+| A stale export, also through `publish-all` | 29 replacements dropped ids after an addition |
+| Python retries without a start version | 295 such calls; 18 replacements overwrote a later version |
+| A writer reorders requests | 31 pairs |
+| A removal outlives its caller | 7 commits after a disconnect during a pause; 29 other removals overwrote a later version |
+| Repeats after a rollback | 40 acknowledgements of loads that were not in effect |
+| A damaged index | 9 repeats applied again, and 34 `corrupt_data` |
+
+No run produced Python's `ConflictError` before a late commit. It needs a stalled attempt, then `outcome_unknown`, then a conflict.
+`UpdateCheckerTest` plants that violation.
+
+### Runs after the fixes
+
+Each ran once, on 9 cores of a shared 32-core machine with a load average of up to 100.
+
+| `bin/roost fault-test` arguments | Result |
+| --- | --- |
+| `--tls --duration 6m --rate 5000 --seed 920417`, before e454c14 | Passed: 1,531 calls, 651 versions read, at least 14 of each case |
+| `.ci/checks/faults`, before e454c14 | Passed in 531 s with the build: at least 5 and 4 of each case. Readers had answered for only 277 of 532 versions in one cluster before they expired. |
+
+**A stricter rule would fail.** In the 6-minute run, 6 of 281 Python calls other than additions got a start version that was sent
+after the call began. One removed an id whose addition was sent 0.8 s after the call, and acknowledged before its first attempt.
+A writer was paused, so the client most likely used `age_ms`, which compares the clocks that the harness skews. The caller was still
+waiting, and a plain request may do the same, so the report counts such removals and `docs/guarantees.md` states the limit.
