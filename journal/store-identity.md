@@ -35,8 +35,13 @@ data anyway.
 | Between readers | None | Every connection already names an incarnation that is registered in the caller's bucket. |
 
 A starting reader accepts connections before it has read the key, and clients probe a dead address every 25 to 500 ms. If it
-answered like a reader of b4ced8b meanwhile, bound clients would accept it. Not serving until the key is read would let a failure
-of `members/` stop a reader. So it sends an empty list, which only bound clients refuse.
+answered like a reader of b4ced8b meanwhile, bound clients would accept it. So it sends an empty list, which bound clients refuse.
+
+At first such a reader served unbound clients, so that a failure of `members/` could not stop it. That brought the original fault
+back: with the key throttled, a client got 40 answers and no id, a reader of another store took the address, and `contains` changed
+from true to false. Now a server waits up to 5 s for its first read before it accepts connections, and refuses queries
+while the failures are transient. Only a server that the store has rejected serves without an id, because read-only readers must keep
+working. If no process may create the key, their clients stay unbound.
 
 The refresh adds one GET per server every 5 s to a reader's 25 catalog GETs.
 
@@ -48,3 +53,6 @@ is deleted, but readers must still set it: with the bit cleared, `tools/compatib
 
 `.ci/checks/upgrade` took 123 s on 6 cores, including builds of both releases. Each Java client got about 139,000 exact answers
 and no failure, and 280 cursors crossed from each release to the other.
+
+One run continued with a rollback of all four readers to b4ced8b: about 283,000 exact answers per client, no failure, and about 490
+cursors in each direction.

@@ -198,6 +198,7 @@ public final class ReaderServer implements AutoCloseable {
             memory,
             resolver,
             fleet,
+            storeIdentity,
             requestMetrics,
             () ->
                 new ReaderStatistics(

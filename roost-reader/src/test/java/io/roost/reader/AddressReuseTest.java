@@ -63,7 +63,7 @@ class AddressReuseTest {
   void clientAcceptsNoAnswerFromASeedOfAnotherStore(boolean canReadStoreId) {
     ReaderServer seed = fleet.startReader();
     if (!canReadStoreId) {
-      foreignFleet.storeHook = AddressReuseTest::failStoreIdRequest;
+      foreignFleet.storeHook = AddressReuseTest::denyStoreIdRequest;
     }
     try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
       seed.close();
@@ -73,9 +73,33 @@ class AddressReuseTest {
     }
   }
 
+  /** An answer without an id would leave the client free to bind to another store later. */
+  @Test
+  void readerAnswersNoQueryWhileTheStoreIdIsThrottled() throws Exception {
+    fleet.storeHook = key -> failStoreIdRequest(key, StoreException.Kind.THROTTLED);
+    ReaderServer seed =
+        fleet.createReader(ReaderFleet.createSettings(new ConnectionOptions("", null), null));
+    waitUntil(() -> seed.getFleet().isJoined());
+    var api = new DocumentedApi(seed, "");
+    try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
+      assertThatThrownBy(() -> client.contains("s0", 1)).hasMessageContaining(StoreIdentity.KEY);
+      api.getJson("/v1/contains?id=1&q=s0", 503);
+      api.sendRequest("GET", "/metrics", "", 200);
+      assertThat(seed.isReady()).isFalse();
+
+      fleet.storeHook = _ -> {};
+      waitUntil(seed::isReady);
+      assertAllAnswers(client);
+      seed.close();
+      startReader(foreignFleet, seed.getAddress());
+
+      assertStoreMismatch(client);
+    }
+  }
+
   @Test
   void clientBindsOnceItsReaderHasReadTheStoreId() {
-    fleet.storeHook = AddressReuseTest::failStoreIdRequest;
+    fleet.storeHook = AddressReuseTest::denyStoreIdRequest;
     ReaderServer seed = fleet.startReader();
     try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
       assertAllAnswers(client);
@@ -137,9 +161,13 @@ class AddressReuseTest {
     }
   }
 
-  private static void failStoreIdRequest(String key) {
+  private static void denyStoreIdRequest(String key) {
+    failStoreIdRequest(key, StoreException.Kind.REJECTED);
+  }
+
+  private static void failStoreIdRequest(String key, StoreException.Kind kind) {
     if (key.equals(StoreIdentity.KEY)) {
-      throw new StoreException(StoreException.Kind.THROTTLED, "injected failure of " + key);
+      throw new StoreException(kind, "injected failure of " + key);
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +43,35 @@ public final class StoreIdentity implements AutoCloseable {
   private final ObjectStore store;
   private final Thread refreshThread =
       Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
+  private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
   private volatile List<String> ids = List.of();
+  private volatile boolean wasRejected;
   private volatile boolean isClosed;
 
   public StoreIdentity(ObjectStore store) {
     this.store = store;
   }
 
-  /** Calls {@link #refreshIds} in the background until {@link #close}. */
+  /**
+   * Calls {@link #refreshIds} in the background until {@link #close}. Waits up to {@link
+   * #REFRESH_INTERVAL} for the first call to end.
+   */
   public void startRefreshing() {
     refreshThread.start();
+    firstRefresh.completeOnTimeout(null, REFRESH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  /**
+   * Returns whether the ids are unknown only because of transient failures. Meanwhile a server must
+   * refuse queries and loads, because an answer without an id leaves its client unbound.
+   */
+  public boolean isPending() {
+    return ids.isEmpty() && !wasRejected;
+  }
+
+  /** Returns the refusal for a request that arrives while {@link #isPending}. */
+  public static RoostException createPendingError() {
+    return new RoostException(ErrorCode.STORE_UNAVAILABLE, "This server has not read " + KEY);
   }
 
   /** Returns the ids, of which new clients get the first. Empty until a refresh has succeeded. */
@@ -142,8 +163,11 @@ public final class StoreIdentity implements AutoCloseable {
         }
         if (error.getCode().isRetryable()) {
           delay = StoreRetrier.computeBackoff(failureCount, StorageEnvironment.SYSTEM.random());
+        } else {
+          wasRejected = true;
         }
       }
+      firstRefresh.complete(null);
       try {
         Thread.sleep(delay);
       } catch (InterruptedException _) {

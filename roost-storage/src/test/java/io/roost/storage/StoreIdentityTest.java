@@ -12,6 +12,7 @@ import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -51,6 +52,16 @@ class StoreIdentityTest {
         };
 
     assertThat(loadIdentity(copy).getIds()).hasSize(1).doesNotContainAnyElementsOf(ids);
+  }
+
+  @Test
+  void startWaitsForTheFirstRefresh() {
+    ObjectStore slowStore = interceptWrites(() -> TimeSource.SYSTEM.sleep(Duration.ofMillis(100)));
+    try (var identity = new StoreIdentity(slowStore)) {
+      identity.startRefreshing();
+
+      assertThat(identity.getIds()).hasSize(1);
+    }
   }
 
   @Test

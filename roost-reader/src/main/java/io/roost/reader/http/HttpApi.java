@@ -17,6 +17,7 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.StoreIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,9 @@ public final class HttpApi {
       String path = parameters.getPath();
       if (!path.equals("/healthz") && !path.equals("/readyz")) {
         services.token().authenticate(request.head());
+        if (services.storeIdentity().isPending() && path.startsWith("/v1/")) {
+          throw StoreIdentity.createPendingError();
+        }
         exchange.identifyStore(services.storeIdentity(), request.head());
       }
       HttpMethod method = request.head().method();

@@ -8,6 +8,7 @@ import io.roost.query.memory.MemoryPlan;
 import io.roost.query.memory.ResidentMemory;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fleet.Fleet;
+import io.roost.storage.StoreIdentity;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public final class ReaderMonitor {
   private final MemoryPlan memory;
   private final VersionResolver resolver;
   private final Fleet fleet;
+  private final StoreIdentity storeIdentity;
   private final RequestMetrics requestMetrics;
   private final Supplier<ReaderStatistics> statisticsSource;
   private final long startNanos = System.nanoTime();
@@ -29,11 +31,13 @@ public final class ReaderMonitor {
       MemoryPlan memory,
       VersionResolver resolver,
       Fleet fleet,
+      StoreIdentity storeIdentity,
       RequestMetrics requestMetrics,
       Supplier<ReaderStatistics> statisticsSource) {
     this.memory = memory;
     this.resolver = resolver;
     this.fleet = fleet;
+    this.storeIdentity = storeIdentity;
     this.requestMetrics = requestMetrics;
     this.statisticsSource = statisticsSource;
   }
@@ -103,7 +107,7 @@ public final class ReaderMonitor {
     if (isDraining) {
       return "draining";
     }
-    if (!fleet.isJoined()) {
+    if (!fleet.isJoined() || storeIdentity.isPending()) {
       return "joining";
     }
     return resolver.isReady() ? SERVING : "stale";

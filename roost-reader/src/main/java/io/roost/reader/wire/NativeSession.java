@@ -21,6 +21,7 @@ import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.reader.service.ScanRunner;
 import io.roost.server.AccessToken;
+import io.roost.storage.StoreIdentity;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class NativeSession implements Session {
   private int pendingReplyCount;
   private boolean isPeer;
   private boolean hasSentStoreIds;
+  private boolean wasStoreIdPending;
 
   /** The rest of a frame that was refused before it was complete. */
   private int remainingSkipBytes;
@@ -64,7 +66,7 @@ final class NativeSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
-    if (grant != null && (!grant.isValid() || hasUnsentStoreIds())) {
+    if (grant != null && (!grant.isValid() || isHelloOutdated())) {
       // Without an error reply the client retries, on a new connection with a new HELLO.
       input.skipBytes(input.readableBytes());
       connection.closeAfterFlush();
@@ -128,23 +130,33 @@ final class NativeSession implements Session {
     if (grant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }
+    wasStoreIdPending = services.storeIdentity().isPending();
     List<String> storeIds = services.storeIdentity().getIds();
     hasSentStoreIds = !storeIds.isEmpty();
     replies.writeHello(connection.getOutput(), frame.getRequestId(), storeIds);
   }
 
-  private boolean hasUnsentStoreIds() {
-    return !hasSentStoreIds && !services.storeIdentity().getIds().isEmpty();
+  private boolean isHelloOutdated() {
+    return wasStoreIdPending
+        ? !services.storeIdentity().isPending()
+        : !hasSentStoreIds && !services.storeIdentity().getIds().isEmpty();
+  }
+
+  private PreparedExpression prepareQuery(ByteBuf input) {
+    if (wasStoreIdPending) {
+      throw StoreIdentity.createPendingError();
+    }
+    return frontEnd.prepareExpression(input);
   }
 
   private void handleRequest(RequestFrame frame, ByteBuf input) {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
-      case CONTAINS -> checkIds(frame, frontEnd.prepareExpression(input));
-      case EXPLAIN -> explainId(frame, frontEnd.prepareExpression(input));
-      case COUNT -> countRanges(frame, frontEnd.prepareExpression(input));
-      case PAGE -> readPage(frame, frontEnd.prepareExpression(input));
-      case SPLIT -> splitRange(frame, frontEnd.prepareExpression(input));
+      case CONTAINS -> checkIds(frame, prepareQuery(input));
+      case EXPLAIN -> explainId(frame, prepareQuery(input));
+      case COUNT -> countRanges(frame, prepareQuery(input));
+      case PAGE -> readPage(frame, prepareQuery(input));
+      case SPLIT -> splitRange(frame, prepareQuery(input));
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> cancelRequest(requestId);
       case MEMBER_LIST ->
