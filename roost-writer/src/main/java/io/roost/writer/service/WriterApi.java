@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
@@ -88,6 +87,9 @@ final class WriterApi {
       var parameters = new QueryParameters(request.uri());
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
         token.authenticate(request);
+        if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
+          throw StoreIdentity.createPendingError();
+        }
         String clientId = request.headers().get(HttpResponses.STORE_ID_HEADER);
         String storeId = storeIdentity.selectId(clientId);
         identifiedResponder =
@@ -154,8 +156,7 @@ final class WriterApi {
         admission.checkNotDraining();
         maintenance.checkStore();
         if (storeIdentity.getIds().isEmpty()) {
-          throw new RoostException(
-              ErrorCode.STORE_UNAVAILABLE, "The writer has not read " + StoreIdentity.KEY);
+          throw StoreIdentity.createPendingError();
         }
         yield HttpResponses.createJson(json -> json.writeStringProperty("status", "ready"));
       }

@@ -50,6 +50,7 @@ class WriterServerTest {
 
   private final ObjectStore backend = new InMemoryObjectStore();
   private volatile Predicate<String> isFailingKey = _ -> false;
+  private volatile StoreException.Kind failureKind = StoreException.Kind.REJECTED;
   @AutoClose private WriterServer server = startServer(null);
 
   @Test
@@ -241,10 +242,12 @@ class WriterServerTest {
   void isNotReadyWithoutTheStoreId() throws Exception {
     server.close();
     isFailingKey = StoreIdentity.KEY::equals;
+    failureKind = StoreException.Kind.UNAVAILABLE;
     server = startServer(null);
     waitUntilContains("/metrics", "\nroost_writer_store_reachable 1");
 
     assertThat(getPath("/readyz")).contains(" 503 ", StoreIdentity.KEY);
+    assertThat(putSegment("a", "1")).contains(" 503 ", StoreIdentity.KEY);
   }
 
   @Test
@@ -324,7 +327,7 @@ class WriterServerTest {
           protected <T> T intercept(
               InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
             if (isFailingKey.test(key)) {
-              throw new StoreException(StoreException.Kind.REJECTED, "injected failure");
+              throw new StoreException(failureKind, "injected failure");
             }
             return request.get();
           }
