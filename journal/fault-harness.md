@@ -382,6 +382,12 @@ Each ran once, on 9 cores of a shared 32-core machine with a load average of up 
 | --- | --- |
 | `--tls --duration 6m --rate 5000 --seed 920417`, before e454c14 | Passed: 1,531 calls, 651 versions read, at least 14 of each case |
 | `.ci/checks/faults`, before e454c14 | Passed in 531 s with the build: at least 5 and 4 of each case. Readers had answered for only 277 of 532 versions in one cluster before they expired. |
+| `--tls --duration 8m --rate 15000 --seed 220811`, from da0396c's tools tarball | Passed: 2,056 calls, 862 versions read, at least 28 of each case |
+| `--tls --duration 150s --rate 3000 --seed 221933`, at aabd7a8 | **Failed:** a rollback overtook an addition that was sent 32 ms earlier |
+
+**Two event loops reorder requests.** Each of the writer's loops enqueued its own connections, so after a stall that covers both
+requests, such as a garbage collection, they race. With the writer stopped while a removal and, 30 ms later, an addition were sent on
+open connections, two loops reordered 10 of 20 pairs, and one loop none. The rule's 30 ms stay.
 
 **A stricter rule would fail.** In the 6-minute run, 6 of 281 Python calls other than additions got a start version that was sent
 after the call began. One removed an id whose addition was sent 0.8 s after the call, and acknowledged before its first attempt.
