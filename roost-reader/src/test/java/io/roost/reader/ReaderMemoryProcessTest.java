@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -54,6 +56,8 @@ class ReaderMemoryProcessTest {
   private static final long DENSE_ID_LIMIT = 1L << 31;
 
   private static final int CLIENT_COUNT = 16;
+  private static final int MAX_ATTEMPT_COUNT = 30;
+  private static final Pattern REFUSAL = Pattern.compile("-TRYAGAIN \\w+ retry_after_ms=(\\d+)");
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -100,7 +104,7 @@ class ReaderMemoryProcessTest {
         assertThat(sendBatches(sockets)).isBetween(1, CONNECTION_COUNT - 1);
       }
       double unusedCacheBytes =
-          readMetric(reader, "roost_memory_max_cache_limit_bytes")
+          readMetric(reader, "roost_cache_capacity_bytes")
               - readMetric(reader, "roost_cache_used_bytes");
       assertThat(readMetric(reader, "roost_memory_peak_resident_bytes") + unusedCacheBytes)
           .isLessThan(512 << 20);
@@ -130,7 +134,11 @@ class ReaderMemoryProcessTest {
               .toList();
       try {
         waitUntil(() -> isCacheFull(reader));
-        NativeAllocationAgent.allocateIn(reader.getPid(), 60, Duration.ofSeconds(30), directory);
+        for (int step = 0; step < 3; step++) {
+          answerCount.reset();
+          NativeAllocationAgent.allocateIn(reader.getPid(), 20, Duration.ofSeconds(10), directory);
+          assertThat(answerCount.sum()).isPositive();
+        }
         // The burst finds nothing free but the monitor's margin.
         waitUntil(() -> isCacheFull(reader));
         NativeAllocationAgent.allocateIn(reader.getPid(), 15, Duration.ofMillis(100), directory);
@@ -152,14 +160,15 @@ class ReaderMemoryProcessTest {
   }
 
   /** Sends batches and range counts on {@code dense}, whose bits are {@code words}. */
-  private Void verifyAnswers(ManagedProcess reader, long[] words, int seed) throws IOException {
+  private Void verifyAnswers(ManagedProcess reader, long[] words, int seed) throws Exception {
     var random = new SplittableRandom(seed);
     try (var socket =
         new TextSocket(new Socket(), HostPort.parse(reader.getAddress()), clientTls)) {
       while (!isLoadStopped) {
         long[] ids = random.longs(50, 0, DENSE_ID_LIMIT).toArray();
         String header =
-            socket.executeCommand(
+            executeWithRetries(
+                socket,
                 Stream.concat(
                         Stream.of("SMISMEMBER", "dense"),
                         LongStream.of(ids).mapToObj(Long::toString))
@@ -173,7 +182,8 @@ class ReaderMemoryProcessTest {
         long expectedCount =
             IntStream.range(firstWord, endWord).map(i -> Long.bitCount(words[i])).sum();
         assertThat(
-                socket.executeCommand(
+                executeWithRetries(
+                    socket,
                     "BITCOUNT",
                     "dense",
                     Long.toString(8L * firstWord),
@@ -183,6 +193,19 @@ class ReaderMemoryProcessTest {
       }
     }
     return null;
+  }
+
+  /** The clients can overload a small machine, whose reader then refuses with a retry hint. */
+  private static String executeWithRetries(TextSocket socket, String... arguments)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      String reply = socket.executeCommand(arguments);
+      Matcher refusal = REFUSAL.matcher(reply);
+      if (!refusal.lookingAt() || attempt == MAX_ATTEMPT_COUNT) {
+        return reply;
+      }
+      Thread.sleep(Long.parseLong(refusal.group(1)));
+    }
   }
 
   private static boolean isCacheFull(ManagedProcess reader) {
