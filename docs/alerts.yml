@@ -86,6 +86,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Readers see different member lists.
+      - alert: RoostCacheShrank
+        expr: roost_memory_cache_limit_bytes < 0.5 * (roost_memory_max_cache_limit_bytes - 32 * 2^20)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Unbudgeted memory has displaced half of the cache.
       - alert: RoostMemoryNearLimit
         expr: roost_memory_resident_bytes > 0.995 * roost_memory_limit_bytes
         for: 5m

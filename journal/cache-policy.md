@@ -69,6 +69,11 @@ chunks, so that the gaps between clusters cost no bits.
   behind the misses on the cache thread. A cold start at 100,000 checks/s held 57 MB of tables in an
   80 MB heap and all readers exited. Reads now refer to pages alone, and a full budget admits only
   the requested entries.
+- **It became soft again, and its test was loosened to match.** 300 concurrent misses took 1,293,872
+  bytes of a 1 MiB budget: whole tables filled it, and directories and the later misses' records came
+  on top. Each directory read now reserves 1 KiB, and tables and directories get only what is left.
+  A miss that arrives at a full budget still gets its record until the next tick. Refusing it would
+  fail a check to save 600 bytes, and admission already bounds the number of misses.
 - **Pages served for a silent owner kept the pooled rate** of their version although no more checks
   came. Found by reading the code; they now lose their value 10 s after a hit.
 - **Relearning after a crash is slow.** With one of 8 readers killed, misses were 0.74%, 0.39% and

@@ -47,3 +47,5 @@ Each figure is from one run, and no memory-only run was made beside them.
   40,000 segments, and eviction, whose order was sorted again after every directory read. It is now sorted per plan and per new version, and ranking is limited to
   5% of the time. The gain was not measured.
 - **A new version is read partly twice,** by the fill and by the memory cache's prefetch: 1.2-1.5 times its bytes.
+- **Renamed files broke the size limit.** Evicting a file that had been renamed freed nothing, so a 24 MiB tier reached 27 MiB, and 5 MiB reach 8.2 in the test. A missing file now
+  stops writes until the next listing. That listing at first kept the other missing files in the index, so each of them could stop writes for another 15 s.

@@ -78,3 +78,17 @@ Two first versions were wrong. A lease counted as free once it looked 5 s old, s
 now tries the holder first. That was not enough: the fault harness then showed readers with skewed clocks taking the lease from
 each other every 2 s, because a new planner's first refusal, or an old failure, counted as unreachable. A refusal now counts only after 10 s. And the planner removed every reader that had lost the store, which took 27 of 200 readers out
 while the store was throttling all of them.
+
+## Recent probes were not handed over
+
+The tests of a rolling restart and a crash were deleted with the old cluster code, and came back as `HandoverTest`. They passed at
+once, but only because a young planner saves its rates every 2 s. With a planner that was 62 s old, a drain left segments uncached
+on their new replicas. Readers load by the saved rates, which are up to 15 s old, and by announcements, which need 10 counted probes.
+
+| Option | Outcome |
+| --- | --- |
+| Readers are warm only after a save that has the new topology | Not built. It adds up to 2 s and a read of all rates by all readers to each handover. |
+| The planner announces the 1,024 hottest unsaved segments with each new topology | Chosen. Both tests then pass with the old planner. |
+
+Two more paths lost rates. A planner that drained did not save, and a save between a report and the end of its interval cleared the
+flag that asked for the next one.

@@ -170,6 +170,8 @@ Huge pages with a pre-touched heap raised the peak from 396 to 414 MiB (100 MiB 
 
 `JvmLimits` now computes the heap size, from the same parser as the command. The launcher used to parse the arguments itself.
 
+The [memory monitor](memory-monitor.md) now enforces the limit, and lends the cache 32 MiB of these budgets.
+
 ## Not solved
 
 - An allocation that fails in Netty's own read or write path closes the connection without a refusal.

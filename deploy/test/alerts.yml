@@ -160,6 +160,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 66m
         exp_samples: [{labels: '{alertname="RoostMembersDisagree"}', value: 1}]
+  - name: an agent displaces the cache
+    interval: 1m
+    input_series:
+      - *reader
+      - *writer
+      - {series: 'roost_memory_cache_limit_bytes', values: 150000000x59 50000000x60}
+      - {series: 'roost_memory_max_cache_limit_bytes', values: 200000000x120}
+    promql_expr_test:
+      - *healthy
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 66m
+        exp_samples: [{labels: '{alertname="RoostCacheShrank"}', value: 1}]
   - name: an agent uses the memory reserve
     interval: 1m
     input_series:

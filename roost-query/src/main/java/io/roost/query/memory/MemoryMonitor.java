@@ -26,8 +26,8 @@ public final class MemoryMonitor implements AutoCloseable {
 
   private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
 
-  /** About 30 s. */
-  static final int WINDOW_SAMPLE_COUNT = 3000;
+  /** About 10 s. */
+  static final int WINDOW_SAMPLE_COUNT = 1000;
 
   private final MemoryPlan plan;
   private final SegmentCache cache;
