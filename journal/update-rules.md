@@ -67,6 +67,10 @@ A load now joins its queue on the event loop, when its last byte arrives, and re
 That can deadlock: the first load waits for the only large memory permit, which a load behind it holds. So a load that must wait
 for memory leaves the queue and joins again. That is safe for a removal too, whose start version is already fixed: it gets a conflict.
 
+**Wrong guess: the race between two event loops is too short to matter.** After any stall that covers both requests it decides
+their order: the fault test found one such pair, and a paused writer reordered 10 of 20. The writer now has one loop. Four concurrent TLS
+uploads of 439 MB take 6.1, 5.9 and 6.2 s, against 5.2, 4.7 and 5.2 s on b4ced8b (alternating, 16 shared cores).
+
 Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
 would race with the load's thread when a paused process resumes.
 

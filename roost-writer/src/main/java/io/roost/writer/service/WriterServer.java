@@ -22,7 +22,10 @@ import java.util.concurrent.TimeUnit;
 /** The writer service: publishes request bodies and collects garbage. The caller owns the store. */
 public final class WriterServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 2048 + LoadAdmission.MAX_SMALL_ADDITION_COUNT;
-  private static final int EVENT_LOOP_COUNT = 2;
+
+  /** After a pause, several loops would queue the waiting requests in any order. */
+  private static final int EVENT_LOOP_COUNT = 1;
+
   private static final int MAX_HEADER_LENGTH = 16 << 10;
   private static final int MAX_CHUNK_LENGTH = 64 << 10;
 
