@@ -11,6 +11,7 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.version.RequestedVersions;
+import io.roost.reader.fleet.SavedRates;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,8 @@ final class HandoverTest {
 
   @Test
   void survivorsLoadTheDataOfACrashedReaderWithoutTraffic() {
+    // Survivors cannot know of checks that the crashed reader had not reported.
+    waitUntil(() -> SavedRates.readSegments(fleet.store).containsAll(SEGMENTS));
     for (boolean isPlanner : List.of(false, true)) {
       ReaderServer crashed =
           readers.stream()
