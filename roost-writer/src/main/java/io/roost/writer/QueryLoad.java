@@ -98,7 +98,7 @@ public final class QueryLoad {
       BiFunction<MetadataReader, Expression, Evaluation> evaluator) {
     Expression expression = Expression.parse(query);
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
-    Pointer target = metadata.readPointer(SegmentNames.checkName(segment)).pointer();
+    Pointer target = readVerifiedPointer(metadata, SegmentNames.checkName(segment));
     LoadOptions annotated =
         options
             .withStartVersion(

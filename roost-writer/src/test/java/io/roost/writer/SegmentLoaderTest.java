@@ -10,6 +10,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
@@ -86,6 +87,19 @@ class SegmentLoaderTest {
     assertThat(
             loader.publishSegment(QueryLoad.createRequest(store, null, "a", "b OR c", options, 1L)))
         .isEqualTo(original);
+  }
+
+  @Test
+  void aDeletedPointerGivesNoStartVersion() {
+    publisher.publishSegment("b", IdSet.of(1));
+    store.delete(Pointer.getKey("a"));
+
+    assertFails(
+        () -> QueryLoad.createRequest(store, "a", "b", LoadOptions.DEFAULT, null),
+        ErrorCode.CORRUPT_DATA,
+        "pointers/a");
+    assertFails(
+        () -> publisher.readVersion("a", Duration.ZERO), ErrorCode.CORRUPT_DATA, "pointers/a");
   }
 
   @Test

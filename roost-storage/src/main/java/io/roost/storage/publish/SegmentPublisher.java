@@ -75,12 +75,8 @@ final class SegmentPublisher {
     options.checkUpdateOptions();
     Pointer shared = readStartPointer();
     long startVersion = Objects.requireNonNullElse(options.startVersion(), shared.getVersion());
-    // Only a verified pointer tells a new or deleted segment, or a wrong start version, from
-    // damage.
-    Pointer pointer =
-        shared.getData() == null || startVersion > shared.getVersion()
-            ? readPointer().getPointer()
-            : shared;
+    // Only a verified pointer tells a wrong start version from damage.
+    Pointer pointer = startVersion > shared.getVersion() ? readPointer().getPointer() : shared;
     RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
     LoadLookup lookup = lookUpLoad(pointer, options.loadId());
     if (pointer.getData() == null && !lookup.hasWon()) {
@@ -151,10 +147,12 @@ final class SegmentPublisher {
     }
   }
 
-  /** Concurrent calls share one unverified read, which is sent after each of them began. */
+  /** Concurrent calls share one read, which is sent after each of them began. */
   private Pointer readStartPointer() {
     startRead.awaitActiveRun();
     startRead.runOrJoin(() -> startPointer = metadata.readPointer(segment).pointer());
-    return startPointer;
+    Pointer shared = startPointer;
+    // Only a verified pointer tells a new or deleted segment from a damaged one.
+    return shared.getData() == null ? readPointer().getPointer() : shared;
   }
 }
