@@ -92,3 +92,10 @@ on their new replicas. Readers load by the saved rates, which are up to 15 s old
 
 Two more paths lost rates. A planner that drained did not save, and a save between a report and the end of its interval cleared the
 flag that asked for the next one.
+
+## A joining reader that takes the lease
+
+`HandoverTest.rollingRestartCausesNoMiss` failed in 4 of 6 runs on 2 cores. A draining planner releases its lease, and its restarted
+process can take it before any running reader does. That planner started with no serving members, as after a restart of the whole fleet, so
+it switched to the new topology without waiting for anyone to be warm. Now the saved members that answer with their saved incarnation
+serve until the ordinary handover ends.

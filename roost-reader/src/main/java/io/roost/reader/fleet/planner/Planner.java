@@ -34,6 +34,7 @@ public final class Planner {
   private final RateEstimator rates;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final double copyShare;
+  private final Topology initialTopology;
   private Assignment assignment;
   private int tickCount;
   private int warmingTicks;
@@ -55,7 +56,8 @@ public final class Planner {
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
-    for (Member member : assignment.target().topology().getMembers()) {
+    initialTopology = assignment.target().topology();
+    for (Member member : initialTopology.getMembers()) {
       membership.addMember(member, isSaved);
     }
   }
@@ -149,6 +151,12 @@ public final class Planner {
     Topology target = assignment.target().topology();
     List<Member> members = membership.listStayingMembers();
     PartitionScheme scheme = target.getScheme().withCacheBytes(cacheBytes);
+    if (serving.getMemberCount() == 0 && !membership.hasUnconfirmedMembers()) {
+      // Saved members that still run have their caches, so a joining planner gets a handover too.
+      List<Member> survivors =
+          initialTopology.getMembers().stream().filter(membership::isAlive).toList();
+      serving = survivors.isEmpty() ? serving : initialTopology.withMembers(survivors, scheme);
+    }
     if (members.isEmpty()) {
       target = serving;
     } else if (!target.hasMembers(members, scheme)) {
