@@ -87,6 +87,8 @@ would race with the load's thread when a paused process resumes.
   record and restoring its pointer has the same effect, and one number was acknowledged twice. The read and its test are back.
 - A repair from an older object undid additions like a rollback, but their replays added nothing. It now has a rollback's note.
 - `publishIds(applyUpdate(...))` in the Java API was not recorded as an addition.
+- A query load took its start version from an unverified pointer, as b4ced8b took its base. While the pointer was deleted that gave
+  version 0, and a conflict after the repair. This failed the first 15-minute fault run of seed 920417.
 - The first scan of an old history was slow and unbounded. The links read 64 records between barriers, while the index nested
   four fan-outs of 16, read the same records again, and delayed another segment's load by 25 s. They now share 256 permits and their
   results. One run each, at 20-80 ms on a shared machine; "after" is a whole `roost publish` command:
@@ -112,5 +114,6 @@ the read takes up to 160 ms, and no threshold is provably shorter than an additi
 | On every reader, p99, s | 4.65, 4.21, 4.29, 3.71 | 4.66, 3.78, 3.69, 3.56 |
 | Slowest removal, s | 2.37, 1.96, 1.88, 2.16 | 2.37, 2.00, 1.97, 1.94 |
 
-The same commit deleted the catalog read between the swap and the record, which only a running f3adcc0 publisher made
-necessary. The two were not measured separately. An update costs one more PUT.
+That commit lacked the catalog read after the swap. With it and with one event loop (773bfe5, `--seed 42`), p50 was 1.44, 1.47
+and 1.46 s against 1.50, 1.40 and 1.45 s, and p99 on every reader 3.69, 4.13 and 3.82 s against 4.07, 3.67 and 3.98 s.
+An update costs one more PUT.
