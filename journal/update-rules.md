@@ -71,6 +71,12 @@ for memory leaves the queue and joins again. That is safe for a removal too, who
 their order: the fault test found one such pair, and a paused writer reordered 10 of 20. The writer now has one loop. Four concurrent TLS
 uploads of 439 MB take 6.1, 5.9 and 6.2 s, against 5.2, 4.7 and 5.2 s on b4ced8b (alternating, 16 shared cores).
 
+**Open: one loop is not enough.** `fault-test --tls --duration 15m --rate 15000 --seed 920417` failed at 90d78b4, on 13 cores. Seven requests
+reached a writer that had just restarted, 30-45 ms apart, on TLS connections that were already open. The seventh committed with the
+first, ahead of the other five. The two removals of its ids got conflicts, so no addition was lost. The suspected cause, not reproduced: the loop
+stalled on loading classes for the first request, while the seventh socket was in the same epoll batch with the end of its handshake. Epoll
+orders sockets by their first unread byte, not by their last. Not tried: a warm-up before the port opens, admission off the loop, and the kernel's receive timestamps.
+
 Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
 would race with the load's thread when a paused process resumes.
 
