@@ -1,6 +1,7 @@
 package io.roost.client;
 
 import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.Failures;
 import io.roost.client.connection.ReaderEndpoint;
 import io.roost.client.rpc.CallListener;
 import io.roost.client.rpc.Deadline;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -68,13 +70,18 @@ final class Router {
 
   /** Installs the assignment of the first seed that answers. Fails if every seed fails. */
   CompletableFuture<Assignment> loadAssignment(Duration timeout) {
+    return loadAssignment(timeout, null);
+  }
+
+  private CompletableFuture<Assignment> loadAssignment(
+      Duration timeout, @Nullable RoostException earlierFailure) {
     long startNanos = nanoClock.getAsLong();
-    return fetchAssignment(seeds, timeout)
+    return fetchAssignment(seeds, timeout, earlierFailure)
         .exceptionallyCompose(failure -> {
           // A silent connection is closed before a long timeout ends. A refusal takes no time.
           Duration elapsed = Duration.ofNanos(nanoClock.getAsLong() - startNanos);
           return elapsed.compareTo(REFRESH_TIMEOUT) > 0 && elapsed.compareTo(timeout) < 0
-              ? loadAssignment(timeout.minus(elapsed))
+              ? loadAssignment(timeout.minus(elapsed), RoostException.from(failure))
               : CompletableFuture.failedFuture(failure);
         });
   }
@@ -103,15 +110,16 @@ final class Router {
         && nowNanos - dueNanos >= 0
         && nextRefreshNanos.compareAndSet(dueNanos, nowNanos + MIN_REFRESH_INTERVAL.toNanos())) {
       // After a failure, the next such reply triggers another attempt.
-      var unused = fetchAssignment(List.of(source), REFRESH_TIMEOUT);
+      var unused = fetchAssignment(List.of(source), REFRESH_TIMEOUT, null);
     }
   }
 
   private CompletableFuture<Assignment> fetchAssignment(
-      List<? extends Endpoint> sources, Duration timeout) {
+      List<? extends Endpoint> sources, Duration timeout, @Nullable RoostException earlierFailure) {
     View previous = view;
     var firstReply = new CompletableFuture<Assignment>();
     var remainingCount = new AtomicInteger(sources.size());
+    AtomicReference<@Nullable RoostException> mergedFailure = new AtomicReference<>(earlierFailure);
     var listener =
         new CallListener<Assignment>() {
           @Override
@@ -122,8 +130,9 @@ final class Router {
 
           @Override
           public void onFailure(RoostException failure) {
+            mergedFailure.updateAndGet(earlier -> Failures.mergeFailures(earlier, failure));
             if (remainingCount.decrementAndGet() == 0) {
-              firstReply.completeExceptionally(failure);
+              firstReply.completeExceptionally(mergedFailure.get());
             }
           }
         };

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.client.FakeReader.Fault;
 import io.roost.client.FakeReader.ReceivedCheck;
+import io.roost.client.connection.UnreachableException;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -195,6 +197,43 @@ class RoostClientTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
     try (var authenticated = reader.createClientBuilder().setToken("secret").connect()) {
       assertThat(authenticated.contains("a", 0).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void connectReportsARefusalAlthoughAnotherSeedTimesOut() {
+    reader.token = "secret";
+    try (var paused = new FakeReader("paused")) {
+      paused.fault = Fault.PAUSED;
+      var builder =
+          RoostClient.builder(
+                  reader.member.address().toString(), paused.member.address().toString())
+              .setConnectTimeout(Duration.ofSeconds(3));
+
+      assertThatThrownBy(builder::connect)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void reportsAStoreMismatchAlthoughTheRetryTimesOut() {
+    var attemptCount = new AtomicInteger();
+    AttemptListener faultInjector =
+        (address, kind) -> {
+          reader.storeIds = List.of("foreign");
+          reader.fault =
+              switch (attemptCount.incrementAndGet()) {
+                case 1 -> Fault.DISCONNECTS;
+                // The second attempt may share a probe's connection that is already closing.
+                case 2, 3 -> Fault.NONE;
+                default -> Fault.PAUSED;
+              };
+        };
+    var builder = reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(3));
+    try (var bound = builder.setAttemptListener(faultInjector).connect()) {
+      assertThatThrownBy(() -> bound.contains("a", 0))
+          .isInstanceOf(UnreachableException.class)
+          .hasMessageContainingAll("serves store foreign", "did not reply");
     }
   }
 

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** A request got no reply: the connection failed, or the reader did not answer in time. */
 public final class UnreachableException extends RoostException {
   UnreachableException(HostPort address, String problem, @Nullable Throwable cause) {
-    super(ErrorCode.READER_UNAVAILABLE, "reader " + address + " " + problem, cause);
+    this("reader " + address + " " + problem, cause);
+  }
+
+  UnreachableException(String message, @Nullable Throwable cause) {
+    super(ErrorCode.READER_UNAVAILABLE, message, cause);
   }
 }

@@ -1,6 +1,7 @@
 package io.roost.client.rpc;
 
 import io.roost.client.AttemptListener.Kind;
+import io.roost.client.connection.Failures;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -59,6 +60,9 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   /** The first failure that allows no retry. It is the result unless an attempt still succeeds. */
   private @Nullable RoostException finalFailure;
+
+  /** The cause of the latest retry, which may start just before the deadline and so time out. */
+  private @Nullable RoostException retriedFailure;
 
   private int refusalCount;
 
@@ -180,21 +184,26 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     snapshot.forEach(Attempt::cancelCall);
   }
 
-  private void handleFailure(Attempt attempt, RoostException failure) {
+  private void handleFailure(Attempt attempt, RoostException attemptFailure) {
     context.failureCount.increment();
-    ErrorCode code = failure.getCode();
+    ErrorCode code = attemptFailure.getCode();
     FailureDetector detector = Objects.requireNonNull(attempt.endpoint).getFailureDetector();
     if (code == ErrorCode.STORE_UNAVAILABLE) {
       detector.recordStoreFailure(context.getNowNanos());
     }
     // A reader has validated the query itself, so only its own errors are final.
     boolean isFinal = context.isClosed() || (fallback == null && isSameOnEveryReader(code));
+    boolean isTimeout =
+        code == ErrorCode.READER_UNAVAILABLE && deadline.isExpired(context.getNowNanos());
+    RoostException failure;
     synchronized (this) {
       attempt.isFinished = true;
       if (!isFinal && hasResponsiveAttempt()) {
         attempts.remove(attempt);
         return;
       }
+      failure = isTimeout ? Failures.mergeFailures(retriedFailure, attemptFailure) : attemptFailure;
+      retriedFailure = failure;
     }
     if (isFinal) {
       failCall(failure);

@@ -108,6 +108,40 @@ class HedgedCallTest {
     assertThat(standby.callCount).isZero();
   }
 
+  /** Overload is retried in a new round, and the other failures at once on the standby. */
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "READER_UNAVAILABLE"})
+  void reportsTheRetriedFailureWhenTheRetryTimesOut(ErrorCode code) {
+    var call = startCall(null);
+    replica.sendError(code);
+    timerTasks.forEach(Runnable::run);
+    expireDeadline(code == ErrorCode.OVERLOADED ? replica : standby);
+
+    assertFailure(call, code);
+    assertThatThrownBy(() -> call.getNow(""))
+        .cause()
+        .hasMessageContainingAll("injected failure", "timed out");
+  }
+
+  @Test
+  void readerReportsTheRetriedFailureWhenTheRetryTimesOut() {
+    var call = startPeerCall();
+    replica.sendError(ErrorCode.STORE_UNAVAILABLE);
+    expireDeadline(standby);
+
+    assertFailure(call, ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @Test
+  void reportsTheTimeoutOfTheFirstAttemptAfterAFailedHedge() {
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    standby.sendError(ErrorCode.INTERNAL);
+    expireDeadline(replica);
+
+    assertThatThrownBy(() -> call.getNow("")).cause().hasMessage("timed out");
+  }
+
   @Test
   void suspectsAReaderThatCannotReachTheStore() {
     var call = startCall(null);
@@ -160,6 +194,11 @@ class HedgedCallTest {
 
     assertFailure(call, ErrorCode.STORE_UNAVAILABLE);
     assertThat(standby.callCount + fallbackCount).isZero();
+  }
+
+  private void expireDeadline(FakeEndpoint endpoint) {
+    nowNanos = DEADLINE.nanos();
+    endpoint.lastCall.onFailure(new RoostException(ErrorCode.READER_UNAVAILABLE, "timed out"));
   }
 
   private void exhaustBudget() {
