@@ -16,10 +16,12 @@ def test_a_resumed_writer_keeps_the_arrival_order(cluster: Cluster, client: roos
     url = cluster.settings["writers"]
     address = url.removeprefix("http://")
     headers = {"Authorization": "Bearer publish"}
-    for _ in range(20):
+    for index in range(20):
         with closing(HTTPConnection(address)) as first, closing(HTTPConnection(address)) as second:
             cluster.processes[url].send_signal(signal.SIGSTOP)
             try:
+                if index % 2:
+                    second.connect()  # The writer accepts this connection first.
                 for connection, mode in ((first, "remove"), (second, "add")):
                     connection.request("PUT", f"/v1/segments/ordered?mode={mode}", b"1\n", headers)
                     time.sleep(0.03)

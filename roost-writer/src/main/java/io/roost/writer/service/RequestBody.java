@@ -41,24 +41,32 @@ final class RequestBody extends InputStream {
   }
 
   /**
-   * Fills the buffer without waiting for a read, and runs {@code listener} when the last byte
-   * arrives. Call it before the first byte.
+   * Fills the buffer without waiting for a read, and runs {@code listener} before a read can return
+   * -1. Call it before the first byte.
    */
   synchronized void startReadAhead(Runnable listener) {
     completionListener = listener;
     demandBytes();
   }
 
-  synchronized void appendBytes(byte[] bytes, boolean isLast) {
+  synchronized void appendBytes(byte[] bytes) {
     if (failure == null) {
       buffers.add(ByteBuffer.wrap(bytes));
       bufferedBytes += bytes.length;
-      isComplete = isLast;
       hasPendingDemand = false;
-      if (completionListener != null && isLast) {
-        completionListener.run();
-      } else if (completionListener != null) {
+      if (completionListener != null) {
         demandBytes();
+      }
+      notifyAll();
+    }
+  }
+
+  /** Ends the body after the appended bytes, unless it has been aborted. */
+  synchronized void completeUpload() {
+    if (failure == null) {
+      isComplete = true;
+      if (completionListener != null) {
+        completionListener.run();
       }
       notifyAll();
     }

@@ -85,6 +85,9 @@ final class SegmentEndpoints {
 
     /** Returns the fields of the response. */
     Map<String, ?> invokeHandler() {
+      if (route.kind() == Route.Kind.QUEUED) {
+        var _ = readSmallBody(body); // The request is enqueued when its body ends.
+      }
       return route.handler().apply(this);
     }
 
@@ -376,11 +379,16 @@ final class SegmentEndpoints {
             });
   }
 
-  private static String parseQuery(InputStream body) {
+  private static byte[] readSmallBody(InputStream body) {
     byte[] content = SpooledBody.readBytes(body, MAX_JSON_LENGTH + 1);
     if (content.length > MAX_JSON_LENGTH) {
       throw Arguments.createError("The body has more than " + MAX_JSON_LENGTH + " bytes");
     }
+    return content;
+  }
+
+  private static String parseQuery(InputStream body) {
+    byte[] content = readSmallBody(body);
     try {
       JsonNode json =
           JsonMapper.shared()

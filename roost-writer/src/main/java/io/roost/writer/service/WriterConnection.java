@@ -29,6 +29,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterConnection.class);
 
   private final Channel channel;
+  private final ArrivalSorter.SocketObserver arrivalObserver;
   private final WriterApi api;
   private final Duration readTimeout;
   private final RequestBody body;
@@ -39,8 +40,13 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isCallerGone;
   private boolean isResponseSent;
 
-  WriterConnection(Channel channel, WriterApi api, Duration readTimeout) {
+  WriterConnection(
+      Channel channel,
+      ArrivalSorter.SocketObserver arrivalObserver,
+      WriterApi api,
+      Duration readTimeout) {
     this.channel = channel;
+    this.arrivalObserver = arrivalObserver;
     this.api = api;
     this.readTimeout = readTimeout;
     this.body = new RequestBody(() -> runIfOpen(this::requestBytes), readTimeout);
@@ -68,8 +74,9 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
       finishInput("the HTTP framing is malformed");
     } else if (message instanceof HttpContent content) {
       isInputFinished = content instanceof LastHttpContent;
-      body.appendBytes(ByteBufUtil.getBytes(content.content()), isInputFinished);
+      body.appendBytes(ByteBufUtil.getBytes(content.content()));
       if (isInputFinished) {
+        arrivalObserver.addRequest(body::completeUpload);
         channel.config().setAutoRead(true); // Detects that the caller closes the connection.
       }
       closeIfFinished();
@@ -144,9 +151,11 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void finishInput(String reason) {
+    if (!isInputFinished) {
+      body.abortUpload(reason);
+    }
     isInputFinished = true;
     isCallerGone = true;
-    body.abortUpload(reason);
     closeIfFinished();
   }
 

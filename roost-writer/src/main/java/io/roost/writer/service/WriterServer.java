@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 public final class WriterServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 2048 + LoadAdmission.MAX_SMALL_ADDITION_COUNT;
 
-  /** After a pause, several loops would queue the waiting requests in any order. */
+  /** {@link ArrivalSorter} orders only the requests of one loop. */
   private static final int EVENT_LOOP_COUNT = 1;
 
   private static final int MAX_HEADER_LENGTH = 16 << 10;
@@ -36,6 +37,7 @@ public final class WriterServer implements AutoCloseable {
   private final StoreIdentity storeIdentity;
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
+  private final ArrivalSorter arrivalSorter;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final HostPort address;
 
@@ -60,11 +62,16 @@ public final class WriterServer implements AutoCloseable {
             maintenance,
             metrics);
     eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
+    arrivalSorter = new ArrivalSorter(eventLoops.next());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            // The sorter must see every connection of the backlog in one iteration.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONNECTION_COUNT))
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
@@ -106,6 +113,8 @@ public final class WriterServer implements AutoCloseable {
       return;
     }
     channel.closeFuture().addListener(_ -> connectionPermits.release());
+    ArrivalSorter.SocketObserver arrivalObserver = arrivalSorter.new SocketObserver();
+    channel.pipeline().addLast(arrivalObserver);
     if (settings.tls() != null) {
       channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
     }
@@ -113,7 +122,7 @@ public final class WriterServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new HttpServerCodec(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH, MAX_CHUNK_LENGTH),
-            new WriterConnection(channel, api, settings.readTimeout()));
+            new WriterConnection(channel, arrivalObserver, api, settings.readTimeout()));
   }
 
   /** Sends the queued responses and closes all connections. */

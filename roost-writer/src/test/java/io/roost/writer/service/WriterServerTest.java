@@ -177,7 +177,7 @@ class WriterServerTest {
   @Test
   void aStalledUploadTimesOut() throws IOException {
     try (var body = new RequestBody(() -> {}, Duration.ofMillis(20))) {
-      body.appendBytes(new byte[] {'1'}, false);
+      body.appendBytes(new byte[] {'1'});
       assertThatThrownBy(body::readAllBytes).hasMessage("no bytes arrived for 20 ms");
     }
   }
