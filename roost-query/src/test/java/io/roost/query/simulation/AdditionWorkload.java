@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 /** Publishes batches of additions. Half of the load ids are repeated by any process at any time. */
 final class AdditionWorkload {
   private final PromiseChecker checker;
+  private final UpdateModel updates;
   private final RandomGenerator random;
   private final Consumer<String> eventCounter;
   private final Map<String, List<Integer>> sharedIdsBySegment = new HashMap<>();
@@ -31,6 +32,7 @@ final class AdditionWorkload {
 
   AdditionWorkload(PromiseChecker checker, RandomGenerator random, Consumer<String> eventCounter) {
     this.checker = checker;
+    this.updates = checker.getUpdateModel();
     this.random = random;
     this.eventCounter = eventCounter;
   }
@@ -43,7 +45,7 @@ final class AdditionWorkload {
           int id = drawId(sharedIds);
           // No version has the id 0.
           long startVersion =
-              checker.registerAddition(segment, "add-" + id, id, hasRemoval(id) ? id - 1 : 0);
+              updates.registerAddition(segment, "add-" + id, id, hasRemoval(id) ? id - 1 : 0);
           LoadOptions options =
               LoadOptions.DEFAULT
                   .withLoadId("add-" + id)
@@ -96,7 +98,7 @@ final class AdditionWorkload {
       checker.check(
           earlierVersion == null
               || earlierVersion == record.version()
-              || checker.wasUndone(record.segment(), Math.min(earlierVersion, record.version())),
+              || updates.wasUndone(record.segment(), Math.min(earlierVersion, record.version())),
           "P3",
           loadId + " was acknowledged with two versions");
       if (!record.containsLoad(loadId)) {

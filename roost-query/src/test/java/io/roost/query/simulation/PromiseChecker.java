@@ -10,7 +10,6 @@ import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
-import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -58,20 +57,16 @@ final class PromiseChecker extends InterceptingObjectStore {
     boolean wasDamaged;
   }
 
-  /** An addition of {@code id} that started when its segment had {@code commitCount} commits. */
-  private record AddedId(int id, int removedId, int commitCount) {}
-
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final MetadataReader metadata;
   private final Map<String, Timeline> timelines = new TreeMap<>();
   private final Map<String, int[]> idsByLoad = new HashMap<>();
-  private final Map<String, AddedId> additionsByLoad = new HashMap<>();
-  private final Map<SegmentVersion, int[]> idsAfterAdditions = new HashMap<>();
   private final Set<String> failedLoads = new HashSet<>();
   private final Set<String> committedLoads = new HashSet<>();
   private final Map<String, Long> lastResolvedAt = new HashMap<>();
   private final Set<String> unreadableKeys = new HashSet<>();
+  private final UpdateModel updates = new UpdateModel(this);
   private boolean isRepaired;
 
   PromiseChecker(ObjectStore store, Scheduler scheduler) {
@@ -103,18 +98,8 @@ final class PromiseChecker extends InterceptingObjectStore {
     idsByLoad.put(loadId, ids);
   }
 
-  /** Returns the number of the segment's commits at the load id's first registration. */
-  long registerAddition(String segment, String loadId, int id, int removedId) {
-    return additionsByLoad
-        .computeIfAbsent(loadId, _ -> new AddedId(id, removedId, getCommits(segment).size()))
-        .commitCount();
-  }
-
-  /** Returns whether a rollback has undone {@code version} at any time. */
-  boolean wasUndone(String segment, long version) {
-    return getCommits(segment).stream()
-        .filter(commit -> commit.version() > version && commit.notes().containsKey("rollback_of"))
-        .anyMatch(rollback -> Long.parseLong(rollback.notes().get("rollback_of")) < version);
+  UpdateModel getUpdateModel() {
+    return updates;
   }
 
   void recordUnreadableKey(String key) {
@@ -213,12 +198,13 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   int[] getIds(VersionRecord record) {
-    return idsAfterAdditions.getOrDefault(record.data(), idsByLoad.get(record.loadId()));
+    return updates.findDerivedIds(record).orElse(idsByLoad.get(record.loadId()));
   }
 
   void checkAcknowledgement(String loadId, VersionRecord record) {
     check(
-        listCallerIds(record).contains(loadId) && getCommits(record.segment()).contains(record),
+        UpdateModel.listCallerIds(record).contains(loadId)
+            && getCommits(record.segment()).contains(record),
         "P1",
         loadId + " was acknowledged but not committed");
     Timeline timeline = getTimeline(record.segment());
@@ -238,8 +224,8 @@ final class PromiseChecker extends InterceptingObjectStore {
   void checkFailure(String segment, String loadId, ErrorCode code) {
     if (code == ErrorCode.CONFLICT
         && getCommits(segment).stream()
-            .anyMatch(
-                commit -> commit.containsLoad(loadId) && wasUndone(segment, commit.version()))) {
+            .anyMatch(commit ->
+                commit.containsLoad(loadId) && updates.wasUndone(segment, commit.version()))) {
       return;
     }
     failedLoads.add(loadId);
@@ -274,7 +260,7 @@ final class PromiseChecker extends InterceptingObjectStore {
     pointer
         .findRecord(pointer.getVersion())
         .filter(record -> !commits.contains(record))
-        .ifPresent(record -> deriveAdditions(pointer, record));
+        .ifPresent(record -> updates.deriveAdditions(pointer, record));
     if (timeline.wasDamaged) {
       pointer
           .findRecord(pointer.getVersion())
@@ -294,7 +280,7 @@ final class PromiseChecker extends InterceptingObjectStore {
             "policy",
             record + " removed ids");
       }
-      checkReplacement(record, commits);
+      updates.checkReplacement(record, commits);
       commits.add(record);
     }
     int archivedCount = commits.size() - pointer.history().size();
@@ -309,72 +295,6 @@ final class PromiseChecker extends InterceptingObjectStore {
           "history",
           "wrong record " + archivedCount);
     }
-  }
-
-  /** A simulated replacement drops all ids, so it needs a waiver after the latest addition. */
-  private void checkReplacement(VersionRecord record, List<VersionRecord> commits) {
-    if (record.isDeleted()
-        || commits.isEmpty()
-        || commits.getLast().getCardinality() == 0
-        || Stream.of("update", "rollback_of", "allow_removals")
-            .anyMatch(record.notes()::containsKey)) {
-      return;
-    }
-    check(
-        commits.reversed().stream()
-            .takeWhile(commit -> !commit.notes().containsKey("allow_removals"))
-            .noneMatch(
-                commit -> listCallerIds(commit).stream().anyMatch(additionsByLoad::containsKey)),
-        "updates",
-        record + " replaced an addition without allow_removals");
-  }
-
-  /** If additions made {@code record}, expects their ids and those of the version before it. */
-  private void deriveAdditions(Pointer pointer, VersionRecord record) {
-    List<AddedId> additions =
-        listCallerIds(record).stream().map(additionsByLoad::get).filter(Objects::nonNull).toList();
-    if (additions.isEmpty()) {
-      return;
-    }
-    List<VersionRecord> commits = getCommits(record.segment());
-    SegmentVersion baseData = pointer.findRecord(record.version() - 1).orElseThrow().data();
-    int startCount = additions.stream().mapToInt(AddedId::commitCount).min().orElseThrow();
-    check(
-        baseData != null
-            && (wasDamaged(record.segment())
-                || commits.stream().skip(startCount).noneMatch(VersionRecord::isDeleted)),
-        "P3",
-        record + " moved an addition across a deletion");
-    for (AddedId update : additions) {
-      check(
-          wasDamaged(record.segment())
-              || commits.stream()
-                  .skip(update.commitCount())
-                  .noneMatch(commit -> listCallerIds(commit).contains("add-" + update.removedId())),
-          "updates",
-          record + " removed an id that was added after its start");
-    }
-    VersionRecord base =
-        commits.stream()
-            .filter(commit -> Objects.equals(commit.data(), baseData))
-            .findAny()
-            .orElseThrow();
-    idsAfterAdditions.put(
-        record.data(),
-        IntStream.concat(IntStream.of(getIds(base)), additions.stream().mapToInt(AddedId::id))
-            .filter(id -> additions.stream().noneMatch(update -> update.removedId() == id))
-            .distinct()
-            .toArray());
-  }
-
-  /** Omits the suffix of an addition that was applied again. */
-  private static List<String> listCallerIds(VersionRecord record) {
-    return listLoadIds(record).stream().map(loadId -> loadId.split("~", 2)[0]).toList();
-  }
-
-  private static List<String> listLoadIds(VersionRecord record) {
-    return Stream.concat(Stream.of(record.loadId()), CombinedLoads.listLoadIds(record).stream())
-        .toList();
   }
 
   private void addCommitAfterDamage(Timeline timeline, VersionRecord record) {
@@ -396,12 +316,8 @@ final class PromiseChecker extends InterceptingObjectStore {
   }
 
   private void checkCommit(VersionRecord record) {
-    for (String loadId : listLoadIds(record)) {
-      String[] parts = loadId.split("~", 2);
-      check(
-          parts.length == 1 || wasUndone(record.segment(), Long.parseLong(parts[1])),
-          "P3",
-          loadId + " was applied again without a rollback");
+    for (String loadId : UpdateModel.listLoadIds(record)) {
+      updates.checkReapplication(record.segment(), loadId);
       check(committedLoads.add(loadId), "P3", loadId + " won twice");
       check(!failedLoads.contains(loadId), "P3", loadId + " won after it failed");
     }
