@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -96,6 +98,22 @@ public abstract class StorageFixture {
           action.run();
           return request.get();
         });
+  }
+
+  /** Runs {@code load} on a new publisher, and returns its number of GETs under history/. */
+  protected final int countHistoryReads(Consumer<Publisher> load) {
+    var readCount = new AtomicInteger();
+    load.accept(
+        new Publisher(
+            interceptAll(
+                Operation.GET,
+                "history/",
+                request -> {
+                  readCount.incrementAndGet();
+                  return request.get();
+                }),
+            environment));
+    return readCount.get();
   }
 
   /** Runs {@code count} collections, each two hours after the previous event. */

@@ -20,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -150,19 +149,11 @@ class UpdateBatchTest extends StorageFixture {
     }
     assertThat(listKeys("history/")).hasSizeLessThan(4400 * 21 / 10);
     time.sleep(Duration.ofHours(24));
-    var readCount = new AtomicInteger();
-    ObjectStore counting =
-        interceptAll(
-            Operation.GET,
-            "history/",
-            request -> {
-              readCount.incrementAndGet();
-              return request.get();
-            });
-
-    assertThat(addAll(new Publisher(counting, environment), 2, 8189, 8190, 8700))
-        .containsExactly(2L, 4095L, 4096L, 4351L);
-    assertThat(readCount).hasValueLessThan(40);
+    int readCount =
+        countHistoryReads(target ->
+            assertThat(addAll(target, 2, 8189, 8190, 8700))
+                .containsExactly(2L, 4095L, 4096L, 4351L));
+    assertThat(readCount).isLessThan(40);
 
     flipByte("history/a/combined/0-4096", 100);
     store.delete("history/a/combined/0-256");

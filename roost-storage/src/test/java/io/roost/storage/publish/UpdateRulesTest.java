@@ -10,13 +10,11 @@ import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,22 +252,6 @@ class UpdateRulesTest extends StorageFixture {
     update.setChange(change);
     target.createBatch(update).publishUpdates(() -> {});
     return update.awaitResult();
-  }
-
-  /** Runs {@code load} in a new process. */
-  private int countHistoryReads(Consumer<Publisher> load) {
-    var readCount = new AtomicInteger();
-    load.accept(
-        new Publisher(
-            interceptAll(
-                Operation.GET,
-                "history/",
-                request -> {
-                  readCount.incrementAndGet();
-                  return request.get();
-                }),
-            environment));
-    return readCount.get();
   }
 
   /** Rewrites all records as release b4ced8b stores them. */
