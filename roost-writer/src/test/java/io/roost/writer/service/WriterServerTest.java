@@ -10,6 +10,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.ServerTls;
 import io.roost.storage.StoreIdentity;
@@ -21,6 +22,7 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -111,15 +113,14 @@ class WriterServerTest {
     server.close();
     server = startServer(null, Duration.ofHours(1));
     assertThat(putSegment("a", "1")).startsWith("HTTP/1.1 200");
-    var metadata = new MetadataReader(backend);
     // The collection at start-up can explain only one rebuild.
     for (int round = 0; round < 3; round++) {
       backend.delete(CatalogHead.KEY);
-      while (metadata.readHead().map(CatalogHead::isRebuilding).orElse(true)) {
-        Thread.sleep(20);
-      }
-      assertThat(metadata.readHead().orElseThrow().snapshot().entryCount()).isEqualTo(1);
+      assertThat(waitForRebuiltHead().snapshot().entryCount()).isEqualTo(1);
     }
+    // A creator of the first head that stalled can also write this after any of those deletions.
+    backend.put(CatalogHead.KEY, CatalogHead.createRebuilding(1, 1).encode(), WriteCondition.NONE);
+    assertThat(waitForRebuiltHead().snapshot().entryCount()).isEqualTo(1);
   }
 
   @Test
@@ -364,6 +365,20 @@ class WriterServerTest {
 
   private void waitUntilContains(String path, String regex) throws Exception {
     while (!Pattern.compile(regex).matcher(getPath(path)).find()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private CatalogHead waitForRebuiltHead() throws InterruptedException {
+    while (true) {
+      try {
+        CatalogHead head = new MetadataReader(backend).readHead().orElse(null);
+        if (head != null && !head.isRebuilding()) {
+          return head;
+        }
+      } catch (RoostException failure) {
+        assertThat(failure).hasMessageContaining("does not continue");
+      }
       Thread.sleep(20);
     }
   }
