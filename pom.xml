@@ -29,6 +29,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- Test JVMs per module: one for every five cores, and at least one. Up to three modules build at once. -->
+    <forkCount>0.2C</forkCount>
     <jmh.version>1.37</jmh.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
   </properties>
@@ -196,7 +198,7 @@
             <AWS_REGION>us-east-1</AWS_REGION>
           </environmentVariables>
           <systemPropertyVariables>
-            <jqwik.database>target/jqwik-database</jqwik.database>
+            <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
           </systemPropertyVariables>
         </configuration>
       </plugin>
