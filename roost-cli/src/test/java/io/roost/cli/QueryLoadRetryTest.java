@@ -57,6 +57,6 @@ class QueryLoadRetryTest {
 
   private LoadRequest createRequest(String query) {
     LoadOptions options = LoadOptions.DEFAULT.withLoadId("freeze").withBaseVersion(0L);
-    return QueryLoad.createRequest(store, client, "frozen", query, options, null);
+    return QueryLoad.createRequest(store, publisher, client, "frozen", query, options, null);
   }
 }

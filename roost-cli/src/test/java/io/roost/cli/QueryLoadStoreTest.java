@@ -68,7 +68,8 @@ class QueryLoadStoreTest {
     try (var publisher = new Publisher(store)) {
       return new SegmentLoader(publisher, _ -> {})
           .publishSegment(
-              QueryLoad.createRequest(store, client, "copy", query, LoadOptions.DEFAULT, null))
+              QueryLoad.createRequest(
+                  store, publisher, client, "copy", query, LoadOptions.DEFAULT, null))
           .getCardinality();
     }
   }

@@ -8,7 +8,6 @@ import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
-import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -17,6 +16,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.InputReader;
@@ -44,6 +44,7 @@ public final class QueryLoad {
    */
   public static LoadRequest createRequest(
       ObjectStore store,
+      Publisher publisher,
       RoostClient client,
       String segment,
       String query,
@@ -51,6 +52,7 @@ public final class QueryLoad {
       @Nullable Long expectedRowCount) {
     return prepareRequest(
         store,
+        publisher,
         segment,
         query,
         options,
@@ -61,12 +63,14 @@ public final class QueryLoad {
   /** As above, but this process evaluates {@code query} from the store's objects. */
   public static LoadRequest createRequest(
       ObjectStore store,
+      Publisher publisher,
       String segment,
       String query,
       LoadOptions options,
       @Nullable Long expectedRowCount) {
     return prepareRequest(
         store,
+        publisher,
         segment,
         query,
         options,
@@ -91,6 +95,7 @@ public final class QueryLoad {
 
   private static LoadRequest prepareRequest(
       ObjectStore store,
+      Publisher publisher,
       String segment,
       String query,
       LoadOptions options,
@@ -98,7 +103,7 @@ public final class QueryLoad {
       BiFunction<MetadataReader, Expression, Evaluation> evaluator) {
     Expression expression = Expression.parse(query);
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
-    Pointer target = readVerifiedPointer(metadata, SegmentNames.checkName(segment));
+    Pointer target = publisher.readPointer(segment);
     LoadOptions annotated =
         options
             .withStartVersion(

@@ -9,6 +9,8 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
@@ -18,6 +20,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.SetDiff;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import io.roost.writer.input.TestInputs;
 import java.io.IOException;
 import java.time.Duration;
@@ -85,7 +88,8 @@ class SegmentLoaderTest {
     replaceAndCollectVersions();
 
     assertThat(
-            loader.publishSegment(QueryLoad.createRequest(store, null, "a", "b OR c", options, 1L)))
+            loader.publishSegment(
+                QueryLoad.createRequest(store, publisher, null, "a", "b OR c", options, 1L)))
         .isEqualTo(original);
   }
 
@@ -95,11 +99,24 @@ class SegmentLoaderTest {
     store.delete(Pointer.getKey("a"));
 
     assertFails(
-        () -> QueryLoad.createRequest(store, "a", "b", LoadOptions.DEFAULT, null),
+        () -> QueryLoad.createRequest(store, publisher, "a", "b", LoadOptions.DEFAULT, null),
         ErrorCode.CORRUPT_DATA,
         "pointers/a");
     assertFails(
         () -> publisher.readVersion("a", Duration.ZERO), ErrorCode.CORRUPT_DATA, "pointers/a");
+  }
+
+  /** Release f3adcc0 uploaded a segment's first object before it created the pointer. */
+  @Test
+  void aQueryLoadIgnoresAnAbandonedFirstUpload() {
+    new CatalogWriter(store, StorageEnvironment.SYSTEM).rebuildCatalog();
+    store.put(new ObjectKey("b", 1, 0, 7).format(), new byte[1], WriteCondition.NONE);
+
+    VersionRecord record =
+        loader.publishSegment(
+            QueryLoad.createRequest(store, publisher, "b", "a", LoadOptions.DEFAULT, null));
+
+    assertThat(record.getCardinality()).isEqualTo(4);
   }
 
   @Test

@@ -85,7 +85,13 @@ final class PublishCommand extends LoadCommand {
           executeLoad(
               loader,
               QueryLoad.createRequest(
-                  store, client, segment, query, createLoadOptions("query"), expectedRowCount),
+                  store,
+                  publisher,
+                  client,
+                  segment,
+                  query,
+                  createLoadOptions("query"),
+                  expectedRowCount),
               progress);
         }
       } else {

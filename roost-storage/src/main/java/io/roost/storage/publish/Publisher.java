@@ -100,6 +100,11 @@ public final class Publisher implements AutoCloseable {
     return getSegment(segment).readVersion(age);
   }
 
+  /** Reads and verifies the pointer that a load of {@code segment} would begin on. */
+  public Pointer readPointer(String segment) {
+    return getSegment(segment).readPointer().getPointer();
+  }
+
   /**
    * Runs the rollback or deletion {@code publish} so that a stream of updates cannot starve it. It
    * takes the updates' advisory lock, and unless {@code options} name a base, it is repeated on

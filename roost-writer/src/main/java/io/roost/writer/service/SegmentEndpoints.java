@@ -257,6 +257,7 @@ final class SegmentEndpoints {
         call,
         QueryLoad.createRequest(
             store,
+            publisher,
             call.segment(),
             parseQuery(call.body()),
             call.getLoadOptions(),
