@@ -71,11 +71,18 @@ for memory leaves the queue and joins again. That is safe for a removal too, who
 their order: the fault test found one such pair, and a paused writer reordered 10 of 20. The writer now has one loop. Four concurrent TLS
 uploads of 439 MB take 6.1, 5.9 and 6.2 s, against 5.2, 4.7 and 5.2 s on b4ced8b (alternating, 16 shared cores).
 
-**Open: one loop is not enough.** `fault-test --tls --duration 15m --rate 15000 --seed 920417` failed at 90d78b4, on 13 cores. Seven requests
+**Wrong guess: one loop is enough.** `fault-test --tls --duration 15m --rate 15000 --seed 920417` failed at 90d78b4, on 13 cores. Seven requests
 reached a writer that had just restarted, 30-45 ms apart, on TLS connections that were already open. The seventh committed with the
-first, ahead of the other five. The two removals of its ids got conflicts, so no addition was lost. The suspected cause, not reproduced: the loop
-stalled on loading classes for the first request, while the seventh socket was in the same epoll batch with the end of its handshake. Epoll
-orders sockets by their first unread byte, not by their last. Not tried: a warm-up before the port opens, admission off the loop, and the kernel's receive timestamps.
+first, ahead of the other five. The two removals of its ids got conflicts, so no addition was lost. Epoll lists sockets in the order in which
+they became readable, and the end of its handshake had put the seventh there before the cold loop stalled.
+
+A warm-up, or admission off the loop, would only shorten one kind of stall, so neither was built. `ArrivalSorter` instead takes each request's time from
+the kernel (`tcpi_last_data_recv`, which Netty exposes, unlike `SO_TIMESTAMPING`). Sorting one iteration's requests would not do, because a long or
+unaccepted request needs more iterations than a short one, and a fixed delay fails in a longer stall. So a request waits for an iteration that reads
+nothing older. This costs one `getsockopt` for each read.
+
+The reproduction starts a TLS writer on one core beside four busy loops, opens seven connections, and sends a removal on each, 30 ms apart.
+In alternating starts, 90d78b4 reordered 13 of 15, and eb51b0c none of 15.
 
 Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
 would race with the load's thread when a paused process resumes.
@@ -95,6 +102,7 @@ would race with the load's thread when a paused process resumes.
 - `publishIds(applyUpdate(...))` in the Java API was not recorded as an addition.
 - A query load took its start version from an unverified pointer, as b4ced8b took its base. While the pointer was deleted that gave
   version 0, and a conflict after the repair. This failed the first 15-minute fault run of seed 920417.
+  The first fix verified it without the catalog, and so took an abandoned first upload of f3adcc0 for damage.
 - The first scan of an old history was slow and unbounded. The links read 64 records between barriers, while the index nested
   four fan-outs of 16, read the same records again, and delayed another segment's load by 25 s. They now share 256 permits and their
   results. One run each, at 20-80 ms on a shared machine; "after" is a whole `roost publish` command:
