@@ -3,6 +3,7 @@ package io.roost.client;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Failures;
 import io.roost.client.connection.ReaderEndpoint;
+import io.roost.client.connection.UnreachableException;
 import io.roost.client.rpc.CallListener;
 import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
@@ -130,7 +131,11 @@ final class Router {
 
           @Override
           public void onFailure(RoostException failure) {
-            mergedFailure.updateAndGet(earlier -> Failures.mergeFailures(earlier, failure));
+            // A reader's reply says more than another seed's silence.
+            mergedFailure.updateAndGet(earlier ->
+                earlier == null || earlier instanceof UnreachableException
+                    ? Failures.mergeFailures(failure, earlier)
+                    : Failures.mergeFailures(earlier, failure));
             if (remainingCount.decrementAndGet() == 0) {
               firstReply.completeExceptionally(mergedFailure.get());
             }

@@ -8,26 +8,21 @@ public final class Failures {
   private Failures() {}
 
   /**
-   * Returns an error with both messages. Its code and retry hint are those of {@code earlier},
-   * unless only {@code later} is a reader's reply.
+   * Returns {@code primary}, with its code and retry hint, and the message of {@code other} too.
    */
   public static RoostException mergeFailures(
-      @Nullable RoostException earlier, RoostException later) {
-    if (earlier == null) {
-      return later;
+      RoostException primary, @Nullable RoostException other) {
+    if (other == null || primary.getMessage().contains(other.getMessage())) {
+      return primary;
     }
-    if (earlier.getMessage().contains(later.getMessage())) {
-      return earlier;
-    }
-    String message = earlier.getMessage() + "; then " + later.getMessage();
-    RoostException primary = earlier instanceof UnreachableException ? later : earlier;
+    String message = primary.getMessage() + "; another attempt failed: " + other.getMessage();
     return primary instanceof UnreachableException
-        ? new UnreachableException(message, earlier)
+        ? new UnreachableException(message, other)
         : new RoostException(
             primary.getCode(),
             message,
             primary.getRetryAfterMillis(),
             primary.getVersions(),
-            earlier);
+            other);
   }
 }

@@ -202,7 +202,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         attempts.remove(attempt);
         return;
       }
-      failure = isTimeout ? Failures.mergeFailures(retriedFailure, attemptFailure) : attemptFailure;
+      failure = isTimeout ? Failures.mergeFailures(attemptFailure, retriedFailure) : attemptFailure;
       retriedFailure = failure;
     }
     if (isFinal) {

@@ -117,7 +117,7 @@ class HedgedCallTest {
     timerTasks.forEach(Runnable::run);
     expireDeadline(code == ErrorCode.OVERLOADED ? replica : standby);
 
-    assertFailure(call, code);
+    assertFailure(call, ErrorCode.READER_UNAVAILABLE);
     assertThatThrownBy(() -> call.getNow(""))
         .cause()
         .hasMessageContainingAll("injected failure", "timed out");
@@ -129,7 +129,8 @@ class HedgedCallTest {
     replica.sendError(ErrorCode.STORE_UNAVAILABLE);
     expireDeadline(standby);
 
-    assertFailure(call, ErrorCode.STORE_UNAVAILABLE);
+    assertFailure(call, ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> call.getNow("")).cause().hasMessageContaining("injected failure");
   }
 
   @Test
