@@ -82,7 +82,14 @@ unaccepted request needs more iterations than a short one, and a fixed delay fai
 nothing older. This costs one `getsockopt` for each read.
 
 The reproduction starts a TLS writer on one core beside four busy loops, opens seven connections, and sends a removal on each, 30 ms apart.
-In alternating starts, 90d78b4 reordered 13 of 15, and eb51b0c none of 15.
+In alternating starts, 90d78b4 reordered 13 of 15, and eb51b0c none of 15. The fault test then passed at e9e89c2, with seeds 920417 and 530453.
+
+A review paused a real writer, and found two gaps:
+
+- A TLS `close_notify` is data, so it moves its request's time (8 of 8). For an addition the later position is the safe one. A removal must be
+  dropped, but that needed a FIN, which a client may delay until its `close_notify` is answered. Either now counts.
+- A removal with over 1 MiB left in its socket was overtaken in 5 of 11 runs, and got a conflict; with 0.5 MB, in none of 13. Backpressure suspends
+  its reads, so it does not hold the watermark. This stays: the load reads the store before its body, so holding it would let one slow load stop every segment.
 
 Whether the caller has gone is asked of the event loop after the start version was read. A flag that the event loop sets
 would race with the load's thread when a paused process resumes.

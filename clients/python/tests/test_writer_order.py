@@ -2,15 +2,18 @@
 
 import json
 import signal
+import sys
 import time
 from contextlib import closing
 from http.client import HTTPConnection
 
+import pytest
 from conftest import Cluster
 
 import roost
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="The receive times need epoll")
 def test_a_resumed_writer_keeps_the_arrival_order(cluster: Cluster, client: roost.Client) -> None:
     client.publish_ids("ordered", [1, 2])
     url = cluster.settings["writers"]

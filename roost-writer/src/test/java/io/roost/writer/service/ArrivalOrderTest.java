@@ -7,8 +7,10 @@ import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.roost.bitmap.IdSet;
 import io.roost.client.connection.Transports;
 import io.roost.server.ServerTls;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,11 +23,13 @@ import java.util.concurrent.Semaphore;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,7 +44,7 @@ class ArrivalOrderTest {
   private final Semaphore acceptPermit = new Semaphore(1);
 
   private final List<Socket> openedSockets = new ArrayList<>();
-  private SocketFactory tlsFactory;
+  private SSLSocketFactory tlsFactory;
   private WriterServer server;
 
   @BeforeEach
@@ -64,10 +68,11 @@ class ArrivalOrderTest {
             acceptPermit.release();
           }
         };
-    server = WriterServerTest.startServer(new InMemoryObjectStore(), tls, Duration.ofHours(1));
-    Socket socket = openTlsSocket();
-    writeText(socket, formatRequest("PUT", "", "1\n2\n"));
-    assertThat(readVersion(socket)).isEqualTo(1);
+    var store = new InMemoryObjectStore();
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("a", IdSet.of(1, 2));
+    }
+    server = WriterServerTest.startServer(store, tls, Duration.ofHours(1));
   }
 
   @AfterEach
@@ -108,6 +113,21 @@ class ArrivalOrderTest {
     for (int index = 0; index < requests.size(); index++) {
       assertThat(readVersion(sockets.get(index))).as("request %d", index).isEqualTo(index + 2);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, 200 OK", "remove, its caller closed the connection"})
+  void closeNotifyDropsOnlyARemoval(String mode, String expectedText) throws Exception {
+    Socket transport = openSocket(SocketFactory.getDefault());
+    var socket = (SSLSocket) tlsFactory.createSocket(transport, "localhost", 0, false);
+    socket.startHandshake();
+    stallEventLoop();
+
+    writeText(socket, formatRequest("PUT", "?mode=" + mode, "1\n"));
+    socket.shutdownOutput(); // Sends no FIN, because the socket does not own its transport.
+    acceptPermit.release();
+
+    assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains(expectedText);
   }
 
   private void stallEventLoop() throws Exception {
