@@ -29,16 +29,26 @@ public final class SegmentObject implements IdSet {
           "object of %d bytes does not match %s".formatted(bytes.byteSize(), descriptor));
     }
     var directory = PageDirectory.parse(descriptor, bytes.asSlice(descriptor.directoryOffset()));
-    verifyBytes("header", bytes, 0, ObjectFormat.encodeHeader());
-    verifyBytes(
-        "footer",
-        bytes,
-        descriptor.length() - ObjectFormat.FOOTER_LENGTH,
-        ObjectFormat.encodeFooter(descriptor));
+    verifyHeader(bytes);
+    verifyFooter(descriptor, bytes);
     for (int i = 0; i < directory.getPageCount(); i++) {
       Page.verify(bytes, directory.getOffset(i), directory.getLength(i), directory.getChecksum(i));
     }
     return new SegmentObject(descriptor, directory, bytes);
+  }
+
+  /** Throws {@link CorruptDataException} unless {@code bytes} starts with an object's header. */
+  public static void verifyHeader(MemorySegment bytes) {
+    verifyBytes("header", bytes, 0, ObjectFormat.encodeHeader());
+  }
+
+  /** Throws {@link CorruptDataException} unless {@code bytes} ends with the object's footer. */
+  public static void verifyFooter(ObjectDescriptor descriptor, MemorySegment bytes) {
+    verifyBytes(
+        "footer",
+        bytes.asSlice(bytes.byteSize() - ObjectFormat.FOOTER_LENGTH),
+        descriptor.length() - ObjectFormat.FOOTER_LENGTH,
+        ObjectFormat.encodeFooter(descriptor));
   }
 
   /** Encodes {@code ids} as an object on the heap. */
@@ -94,8 +104,9 @@ public final class SegmentObject implements IdSet {
     }
   }
 
+  /** {@code bytes} starts at {@code offset} of the object. */
   private static void verifyBytes(String name, MemorySegment bytes, int offset, byte[] expected) {
-    long index = bytes.asSlice(offset, expected.length).mismatch(MemorySegment.ofArray(expected));
+    long index = bytes.asSlice(0, expected.length).mismatch(MemorySegment.ofArray(expected));
     if (index >= 0) {
       throw new CorruptDataException(
           "object %s is corrupt at offset %d".formatted(name, offset + index));

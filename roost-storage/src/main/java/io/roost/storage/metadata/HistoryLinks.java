@@ -102,7 +102,7 @@ public final class HistoryLinks {
   }
 
   /** Returns false only if no version is an addition. */
-  boolean mayHaveAdditions(Pointer pointer) {
+  public boolean mayHaveAdditions(Pointer pointer) {
     return findInRange(
             pointer, 0, pointer.getVersion(), this::readOrAssumeLost, VersionKind.ADDITION)
         .isPresent();

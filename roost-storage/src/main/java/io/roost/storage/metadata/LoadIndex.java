@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * new process reads about 70 objects for a day with one version a second.
  *
  * <p>Invariant: a block is a function of archived records only. Any process may therefore write it
- * without a condition, and one that is missing or corrupt is built again from smaller ranges. Only
+ * without a condition, and one that is missing or corrupt is built again from smaller ranges. So is
+ * one that lacks its last record: a restored bucket can have blocks of versions that it lost. Only
  * the pointer can show that a segment has no combined loads.
  */
 public final class LoadIndex {
@@ -120,10 +121,16 @@ public final class LoadIndex {
       return recent;
     }
     Queue<VersionRecord> found = new ConcurrentLinkedQueue<>();
+    Queue<Long> candidates = new ConcurrentLinkedQueue<>();
     environment.runInParallel(
         () -> metadata.findLoad(pointer, loadId).ifPresent(found::add),
-        () -> findCombinedLoad(pointer, loadId).ifPresent(found::add));
-    return Optional.ofNullable(found.peek());
+        () -> candidates.addAll(listCandidateVersions(pointer, loadId)));
+    return Optional.ofNullable(found.peek())
+        .or(() ->
+            candidates.stream()
+                .map(version -> metadata.readRecordOrLost(pointer, version))
+                .filter(record -> record.containsLoad(loadId))
+                .findFirst());
   }
 
   /** Stores the blocks that look-ups have built. After a failure, another process builds them. */
@@ -144,18 +151,17 @@ public final class LoadIndex {
     }
   }
 
-  private Optional<VersionRecord> findCombinedLoad(Pointer pointer, String loadId) {
+  private List<Long> listCandidateVersions(Pointer pointer, String loadId) {
     if (!links.mayHaveAdditions(pointer)) {
-      return Optional.empty();
+      return List.of();
     }
     long hash = LoadIndexBlock.computeHash(loadId);
     return readBlocks(pointer).entrySet().stream()
         .flatMapToLong(block -> block.getValue().findVersions(block.getKey().firstVersion(), hash))
         .filter(version -> version <= pointer.getVersion())
         .sorted()
-        .mapToObj(version -> metadata.readRecordOrLost(pointer, version))
-        .filter(record -> record.containsLoad(loadId))
-        .findFirst();
+        .boxed()
+        .toList();
   }
 
   /** Returns blocks that cover at least the versions before {@code pointer}'s short history. */
@@ -264,7 +270,8 @@ public final class LoadIndex {
             () -> metadata.readObject(key, object -> LoadIndexBlock.decode(key, object.content())));
     if (stored.isEmpty()) {
       corruptKeys.add(key);
-    } else if (stored.get().isPresent()) {
+    } else if (stored.get().isPresent()
+        && stored.get().get().coversRecord(links.scanRecord(pointer, range.getEndVersion() - 1))) {
       return stored.get().get();
     }
     int childLength = range.versionCount() / FAN_OUT;

@@ -55,6 +55,14 @@ final class LoadIndexBlock {
         .map(entry -> (firstVersion & ~VERSION_MASK) | (entry & VERSION_MASK));
   }
 
+  /** Returns false if this block was built from another version with {@code record}'s number. */
+  boolean coversRecord(VersionRecord record) {
+    long entry = computeHash(record.loadId()) | (record.version() & VERSION_MASK);
+    return record.isReconstructed()
+        || (record.publishedAt().toEpochMilli() <= latestMillis
+            && Arrays.binarySearch(entries, entry) >= 0);
+  }
+
   byte[] encode(String key) {
     RecordEncoder encoder = new RecordEncoder(Format.LOAD_INDEX_BLOCK);
     encoder.writeString(key);

@@ -178,7 +178,15 @@ public final class MetadataReader {
       return recent;
     }
     return readArchivedRecord(VersionRecord.getLoadKey(pointer.segment(), loadId))
-        .filter(record -> record.version() <= pointer.getVersion());
+        .filter(record -> record.version() <= pointer.getVersion())
+        .filter(record -> !isNumberReused(pointer, record));
+  }
+
+  /** A restored bucket can have the load key of a version that it lacks and publishes anew. */
+  private boolean isNumberReused(Pointer pointer, VersionRecord copy) {
+    return ignoreCorruption(() -> readRecordOrLost(pointer, copy.version()))
+        .filter(record -> record.isLost() ? record.isSkipped() : !record.matchesVersion(copy))
+        .isPresent();
   }
 
   /** Reads the head. Empty means that the catalog needs a rebuild, never that it has no entries. */

@@ -8,10 +8,16 @@ package io.roost.storage.metadata;
  */
 public record Ticket(long version, int timeoutMillis) {
   public static final int MAX_TIMEOUT_MILLIS = 15_000;
+  public static final int MAX_EXTENSION_MILLIS = 50_000;
   public static final Ticket NONE = new Ticket(0, 0);
 
   public static String getKey(String segment) {
     return "catalog/tickets/" + segment;
+  }
+
+  /** Returns the key at which a slow holder asks all waiters for a longer timeout. */
+  public static String getExtensionKey(String segment) {
+    return "catalog/ticket-extensions/" + segment;
   }
 
   public byte[] encode() {
@@ -26,6 +32,6 @@ public record Ticket(long version, int timeoutMillis) {
         Format.TICKET,
         key,
         bytes,
-        decoder -> new Ticket(decoder.readVarint(), decoder.readVarint(MAX_TIMEOUT_MILLIS)));
+        decoder -> new Ticket(decoder.readVarint(), decoder.readVarint(MAX_EXTENSION_MILLIS)));
   }
 }

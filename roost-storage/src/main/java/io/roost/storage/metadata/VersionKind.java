@@ -23,11 +23,14 @@ public enum VersionKind {
 
   public static final String ALLOW_REMOVALS_NOTE = "allow_removals";
 
-  /** The version that a rollback copied. */
+  /**
+   * The version that a rollback copied. It is 0 in a version that replaced an unreadable object,
+   * and so derives from no earlier one.
+   */
   public static final String ROLLBACK_NOTE = "rollback_of";
 
   private static final Pattern UPDATE_SUMMARY = Pattern.compile("([+-]\\d+:\\p{XDigit}{8} ?){1,2}");
-  private static final Pattern VERSION = Pattern.compile("[1-9]\\d{0,17}");
+  private static final Pattern VERSION = Pattern.compile("0|[1-9]\\d{0,17}");
 
   public boolean matchesRecord(VersionRecord record) {
     return switch (this) {

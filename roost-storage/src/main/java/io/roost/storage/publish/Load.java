@@ -225,7 +225,11 @@ public final class Load {
           "version " + version + " of " + getSegment() + " is a tombstone and has no content");
     }
     Predicate<VersionRecord> isCopy =
-        record -> record.data() != null && record.data().object().equals(data.object());
+        record ->
+            record.notes().containsKey(VersionKind.ROLLBACK_NOTE)
+                && record.version() > version
+                && record.data() != null
+                && record.data().object().equals(data.object());
     if (isRepeated()) {
       return repeatVersion(isCopy);
     }

@@ -22,14 +22,18 @@ public final class PendingUpdate {
   final CompletableFuture<VersionRecord> result = new CompletableFuture<>();
   final long startVersion;
 
-  /** The version of the unverified pointer in which the load id was first looked up. */
-  final long searchedVersion;
+  /** The version as of which {@code lookup} holds. The first comes from an unverified pointer. */
+  long searchedVersion;
 
   /** Each attempt of the batch brings it up to that attempt's base. */
   LoadLookup lookup;
 
   private final String segment;
   private final @Nullable SegmentVersion startData;
+
+  /** No version after the start and up to this one conflicts with the removal. */
+  private long checkedVersion;
+
   private @Nullable IdUpdate change;
   private Runnable removalPrecondition = () -> {};
 
@@ -78,7 +82,8 @@ public final class PendingUpdate {
       throw Load.createMissingBaseError(segment);
     }
     if (getChange().hasRemoval()) {
-      rules.checkRemoval(pointer, startVersion, getChange().removed());
+      rules.checkRemoval(pointer, startVersion, checkedVersion, getChange().removed());
+      checkedVersion = pointer.getVersion();
       removalPrecondition.run();
     }
   }

@@ -9,6 +9,7 @@ import io.roost.storage.Backoff;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectUploader;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
@@ -21,6 +22,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
@@ -30,6 +32,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,6 +64,7 @@ final class PointerTransaction {
   private final Announcer announcer;
   private final EvidenceWriter evidence;
   private final CatalogView catalog;
+  private final ObjectVerifier verifier;
   private final HistoryLinks links;
   private final LoadIndex loadIndex;
   private final Supplier<VerifiedPointer> pointerReader;
@@ -74,6 +78,10 @@ final class PointerTransaction {
   private @Nullable SegmentVersion upload;
   private int uploadCount;
   private boolean hasUnresolvedWrite;
+
+  /** The revision of the pointer that the last CAS was to replace. */
+  private long swappedRevision;
+
   private boolean isHistoryArchived;
   private boolean isUsed;
 
@@ -92,6 +100,7 @@ final class PointerTransaction {
     this.metadata = publisher.metadata;
     this.announcer = publisher.announcer;
     this.catalog = publisher.catalog;
+    this.verifier = publisher.verifier;
     this.links = publisher.links;
     this.loadIndex = publisher.loadIndex;
     this.evidence = new EvidenceWriter(store, environment);
@@ -102,8 +111,14 @@ final class PointerTransaction {
     this.lookup = lookup;
     this.committed = lookup.committed();
     baseVersion = committed == null ? resolveBase(options) : committed.version() - 1;
+    // Only a repeat has a base before the short history, and its result does not depend on it.
     baseData =
-        baseVersion == 0 ? null : metadata.readRecordOrLost(getPointer(), baseVersion).data();
+        baseVersion == 0
+            ? null
+            : MetadataReader.ignoreCorruption(
+                    () -> metadata.readRecordOrLost(getPointer(), baseVersion))
+                .map(VersionRecord::data)
+                .orElse(null);
   }
 
   LoadLookup getLookup() {
@@ -158,6 +173,9 @@ final class PointerTransaction {
     VersionRecord record;
     try {
       record = commit.get();
+      if (!Objects.equals(record.data(), upload)) {
+        verifyCurrentObject();
+      }
       announcePointer();
     } catch (RuntimeException failure) {
       throw hasUnresolvedWrite || committed != null
@@ -170,11 +188,45 @@ final class PointerTransaction {
     return record;
   }
 
+  /** A record proves that a load committed, but not that the store still has its ids. */
+  private void verifyCurrentObject() {
+    SegmentVersion current = getPointer().getData();
+    if (current != null) {
+      verifier.verifyObject(current);
+    }
+  }
+
+  /**
+   * Marks a replacement or deletion of an unreadable object as undoing all earlier loads. Its
+   * caller cannot have seen their ids, so a repeat of one must not count as applied.
+   */
+  private Map<String, String> markUnreadableBase(Map<String, String> notes) {
+    SegmentVersion data = baseData;
+    if (data == null
+        || notes.containsKey(VersionKind.UPDATE_NOTE)
+        || notes.containsKey(VersionKind.ROLLBACK_NOTE)) {
+      return notes;
+    }
+    Map<String, String> marked = new HashMap<>(notes);
+    try {
+      if (links.mayHaveAdditions(getPointer())) {
+        verifier.verifyObject(data);
+      } else {
+        var _ = verifier.verifyDirectory(data);
+      }
+    } catch (RoostException failure) {
+      switch (failure.getCode()) {
+        case CORRUPT_DATA -> marked.put(VersionKind.ROLLBACK_NOTE, "0");
+        case VERSION_EXPIRED -> {} // The base has a successor, so the CAS will fail.
+        default -> throw failure;
+      }
+    }
+    return marked;
+  }
+
   /** Reads the pointer again, and throws {@code conflict} if another load has replaced the base. */
   void refreshPointer() {
-    VerifiedPointer latest = pointerReader.get();
-    boolean isChanged = !latest.stored().equals(observed.stored());
-    observed = latest;
+    observed = pointerReader.get();
     if (getPointer().getVersion() > baseVersion) {
       VersionRecord successor = metadata.readRecordOrLost(getPointer(), baseVersion + 1);
       // Another run of this load id may have started later and won on a newer base.
@@ -190,7 +242,7 @@ final class PointerTransaction {
           ErrorCode.CORRUPT_DATA,
           "%s moved backward from version %d to %d"
               .formatted(Pointer.getKey(segment), baseVersion, getPointer().getVersion()));
-    } else if (isChanged) {
+    } else if (getPointer().revision() > swappedRevision) {
       hasUnresolvedWrite = false; // A fence or policy change ended the ETag that the CAS needs.
     }
   }
@@ -212,6 +264,7 @@ final class PointerTransaction {
   private VersionRecord commitVersion(
       @Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
     SegmentPolicy checkedPolicy = null;
+    Map<String, String> markedNotes = null;
     Backoff backoff = null;
     while (committed == null) {
       if (!getPointer().policy().equals(checkedPolicy)) {
@@ -224,6 +277,7 @@ final class PointerTransaction {
         continue;
       }
       observed = evidence.recordPointer(observed);
+      markedNotes = markedNotes == null ? markUnreadableBase(notes) : markedNotes;
       if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
         CompletableFuture<Void> archive =
             CompletableFuture.runAsync(
@@ -236,7 +290,7 @@ final class PointerTransaction {
       }
       archiveHistory();
       try {
-        swapPointer(notes);
+        swapPointer(markedNotes);
       } catch (StoreException failure) {
         if (failure.getKind() == Kind.REJECTED) {
           throw failure;
@@ -344,6 +398,7 @@ final class PointerTransaction {
   }
 
   private void swapPointer(Map<String, String> notes) {
+    swappedRevision = getPointer().revision();
     Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
     Map<String, String> linkedNotes = new HashMap<>(notes);
     linkedNotes.put(HistoryLinks.NOTE, links.formatNote(getPointer()));

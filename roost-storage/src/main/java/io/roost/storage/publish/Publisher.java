@@ -6,6 +6,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.Backoff;
 import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -39,6 +40,7 @@ public final class Publisher implements AutoCloseable {
   private final StorageEnvironment environment;
   private final Announcer announcer;
   private final CatalogView catalog;
+  private final ObjectVerifier verifier;
   private final Semaphore scanPermits = HistoryLinks.createScanPermits();
 
   /** In order of last use. Guarded by {@code this}. */
@@ -52,6 +54,7 @@ public final class Publisher implements AutoCloseable {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
     this.announcer = new Announcer(this.store, environment);
+    this.verifier = new ObjectVerifier(store, environment);
     this.catalog =
         new CatalogView(
             new MetadataReader(store, environment.createRetrier()), environment.executor());
@@ -165,7 +168,8 @@ public final class Publisher implements AutoCloseable {
   private synchronized SegmentPublisher getSegment(String name) {
     SegmentPublisher segment = segments.get(SegmentNames.checkName(name));
     if (segment == null) {
-      segment = new SegmentPublisher(name, store, environment, announcer, catalog, scanPermits);
+      segment =
+          new SegmentPublisher(name, store, environment, announcer, catalog, verifier, scanPermits);
     }
     segments.putLast(name, segment);
     if (segments.size() > MAX_CACHED_SEGMENT_COUNT) {

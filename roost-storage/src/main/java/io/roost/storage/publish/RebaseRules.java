@@ -14,9 +14,9 @@ import java.util.stream.LongStream;
  * Decides whether a load may be built on a later version than its start version. Thread-safe.
  *
  * <p>Invariant: a conflict depends only on the load and on committed versions after its start, and
- * every attempt checks all of those up to its base. So once one attempt has a conflict, no attempt
- * in any process can commit. Losing a compare-and-swap is no conflict, since another attempt may
- * win the next one.
+ * all of those up to its base are checked before an attempt. So once one attempt has a conflict, no
+ * attempt in any process can commit. Losing a compare-and-swap is no conflict, since another
+ * attempt may win the next one.
  */
 final class RebaseRules {
   private static final int MAX_ATTEMPT_COUNT = 64;
@@ -69,14 +69,19 @@ final class RebaseRules {
 
   /**
    * Fails if a version after {@code startVersion} may have added one of the {@code removed} ids.
+   *
+   * @param checkedVersion the base of an earlier attempt that passed this check, or 0
    */
-  void checkRemoval(Pointer pointer, long startVersion, SegmentObject removed) {
+  void checkRemoval(
+      Pointer pointer, long startVersion, long checkedVersion, SegmentObject removed) {
     checkOnlyUpdates(pointer, startVersion);
     if (pointer.getVersion() - startVersion > MAX_SKIPPED_VERSION_COUNT) {
       throw createConflict(startVersion, "had over " + MAX_SKIPPED_VERSION_COUNT + " updates");
     }
     publisher.environment.forEachInParallel(
-        LongStream.rangeClosed(startVersion + 1, pointer.getVersion()).boxed().toList(),
+        LongStream.rangeClosed(Math.max(startVersion, checkedVersion) + 1, pointer.getVersion())
+            .boxed()
+            .toList(),
         SegmentPublisher.HISTORY_READ_PARALLELISM,
         version -> {
           VersionRecord record = publisher.metadata.readRecordOrLost(pointer, version);

@@ -3,6 +3,7 @@ package io.roost.storage.publish;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
@@ -31,6 +32,7 @@ final class SegmentPublisher {
   final MetadataReader metadata;
   final Announcer announcer;
   final CatalogView catalog;
+  final ObjectVerifier verifier;
   final HistoryLinks links;
   final LoadIndex loadIndex;
   final TicketLock lock;
@@ -47,6 +49,7 @@ final class SegmentPublisher {
       StorageEnvironment environment,
       Announcer announcer,
       CatalogView catalog,
+      ObjectVerifier verifier,
       Semaphore scanPermits) {
     this.segment = segment;
     this.store = store;
@@ -54,6 +57,7 @@ final class SegmentPublisher {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.announcer = announcer;
     this.catalog = catalog;
+    this.verifier = verifier;
     this.links = new HistoryLinks(metadata, environment, scanPermits);
     this.loadIndex = new LoadIndex(store, environment, links, segment);
     this.lock = new TicketLock(store, environment, segment);

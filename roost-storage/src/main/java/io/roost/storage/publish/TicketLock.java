@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
  * <p>A ticket is a version number, and the pointer's version is the lock's "now serving" counter,
  * so the commit releases the lock. No promise depends on it: after a timeout or a store failure the
  * caller proceeds, and the pointer's compare-and-swap decides.
+ *
+ * <p>A ticket's timeout is a guess from earlier loads. A process whose last two leases both
+ * outlasted it without a commit therefore writes an extension, which a waiter reads before it
+ * proceeds.
  */
 final class TicketLock {
   private static final Logger LOGGER = LoggerFactory.getLogger(TicketLock.class);
@@ -55,6 +59,12 @@ final class TicketLock {
 
   private volatile @Nullable Commit lastCommit;
 
+  /** The duration of the last lease, or 0 if it committed. */
+  private volatile long lastLossMillis;
+
+  /** The smaller of the last two values of {@code lastLossMillis}, which ignores a single stall. */
+  private volatile long repeatedLossMillis;
+
   TicketLock(ObjectStore store, StorageEnvironment environment, String segment) {
     this.store = store;
     this.environment = environment;
@@ -68,6 +78,7 @@ final class TicketLock {
     Lease lease = new Lease();
     try {
       lease.awaitPredecessors(lease.takeTicket());
+      lease.extendTimeout();
     } catch (RoostException failure) {
       LOGGER.debug("Publishing {} without its ticket lock: {}", segment, failure.getMessage());
     }
@@ -79,12 +90,21 @@ final class TicketLock {
     return TimeUnit.NANOSECONDS.toMillis(environment.time().nanoTime() - startNanos);
   }
 
+  private static Ticket decodeTicket(String key, Optional<StoredObject> stored) {
+    return stored
+        .flatMap(
+            object -> MetadataReader.ignoreCorruption(() -> Ticket.decode(key, object.content())))
+        .orElse(Ticket.NONE);
+  }
+
   /** One acquisition. Not thread-safe. */
   final class Lease implements AutoCloseable {
     private Pointer pointer = Pointer.createInitial(segment);
     private Optional<StoredObject> storedTicket = Optional.empty();
     private Ticket ticket = Ticket.NONE;
     private long startMillis;
+    private boolean hasResult;
+    private boolean isExtended;
 
     /** The ETag of {@code ticket}, or null if there is nothing to release. */
     private @Nullable String etag;
@@ -96,8 +116,10 @@ final class TicketLock {
 
     /** Reports the load's result, which is an old version if its load id was repeated. */
     void recordResult(VersionRecord record) {
+      hasResult = true;
       if (record.version() >= ticket.version()) {
         etag = null;
+        isExtended = false;
         long swapMillis = record.publishedAt().toEpochMilli();
         long ageMillis = Math.max(0, environment.time().currentTimeMillis() - swapMillis);
         lastCommit =
@@ -111,13 +133,38 @@ final class TicketLock {
     /** Returns an unused ticket, unless a later one was taken. */
     @Override
     public void close() {
-      if (etag != null) {
-        try {
-          writeTicket(ticket.version() - 1, WriteCondition.ifMatch(etag));
-        } catch (StoreException failure) {
-          LOGGER.debug("Left a ticket of {} to its timeout: {}", segment, failure.getMessage());
+      long lossMillis = hasResult ? 0 : environment.time().currentTimeMillis() - startMillis;
+      repeatedLossMillis = Math.min(lastLossMillis, lossMillis);
+      lastLossMillis = lossMillis;
+      try {
+        if (isExtended) {
+          store.put(Ticket.getExtensionKey(segment), Ticket.NONE.encode(), WriteCondition.NONE);
         }
+        if (etag != null) {
+          writeTicket(ticket.version() - 1, WriteCondition.ifMatch(etag));
+        }
+      } catch (StoreException failure) {
+        LOGGER.debug("Left a ticket of {} to its timeout: {}", segment, failure.getMessage());
       }
+    }
+
+    private void extendTimeout() {
+      long lossMillis = repeatedLossMillis;
+      if (lossMillis > ticket.timeoutMillis()) {
+        var extension =
+            new Ticket(
+                pointer.getVersion() + 1,
+                Math.clamp(2 * lossMillis, 0, Ticket.MAX_EXTENSION_MILLIS));
+        isExtended = true;
+        store.put(Ticket.getExtensionKey(segment), extension.encode(), WriteCondition.NONE);
+      }
+    }
+
+    /** Returns the extended timeout of the holder that builds on {@code pointer}, or 0. */
+    private int readExtensionMillis() {
+      String extensionKey = Ticket.getExtensionKey(segment);
+      Ticket extension = decodeTicket(extensionKey, store.get(extensionKey));
+      return extension.version() == pointer.getVersion() + 1 ? extension.timeoutMillis() : 0;
     }
 
     /** Returns the previous ticket. */
@@ -126,11 +173,7 @@ final class TicketLock {
         environment.runInParallel(
             () -> storedTicket = store.get(key),
             () -> pointer = metadata.readPointer(segment).getPublishedPointer());
-        Ticket previous =
-            storedTicket
-                .flatMap(object ->
-                    MetadataReader.ignoreCorruption(() -> Ticket.decode(key, object.content())))
-                .orElse(Ticket.NONE);
+        Ticket previous = decodeTicket(key, storedTicket);
         try {
           writeTicket(
               Math.max(previous.version(), pointer.getVersion()) + 1,
@@ -161,7 +204,8 @@ final class TicketLock {
       while (pointer.getVersion() < ticket.version() - 1) {
         long version = pointer.getVersion();
         long factor = Math.min(ticket.version() - 1 - version, MAX_TIMEOUT_FACTOR);
-        if (getMillisSince(progressNanos) > factor * previous.timeoutMillis()) {
+        long idleMillis = getMillisSince(progressNanos);
+        if (idleMillis > factor * previous.timeoutMillis() && idleMillis > readExtensionMillis()) {
           // Otherwise the counter would stay ahead of the pointer, and every later holder would
           // wait.
           writeTicket(version + 1, WriteCondition.NONE);

@@ -14,16 +14,12 @@ import io.roost.storage.metadata.VersionRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +130,7 @@ public final class UpdateBatch {
   /** Finds the repeats, fails what the base does not allow, and returns one update per other id. */
   private List<PendingUpdate> selectUpdates(Pointer pointer) {
     List<PendingUpdate> pending = listPending();
-    refreshLookups(pointer, pending);
+    new LookupRefresher(publisher, pointer).refreshLookups(pending);
     repeats.clear();
     Map<String, PendingUpdate> selected = new LinkedHashMap<>();
     for (PendingUpdate update : pending) {
@@ -151,51 +147,6 @@ public final class UpdateBatch {
       }
     }
     return List.copyOf(selected.values());
-  }
-
-  private void refreshLookups(Pointer pointer, List<PendingUpdate> pending) {
-    Map<String, VersionRecord> winners = new HashMap<>();
-    long rollbackVersion = 0;
-    for (VersionRecord record : readRecords(pointer, pending)) {
-      winners.putIfAbsent(record.loadId(), record);
-      CombinedLoads.listLoadIds(record).forEach(loadId -> winners.putIfAbsent(loadId, record));
-      if (VersionKind.ROLLBACK.matchesRecord(record)) {
-        rollbackVersion = record.version();
-      }
-    }
-    List<PendingUpdate> possiblyUndone = new ArrayList<>();
-    for (PendingUpdate update : pending) {
-      update.lookup = update.lookup.withCommitted(winners.get(update.lookup.storedId()));
-      if (rollbackVersion >= update.searchedVersion && update.lookup.hasWon()) {
-        possiblyUndone.add(update);
-      }
-    }
-    publisher.environment.forEachInParallel(
-        possiblyUndone,
-        SegmentPublisher.HISTORY_READ_PARALLELISM,
-        update -> update.lookup = publisher.lookUpLoad(pointer, update.lookup.loadId()));
-  }
-
-  /** Includes each searched version, because the pointer that showed it was not verified. */
-  private Collection<VersionRecord> readRecords(Pointer pointer, List<PendingUpdate> pending) {
-    long firstVersion =
-        pending.stream()
-            .mapToLong(update -> update.searchedVersion)
-            .reduce(pointer.getVersion(), Math::min);
-    Map<Long, VersionRecord> records = new ConcurrentSkipListMap<>();
-    publisher.environment.forEachInParallel(
-        LongStream.concat(
-                LongStream.rangeClosed(firstVersion, pointer.getVersion()),
-                pending.stream()
-                    .flatMap(update -> Stream.ofNullable(update.lookup.committed()))
-                    .mapToLong(VersionRecord::version))
-            .filter(version -> version >= 1 && version <= pointer.getVersion())
-            .distinct()
-            .boxed()
-            .toList(),
-        SegmentPublisher.HISTORY_READ_PARALLELISM,
-        version -> records.put(version, publisher.metadata.readRecordOrLost(pointer, version)));
-    return records.values();
   }
 
   /** Returns null if the attempt has provably lost, or if a guard has refused its removal. */

@@ -1,0 +1,84 @@
+package io.roost.storage;
+
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.bitmap.SegmentObject;
+import io.roost.storage.store.ObjectStore;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+
+/**
+ * Verifies stored objects without keeping them. Blocking and thread-safe; all calls of one instance
+ * together hold about 64 MiB. Methods fail as {@link ObjectLoader#loadObject} does.
+ */
+public final class ObjectVerifier {
+  private static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
+  private static final int MAX_RANGE_COUNT = 16;
+
+  private final ObjectLoader loader;
+  private final StorageEnvironment environment;
+  private final Semaphore rangePermits = new Semaphore(MAX_RANGE_COUNT, true);
+
+  public ObjectVerifier(ObjectStore store, StorageEnvironment environment) {
+    this.loader = new ObjectLoader(store, environment);
+    this.environment = environment;
+  }
+
+  /** Verifies every byte of {@code version}'s object. */
+  public void verifyObject(SegmentVersion version) {
+    PageDirectory directory = verifyDirectory(version);
+    environment.forEachInParallel(
+        IntStream.iterate(
+                0,
+                index -> index == 0 || index < directory.getPageCount(),
+                index -> index + PAGES_PER_RANGE)
+            .boxed()
+            .toList(),
+        MAX_RANGE_COUNT,
+        firstIndex -> verifyRange(version, directory, firstIndex));
+  }
+
+  /** Verifies the end of the object with one request, which fails if it is missing or truncated. */
+  public PageDirectory verifyDirectory(SegmentVersion version) {
+    ObjectDescriptor object = version.object();
+    return loader.loadRange(
+        version,
+        object.directoryOffset(),
+        object.length() - object.directoryOffset(),
+        bytes -> {
+          PageDirectory directory = PageDirectory.parse(object, bytes);
+          SegmentObject.verifyFooter(object, bytes);
+          return directory;
+        });
+  }
+
+  /** The first range includes the object's header. */
+  private void verifyRange(SegmentVersion version, PageDirectory directory, int firstIndex) {
+    int endIndex = Math.min(firstIndex + PAGES_PER_RANGE, directory.getPageCount());
+    int offset = firstIndex == 0 ? 0 : directory.getOffset(firstIndex);
+    rangePermits.acquireUninterruptibly();
+    try {
+      var _ =
+          loader.loadRange(
+              version,
+              offset,
+              directory.getOffset(endIndex) - offset,
+              bytes -> {
+                if (firstIndex == 0) {
+                  SegmentObject.verifyHeader(bytes);
+                }
+                for (int index = firstIndex; index < endIndex; index++) {
+                  Page.verify(
+                      bytes,
+                      directory.getOffset(index) - offset,
+                      directory.getLength(index),
+                      directory.getChecksum(index));
+                }
+                return true;
+              });
+    } finally {
+      rangePermits.release();
+    }
+  }
+}
