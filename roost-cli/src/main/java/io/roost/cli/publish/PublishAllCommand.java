@@ -121,7 +121,7 @@ final class PublishAllCommand extends LoadCommand {
       successCount.incrementAndGet();
     } catch (RoostException error) {
       errors.add(error);
-      if (error instanceof StoreException) {
+      if (error instanceof StoreException || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         hasStoreFailed = true;
       }
       progress.printAbove(() ->
@@ -135,6 +135,11 @@ final class PublishAllCommand extends LoadCommand {
 
   /** Validates every name and extension before anything is published. */
   private List<LoadRequest> createRequests() {
+    if (directory.startsWith("s3://")) {
+      throw Arguments.createError(
+          "DIRECTORY must be a local directory, got %s; download it, or run `roost publish` for each segment"
+              .formatted(Arguments.quoteValue(directory)));
+    }
     List<Path> paths =
         directory.isEmpty() ? List.of() : InputResolver.listDataEntries(Path.of(directory));
     if (paths.isEmpty()) {
@@ -146,7 +151,7 @@ final class PublishAllCommand extends LoadCommand {
     List<LoadRequest> requests = new ArrayList<>();
     for (Path path : paths) {
       String fileName = path.getFileName().toString();
-      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(fileName);
+      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(path);
       Path duplicate = pathsBySegment.put(segment, path);
       if (duplicate != null) {
         throw Arguments.createError(

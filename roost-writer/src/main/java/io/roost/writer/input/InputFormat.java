@@ -2,6 +2,7 @@ package io.roost.writer.input;
 
 import io.roost.protocol.Arguments;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -15,9 +16,10 @@ public enum InputFormat {
 
   private static final String NAMES = "text, csv, tsv, parquet or roaring";
 
+  /** Only the supported codecs: in {@code customers.br.parquet}, {@code br} is not Brotli. */
   private static final Pattern PARQUET_CODEC =
       Pattern.compile(
-          "(?i)\\.(snappy|gz|gzip|zstd?|lz4(_?raw|hadoop)?|br|brotli|lzo)(?=\\.parquet$)|(?<=\\.parquet)\\.(snappy|lz4)$");
+          "(?i)\\.(snappy|gz|gzip|zstd?|lz4(_?raw|hadoop)?)(?=\\.parquet$)|(?<=\\.parquet)\\.(snappy|lz4)$");
 
   private final String extension;
 
@@ -36,11 +38,33 @@ public enum InputFormat {
     throw Arguments.createError("format must be " + NAMES + ", got " + Arguments.quoteValue(text));
   }
 
-  /** Returns {@code fileName} without its compression, Parquet codec and format extensions. */
-  public static String getStem(String fileName) {
+  /**
+   * Returns the name of {@code file} without its compression, Parquet codec and format extensions.
+   * Throws {@code invalid_argument} if it ends in another suffix, since a segment name may contain
+   * dots.
+   */
+  public static String getStem(Path file) {
+    String fileName = file.getFileName().toString();
     String name = PARQUET_CODEC.matcher(Compression.removeExtension(fileName)).replaceFirst("");
     int dotIndex = name.lastIndexOf('.');
-    return dotIndex < 0 ? name : name.substring(0, dotIndex);
+    if (dotIndex < 0) {
+      return name;
+    }
+    String stem = name.substring(0, dotIndex);
+    for (InputFormat format : values()) {
+      if (format.extension.equalsIgnoreCase(name.substring(dotIndex))) {
+        return stem;
+      }
+    }
+    // Renaming would not help a zip archive or another unsupported format.
+    Signature.checkFormat(file.toString(), readFirstBytes(InputResolver.openFile(file)), PARQUET);
+    throw Arguments.createError(
+        ("the file %s could name the segment %s or %s; rename it to the segment's name followed by"
+                + " .txt, .csv, .tsv, .parquet or .roaring")
+            .formatted(
+                Arguments.quoteValue(fileName),
+                Arguments.quoteValue(stem),
+                Arguments.quoteValue(name)));
   }
 
   /** Uses the extension or, for Parquet, which Athena and Hive write without one, the signature. */
@@ -52,17 +76,20 @@ public enum InputFormat {
         return format;
       }
     }
-    byte[] firstBytes;
-    try {
-      firstBytes = part.readRange(0, (int) Math.min(part.getLength(), Signature.LENGTH));
-    } catch (IOException failure) {
-      throw InputErrors.describeFailure(fileName, failure);
-    }
+    byte[] firstBytes = readFirstBytes(part);
     if (Signature.PARQUET.matches(firstBytes)) {
       return PARQUET;
     }
     Signature.checkFormat(fileName, firstBytes, TEXT);
     throw Arguments.createError(
         fileName + ": the extension gives no format; pass --format " + NAMES);
+  }
+
+  private static byte[] readFirstBytes(SeekablePart part) {
+    try {
+      return part.readRange(0, (int) Math.min(part.getLength(), Signature.LENGTH));
+    } catch (IOException failure) {
+      throw InputErrors.describeFailure(part.getName(), failure);
+    }
   }
 }

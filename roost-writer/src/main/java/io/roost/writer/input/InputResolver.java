@@ -127,7 +127,7 @@ public final class InputResolver implements AutoCloseable {
     }
   }
 
-  private static FilePart openFile(Path path) {
+  static FilePart openFile(Path path) {
     try {
       FilePart file = FilePart.of(path);
       if (!file.attributes().isRegularFile()) {

@@ -1,0 +1,91 @@
+package io.roost.cli.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class PublishAllCommandTest {
+  @TempDir Path directory;
+  @AutoClose final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final StringWriter output = new StringWriter();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"opted-out.eu", "opted-out.eu.gz", "opted-out.bak"})
+  void refusesASuffixThatMayBelongToTheSegmentName(String fileName) throws IOException {
+    Files.writeString(directory.resolve(fileName), "1\n");
+
+    assertThatThrownBy(() -> runCommand(store, directory.toString(), "--format=text"))
+        .hasMessageContaining("could name the segment 'opted-out' or 'opted-out.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "vip, vip",
+    "vip.eu.TXT, vip.eu",
+    "vip.snappy.parquet, vip",
+    "vip.br.parquet, vip.br"
+  })
+  void removesOnlyKnownExtensions(String fileName, String expectedSegment) throws IOException {
+    Files.writeString(directory.resolve(fileName), "1\n");
+
+    runCommand(store, directory.toString(), "--format=text", "--json");
+
+    assertThat(output.toString()).contains("\"segment\":\"" + expectedSegment + "\"");
+  }
+
+  @Test
+  void stopsAfterAnUnknownOutcome() throws IOException {
+    Files.writeString(directory.resolve("a.txt"), "1\n");
+    Files.writeString(directory.resolve("b.txt"), "1\n");
+    var failingStore =
+        new InterceptingObjectStore(store) {
+          private volatile boolean hasCommitted;
+
+          @Override
+          protected <T> T intercept(
+              InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
+            if (hasCommitted && operation == Operation.PUT && key.startsWith("catalog/")) {
+              throw new StoreException(StoreException.Kind.REJECTED, "AccessDenied");
+            }
+            if (operation == Operation.PUT && key.startsWith("pointers/")) {
+              hasCommitted = true;
+            }
+            return request.get();
+          }
+        };
+
+    assertThatThrownBy(() -> runCommand(failingStore, directory.toString(), "--parallelism=1"))
+        .hasMessageContaining("1 of 2 segments failed, 0 succeeded and 1 were not attempted");
+    assertThat(output.toString()).contains("a: outcome_unknown");
+  }
+
+  @Test
+  void refusesAPrefixAsTheDirectory() {
+    assertThatThrownBy(() -> runCommand(store, "s3://exports/nightly/"))
+        .hasMessageContaining("DIRECTORY must be a local directory");
+  }
+
+  private void runCommand(ObjectStore targetStore, String... arguments) {
+    var command = new PublishAllCommand();
+    var writer = new PrintWriter(output);
+    new CommandLine(command).setOut(writer).setErr(writer).parseArgs(arguments);
+    assertThat(command.executeCommand(targetStore)).isZero();
+  }
+}
