@@ -10,7 +10,11 @@ import io.roost.client.connection.UnreachableException;
 import io.roost.protocol.HostPort;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +29,7 @@ class AddressReuseTest {
 
   private final ReaderFleet fleet = new ReaderFleet();
   private final ReaderFleet foreignFleet = new ReaderFleet();
+  private final List<Socket> portReservations = new ArrayList<>();
 
   @BeforeEach
   void publishSegments() {
@@ -35,15 +40,18 @@ class AddressReuseTest {
   }
 
   @AfterEach
-  void closeFleets() {
+  void closeFleets() throws IOException {
     fleet.close();
     foreignFleet.close();
+    for (Socket reservation : portReservations) {
+      reservation.close();
+    }
   }
 
   @Test
   void peerAndClientAcceptNoAnswerFromAReaderOfAnotherStore() throws Exception {
     ReaderServer survivor = fleet.startReader();
-    ReaderServer stopped = fleet.startReader();
+    ReaderServer stopped = startReader(fleet, reserveAddress());
     try (RoostClient client = connectClient(survivor)) {
       waitUntil(() -> client.contains("s0", 1).getValue() && client.getReaders().size() == 2);
       stopped.close();
@@ -61,7 +69,7 @@ class AddressReuseTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void clientAcceptsNoAnswerFromASeedOfAnotherStore(boolean canReadStoreId) {
-    ReaderServer seed = fleet.startReader();
+    ReaderServer seed = startReader(fleet, reserveAddress());
     if (!canReadStoreId) {
       foreignFleet.storeHook = AddressReuseTest::denyStoreIdRequest;
     }
@@ -77,8 +85,7 @@ class AddressReuseTest {
   @Test
   void readerAnswersNoQueryWhileTheStoreIdIsThrottled() throws Exception {
     fleet.storeHook = key -> failStoreIdRequest(key, StoreException.Kind.THROTTLED);
-    ReaderServer seed =
-        fleet.createReader(ReaderFleet.createSettings(new ConnectionOptions("", null), null));
+    ReaderServer seed = fleet.createReader(createSettings(reserveAddress()));
     waitUntil(() -> seed.getFleet().isJoined());
     var api = new DocumentedApi(seed, "");
     try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
@@ -100,7 +107,7 @@ class AddressReuseTest {
   @Test
   void clientBindsOnceItsReaderHasReadTheStoreId() {
     fleet.storeHook = AddressReuseTest::denyStoreIdRequest;
-    ReaderServer seed = fleet.startReader();
+    ReaderServer seed = startReader(fleet, reserveAddress());
     try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
       assertAllAnswers(client);
       fleet.storeHook = _ -> {};
@@ -116,7 +123,7 @@ class AddressReuseTest {
 
   @Test
   void clientUsesAReaderThatStartedWhileTheStoreIdWasDeleted() {
-    ReaderServer seed = fleet.startReader();
+    ReaderServer seed = startReader(fleet, reserveAddress());
     var runningServer = new StoreIdentity(fleet.store);
     runningServer.refreshIds();
     try (RoostClient client = connectClient(seed)) {
@@ -149,8 +156,8 @@ class AddressReuseTest {
 
   @Test
   void clientFollowsARestartOfEveryReader() {
-    ReaderServer seed = fleet.startReader();
-    ReaderServer other = fleet.startReader();
+    ReaderServer seed = startReader(fleet, reserveAddress());
+    ReaderServer other = startReader(fleet, reserveAddress());
     try (RoostClient client = connectClient(seed)) {
       assertAllAnswers(client);
       seed.close();
@@ -189,9 +196,28 @@ class AddressReuseTest {
         .connect();
   }
 
-  private static void startReader(ReaderFleet owner, HostPort address) {
-    owner.startReader(
-        new ReaderSettings(
-            address, null, null, "", ReaderFleet.MEMORY, 1, new ConnectionOptions("", null), null));
+  /**
+   * Returns an address whose port the kernel gives to no other process, even while no reader
+   * listens on it. The reserving socket never listens, so {@code SO_REUSEADDR} lets a reader bind.
+   */
+  private HostPort reserveAddress() {
+    var reservation = new Socket();
+    portReservations.add(reservation);
+    try {
+      reservation.setReuseAddress(true);
+      reservation.bind(null);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return new HostPort("127.0.0.1", reservation.getLocalPort());
+  }
+
+  private static ReaderServer startReader(ReaderFleet owner, HostPort address) {
+    return owner.startReader(createSettings(address));
+  }
+
+  private static ReaderSettings createSettings(HostPort address) {
+    return new ReaderSettings(
+        address, null, null, "", ReaderFleet.MEMORY, 1, new ConnectionOptions("", null), null);
   }
 }

@@ -101,6 +101,8 @@ class FetchSchedulerTest {
     requestHook = number -> failIf(number <= 2, number == 1 ? Kind.THROTTLED : Kind.UNAVAILABLE);
 
     assertFetched(fetch(5, 1000, CHECK), 5, 1000);
+    // A hedge can win before the throttled attempt has recorded its failure.
+    waitUntil(() -> scheduler.getStatistics().inFlightCount() == 0);
     assertThat(scheduler.getStatistics().getCount(Counter.THROTTLED_REQUESTS)).isEqualTo(1);
   }
 
