@@ -49,6 +49,29 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void readsThatASparsePageSkipsTakeNoBuffer() throws Exception {
+    RoaringBitmap large = addDenseSegment("large", 8192);
+    // Over 2 MiB, so that the plan does not read its exact keys first.
+    RoaringBitmap audience = large.selectRange(0, 300L << 16);
+    // These two ids share a page, whose keys span over two windows of the large operand.
+    audience.add(new int[] {4096 << 16, large.last()});
+    storage.addSegment("audience", audience);
+
+    assertThat(countAll("audience AND large").get())
+        .isEqualTo(RoaringBitmap.andCardinality(audience, large));
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
+
+    var output = new ByteArrayOutputStream();
+    exportAll(
+            "audience AND large",
+            ExportFormat.ROARING,
+            createSink(output, CompletableFuture.allOf()))
+        .get();
+    assertSameIds(parseRoaring(output), RoaringBitmap.and(audience, large));
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
+  }
+
+  @Test
   void countsDecodedSmallSegmentsOnTheCallingThread() throws Exception {
     int[] universe = random.ints(12_000).toArray();
     var sets = new ArrayList<RoaringBitmap>();

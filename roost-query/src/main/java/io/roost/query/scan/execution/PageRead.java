@@ -37,6 +37,7 @@ final class PageRead {
 
   private @Nullable CompletableFuture<FetchedRange> fetch;
   private @Nullable CompletableFuture<Boolean> bufferRequest;
+  private boolean isReleased;
 
   private PageRead(ScanOperand operand, int firstPage, int lastPage) {
     this.operand = operand;
@@ -107,5 +108,15 @@ final class PageRead {
     }
     fetch = null;
     bufferRequest = null;
+    isReleased = true;
+  }
+
+  boolean isReleased() {
+    return isReleased;
+  }
+
+  /** Returns whether this read is between {@link #requestBuffer} and {@link #releaseBuffer}. */
+  boolean hasRequestedBuffer() {
+    return fetch != null && (bufferRequest == null || bufferRequest.isDone());
   }
 }

@@ -74,6 +74,10 @@ final class ReadWindow implements AutoCloseable {
     int endIndex = Math.min(reads.size(), dueCount + MAX_READ_AHEAD_COUNT);
     while (bufferedCount < endIndex) {
       PageRead read = reads.get(bufferedCount);
+      if (read.isReleased()) {
+        bufferedCount++;
+        continue;
+      }
       int newHeldBytes = heldBytes + read.getBufferBytes();
       if (newHeldBytes > minimumBytes
           && (newHeldBytes > shareBytes
@@ -87,14 +91,20 @@ final class ReadWindow implements AutoCloseable {
     }
     startedCount = Math.max(startedCount, bufferedCount);
     while (readAhead == ReadAhead.UNLIMITED && startedCount < endIndex) {
-      reads.get(startedCount++).startDeferredFetch(executor.fetcher);
+      PageRead read = reads.get(startedCount++);
+      if (!read.isReleased()) {
+        read.startDeferredFetch(executor.fetcher);
+      }
     }
   }
 
+  /** Ends {@code read}. If the pass skipped it before it started, it never starts. */
   void releaseRead(PageRead read) {
+    if (read.hasRequestedBuffer()) {
+      heldBytes -= read.getBufferBytes();
+      consumedBytes += read.getBufferBytes();
+    }
     read.releaseBuffer();
-    heldBytes -= read.getBufferBytes();
-    consumedBytes += read.getBufferBytes();
     reservation.tryResize(Math.max(heldBytes, minimumBytes));
   }
 
