@@ -1,6 +1,7 @@
 """Runs the code blocks of docs/recipes.md."""
 
 import asyncio
+import json
 import re
 import shutil
 import subprocess
@@ -20,6 +21,16 @@ def read_code(language: str) -> str:
 
 RECIPES: dict[str, Any] = {}
 exec(read_code("python"), RECIPES)
+
+# Prints each batch, and waits for a line of input before the next.
+JAVA_MAIN = """
+void main(String[] arguments) {
+  try (RoostClient client = RoostClient.builder(arguments[0]).setToken("read").connect();
+      ResultIterator ids = client.iterateMembers(arguments[1]).getValue()) {
+    Sender.sendMessages(client, ids, batch -> IO.readln(Arrays.toString(batch) + "\\n"));
+  }
+}
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -77,6 +88,45 @@ def test_each_send_of_a_campaign_has_its_own_audience(client: roost.Client) -> N
     assert send_campaign(interrupted) == []
     with pytest.raises(roost.SegmentNotFoundError):
         client.get_segment(interrupted["segment"])
+
+
+def test_a_send_skips_an_id_that_another_client_has_just_unsubscribed(
+    client: roost.Client, cluster: Cluster
+) -> None:
+    client.publish_ids("readers", range(6000))
+    sent: list[int] = []
+    with roost.Client(**cluster.settings) as producer:
+
+        def send_batch(ids: list[int]) -> None:
+            sent.extend(ids)
+            producer.add_ids("opted-out", [ids[-1] + 1])
+
+        RECIPES["send_campaign"](client, "daily", "readers", send_batch, {})
+
+    assert set(range(6000)) - set(sent) == {0, 1000, 1500, 2500, 3000, 4000, 4500, 5500}
+
+
+def test_a_java_send_skips_an_id_that_was_just_unsubscribed(
+    client: roost.Client, cluster: Cluster, tmp_path: Path
+) -> None:
+    audience = f"members@{client.publish_ids('members', range(6000)).version}"
+    source = tmp_path / "Send.java"
+    source.write_text(read_code("java") + JAVA_MAIN)
+    readers = ",".join(url.removeprefix("http://") for url in cluster.settings["readers"])
+    script = 'source bin/find-jdk.sh && "$JAVA_HOME/bin/java" -cp "roost-tools/target/lib/*" "$@"'
+    command = ["bash", "-c", script, "java", str(source), readers, audience]
+    sent: list[int] = []
+    with subprocess.Popen(
+        command, cwd=REPOSITORY, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as sender:
+        assert sender.stdout is not None
+        for line in sender.stdout:
+            sent.extend(json.loads(line))
+            client.add_ids("opted-out", [sent[-1] + 1])
+            print(file=sender.stdin, flush=True)
+
+    assert sender.returncode == 0
+    assert sent == [id for id in range(6000) if id % 1000]
 
 
 def test_a_repair_keeps_later_unsubscribes(client: roost.Client) -> None:
