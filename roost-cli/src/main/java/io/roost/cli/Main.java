@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -76,6 +78,9 @@ public final class Main {
   private static final List<String> PUBLISHING_COMMAND_NAMES =
       List.of("publish", "publish-all", "rollback", "delete");
 
+  /** A short option can have its value attached. */
+  private static final Pattern OPTION_NAME = Pattern.compile("--[\\w-]*|-.");
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -106,7 +111,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }
 
@@ -136,9 +141,9 @@ public final class Main {
     }
   }
 
-  private static int reportUsageError(ParameterException failure) {
+  private static int reportUsageError(ParameterException failure, String[] arguments) {
     CommandLine command = failure.getCommandLine();
-    command.getErr().println("roost: " + describeUsageError(failure));
+    command.getErr().println("roost: " + describeUsageError(failure, arguments));
     if (command.getParent() == null) {
       command.usage(command.getErr());
     }
@@ -147,24 +152,31 @@ public final class Main {
     return 2;
   }
 
-  /** Omits the value of an unknown option, which may be a misspelt {@code --token}. */
-  private static String describeUsageError(ParameterException failure) {
-    if (failure instanceof UnmatchedArgumentException unmatched) {
-      for (String argument : unmatched.getUnmatched()) {
-        if (failure.getCommandLine().getParent() == null
-            && TOOL_COMMANDS.names().contains(argument)) {
-          return argument + " is part of the tools distribution, roost-tools-VERSION.tar.gz";
-        }
-        if (argument.startsWith("--")) {
-          return "Unknown option: " + Arguments.quoteValue(argument.split("=", 2)[0]);
-        }
+  /** Omits every argument that may be the value of a misspelt or misplaced {@code --token}. */
+  private static String describeUsageError(ParameterException failure, String[] arguments) {
+    if (!(failure instanceof UnmatchedArgumentException unmatched)) {
+      return String.valueOf(failure.getMessage())
+          .replaceFirst("(?s)^(Expected parameter .*?) but found .*", "$1")
+          .replaceAll("(?<=['\"])(-[\\w-]+=)[^\\s]*(?=['\"])", "$1...");
+    }
+    for (String argument : unmatched.getUnmatched()) {
+      if (failure.getCommandLine().getParent() == null
+          && TOOL_COMMANDS.names().contains(argument)) {
+        return argument + " is part of the tools distribution, roost-tools-VERSION.tar.gz";
       }
-      Object command = failure.getCommandLine().getCommand();
-      if (command instanceof QueryCommand || command instanceof ExportCommand) {
-        return failure.getMessage() + ". Quote EXPR if it has spaces.";
+      Matcher option = OPTION_NAME.matcher(argument);
+      if (option.lookingAt()) {
+        return "Unknown option: " + Arguments.quoteValue(option.group());
       }
     }
-    return String.valueOf(failure.getMessage());
+    String message =
+        Arrays.stream(arguments).anyMatch(argument -> argument.matches("--token(=.*)?"))
+            ? "Too many arguments"
+            : String.valueOf(failure.getMessage());
+    Object command = failure.getCommandLine().getCommand();
+    return command instanceof QueryCommand || command instanceof ExportCommand
+        ? message + ". Quote EXPR if it has spaces."
+        : message;
   }
 
   /** Omits the class name of the exceptions that Roost throws with a complete message. */

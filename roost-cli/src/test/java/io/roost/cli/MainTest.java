@@ -62,6 +62,25 @@ class MainTest {
     assertThat(errors.toString()).contains("Unknown option: '--tok").doesNotContain("secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "writer,-token,secret",
+        "reader,-t,secret",
+        "count,a,-tsecret",
+        "count,a,--token secret",
+        "count,a,--token=,secret",
+        "count,a,--token,Bearer,secret",
+        "count,a,--reader,--token=secret",
+        "count,a,--reader,--tokn=secret",
+        "writer,--listen,--token=secret",
+        "writer,--max-loads,--tokn=secret"
+      })
+  void omitsAMisplacedToken(String arguments) {
+    assertThat(runCommand(arguments.split(","))).isEqualTo(2);
+    assertThat(errors.toString()).startsWith("roost: ").doesNotContain("secret");
+  }
+
   @Test
   void registersEveryCommandClass() throws Exception {
     Path packageDirectory = Path.of(Main.class.getResource("Main.class").toURI()).getParent();

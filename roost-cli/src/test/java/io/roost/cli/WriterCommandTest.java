@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class WriterCommandTest {
   @ParameterizedTest
-  @ValueSource(strings = {"", "read-secret"})
-  void refusesToPublishWithReadToken(String publishToken) throws Exception {
+  @CsvSource({"'', false", "read-secret, false", "read-secret, true"})
+  void refusesToPublishWithReadToken(
+      String publishToken, boolean hasMetricsFile, @TempDir Path directory) throws Exception {
     var command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -24,6 +27,10 @@ class WriterCommandTest {
             "writer",
             "--store=s3://roost",
             "--listen=127.0.0.1:0");
+    if (hasMetricsFile) {
+      Path file = Files.writeString(directory.resolve("metrics-tokens"), "metrics-secret");
+      command.command().add("--metrics-token-file=" + file);
+    }
     try (var store = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       command.environment().clear();
       command

@@ -2,7 +2,6 @@ package io.roost.reader;
 
 import io.netty.handler.ssl.SslContext;
 import io.roost.client.connection.ConnectionOptions;
-import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -36,7 +35,7 @@ public record ReaderSettings(
   private static final int TLS_CONNECTION_HEAP_BYTES = 12_000;
 
   AccessToken createToken() {
-    return new AccessToken(peerOptions.tokens(), Tokens.of(null));
+    return new AccessToken(peerOptions.tokens());
   }
 
   /**

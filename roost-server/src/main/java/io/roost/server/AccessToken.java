@@ -19,23 +19,31 @@ public final class AccessToken {
 
   private final Tokens tokens;
   private final Tokens metricsTokens;
+  private final Tokens readTokens;
 
   /** Requires one fixed token. A null {@code secret} accepts every request. */
   public AccessToken(@Nullable String secret) {
-    this(Tokens.of(secret), Tokens.of(null));
+    this(Tokens.of(secret));
     if (secret != null && !isRequired()) {
       throw Arguments.createError("The token must not be empty");
     }
   }
 
+  /** Requires one of {@code tokens}, unless there is none. */
+  public AccessToken(Tokens tokens) {
+    this(tokens, Tokens.of(null), Tokens.of(null));
+  }
+
   /**
-   * Requires one of {@code tokens}, unless there is none.
+   * As above, for a writer.
    *
    * @param metricsTokens these authorize only {@code /metrics}, even if {@code tokens} has them too
+   * @param readTokens these never publish, even if {@code tokens} has them too
    */
-  public AccessToken(Tokens tokens, Tokens metricsTokens) {
+  public AccessToken(Tokens tokens, Tokens metricsTokens, Tokens readTokens) {
     this.tokens = tokens;
     this.metricsTokens = metricsTokens;
+    this.readTokens = readTokens;
   }
 
   private boolean isRequired() {
@@ -44,7 +52,9 @@ public final class AccessToken {
 
   public boolean accepts(@Nullable String presented) {
     return !isRequired()
-        || (containsToken(tokens, presented) && !containsToken(metricsTokens, presented));
+        || (containsToken(tokens, presented)
+            && !containsToken(metricsTokens, presented)
+            && !containsToken(readTokens, presented));
   }
 
   /** Compares in a time that does not depend on the content of the tokens. */

@@ -15,6 +15,7 @@ import io.roost.writer.service.WriterSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,15 +109,18 @@ final class WriterCommand implements Callable<Integer> {
 
   /** Ignoring a lone {@code ROOST_TOKEN} would let any local process publish without a token. */
   private AccessToken createPublishToken() {
-    Tokens readTokens = TokenSources.loadTokens(null, metricsTokenFile, "ROOST_TOKEN");
+    Tokens readTokens = TokenSources.loadTokens(null, null, "ROOST_TOKEN");
+    Tokens metricsTokens =
+        metricsTokenFile == null ? readTokens : Tokens.watchFile(metricsTokenFile);
     Tokens tokens = TokenSources.loadTokens(token, tokenFile, "ROOST_PUBLISH_TOKEN");
-    if (!readTokens.getAll().isEmpty()
-        && (tokens.getAll().isEmpty()
-            || !Collections.disjoint(tokens.getAll(), readTokens.getAll()))) {
-      throw Arguments.createError(
-          "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value.");
+    for (List<String> excluded : List.of(readTokens.getAll(), metricsTokens.getAll())) {
+      if (!excluded.isEmpty()
+          && (tokens.getAll().isEmpty() || !Collections.disjoint(tokens.getAll(), excluded))) {
+        throw Arguments.createError(
+            "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value.");
+      }
     }
-    return new AccessToken(tokens, readTokens);
+    return new AccessToken(tokens, metricsTokens, readTokens);
   }
 
   private void stopServer(WriterServer server) {
