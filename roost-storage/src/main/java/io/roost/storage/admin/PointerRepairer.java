@@ -10,6 +10,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectUploader;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
@@ -21,6 +22,7 @@ import io.roost.storage.evidence.PointerVerifier.Scope;
 import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
@@ -31,6 +33,7 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,13 +43,16 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a missing, restored or corrupt pointer from the history, the copy of its settings, the
- * catalog and the segment's objects. Publishers, collectors and other repairs may run meanwhile.
+ * catalog and the segment's objects. It also replaces a version whose object is damaged, and fills
+ * the gaps of the history. Publishers, collectors and other repairs may run meanwhile.
  *
  * <p>Invariant: every write is conditional on what its attempt read, and the history is completed
  * before the pointer is written. An interrupted repair therefore leaves the segment damaged or
@@ -55,9 +61,9 @@ import org.jspecify.annotations.Nullable;
 public final class PointerRepairer {
   /** What a repair did. */
   public enum Outcome {
-    /** The pointer was not damaged. */
+    /** The segment was not damaged, or another process repaired it. */
     INTACT,
-    /** The pointer names the latest version again. */
+    /** The pointer and the history describe the latest version again. */
     RESTORED,
     /** The latest content got a new version, above every number that may have been used. */
     REPUBLISHED
@@ -65,6 +71,8 @@ public final class PointerRepairer {
 
   /** The outcome of a repair and the resulting pointer. */
   public record RepairResult(Outcome outcome, Pointer pointer) {}
+
+  private record RebuiltHistory(Outcome outcome, List<VersionRecord> shortHistory) {}
 
   /** The object key that selects a tombstone. */
   public static final String TOMBSTONE_KEY = "none";
@@ -76,6 +84,7 @@ public final class PointerRepairer {
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
   private final ObjectLoader loader;
+  private final ObjectVerifier objectVerifier;
 
   public PointerRepairer(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
@@ -83,13 +92,17 @@ public final class PointerRepairer {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
     this.loader = new ObjectLoader(store, environment);
+    this.objectVerifier = new ObjectVerifier(store, environment);
   }
 
   /**
-   * Repairs the pointer of {@code segment} if it is damaged, and puts its version in the catalog.
+   * Repairs {@code segment} if it is damaged, and puts its version in the catalog.
    *
    * @param objectKey the object whose ids the repaired segment gets, or null for those of the
-   *     latest recorded version. It is required if a later version exists and has no record.
+   *     latest recorded version. It is required if that version's object is damaged, or if a later
+   *     version may exist and has no record.
+   * @throws RoostException {@code conflict} if another process ended the damage before the ids of
+   *     {@code objectKey} were published
    */
   public RepairResult repairPointer(String segment, @Nullable String objectKey) {
     SegmentNames.checkName(segment);
@@ -106,7 +119,11 @@ public final class PointerRepairer {
     } else if (repaired.getPointer().getVersion() > catalog.getVersion(segment)) {
       catalogWriter.announceEntries(List.of(repaired.stored().toCatalogEntry()));
     }
-    return new RepairResult(repair.outcome, repaired.getPointer());
+    boolean hadHistoryFaults = repair.repairHistory(repaired);
+    Outcome outcome = repair.resolveOutcome(repaired.getPointer());
+    return new RepairResult(
+        outcome == Outcome.INTACT && hadHistoryFaults ? Outcome.RESTORED : outcome,
+        repaired.getPointer());
   }
 
   private final class Repair {
@@ -117,12 +134,18 @@ public final class PointerRepairer {
     /** By key, the condition that replaces what the current attempt read. */
     private final Map<String, WriteCondition> conditions = new HashMap<>();
 
-    private Outcome outcome = Outcome.INTACT;
+    /** The pointers that were sent. A failed write may have been applied or lost a race. */
+    private final List<RepairResult> proposals = new ArrayList<>();
+
+    private final HistoryAudit audit;
+    private boolean hasFoundDamage;
 
     Repair(CatalogEntry announced, @Nullable String objectKey) {
       this.segment = announced.segment();
       this.announced = announced;
       this.objectKey = objectKey;
+      this.audit =
+          new HistoryAudit(metadata, environment, HistoryLinks.createScanPermits(), segment);
     }
 
     VerifiedPointer attemptRepair() {
@@ -134,21 +157,80 @@ public final class PointerRepairer {
           .orElseThrow(() -> createRetryableError(Pointer.getKey(segment)));
     }
 
-    /** Returns the pointer, with its evidence written, unless it is damaged. */
+    /** Returns the outcome of the proposal that {@code pointer} continues. */
+    Outcome resolveOutcome(Pointer pointer) {
+      for (RepairResult proposal : proposals) {
+        List<VersionRecord> history = proposal.pointer().history();
+        long version = proposal.pointer().getVersion();
+        boolean isApplied =
+            proposal.outcome() == Outcome.RESTORED
+                ? history.isEmpty() || pointer.history().contains(history.getLast())
+                : version <= pointer.getVersion()
+                    && metadata.readRecordOrLost(pointer, version).equals(history.getLast());
+        if (isApplied) {
+          return proposal.outcome();
+        }
+      }
+      if (hasFoundDamage && objectKey != null) {
+        throw new RoostException(
+            ErrorCode.CONFLICT,
+            "--object %s was not published, because another process repaired %s first; the segment is now at version %d"
+                .formatted(objectKey, segment, pointer.getVersion()));
+      }
+      return Outcome.INTACT;
+    }
+
+    /** Returns whether a record or load key before the short history had to be written. */
+    boolean repairHistory(VerifiedPointer verified) {
+      if (audit.lacksRecentRecord(verified.getPointer())) {
+        new EvidenceWriter(store, environment)
+            .recordPointer(new VerifiedPointer(verified.stored(), false, true));
+      }
+      return audit.repairFaults(store, verified.getPointer());
+    }
+
+    /** Returns the pointer, with its evidence written, unless it or its object is damaged. */
     private Optional<VerifiedPointer> findIntactPointer() {
       return MetadataReader.ignoreCorruption(() -> {
         VerifiedPointer verified = verifier.readPointer(segment, () -> announced, Scope.ALL);
+        audit.checkPointer(verified.getPointer());
         if (verified.stored().isMissing()) {
           // A rebuild by an earlier release leaves only the object of a deleted version 1 pointer.
           throw objectKey == null || objectKey.equals(TOMBSTONE_KEY)
               ? MetadataReader.createNotFoundError(segment)
               : new PointerDamageException(segment, "it is missing");
         }
+        if (Optional.ofNullable(objectKey)
+            .flatMap(ObjectKey::parse)
+            .filter(key -> key.version() > verified.getPointer().getVersion())
+            .isPresent()) {
+          throw new PointerDamageException(segment, "--object names a later version");
+        }
+        if (!isReadable(verified.getPointer().getData())) {
+          throw new PointerDamageException(segment, "its object is missing or corrupt");
+        }
         return new EvidenceWriter(store, environment).recordPointer(verified);
       });
     }
 
+    /** Verifies every byte of {@code data}. Null is a tombstone, which needs no object. */
+    private boolean isReadable(@Nullable SegmentVersion data) {
+      try {
+        if (data != null) {
+          objectVerifier.verifyObject(data);
+        }
+        return true;
+      } catch (RoostException failure) {
+        return switch (failure.getCode()) {
+          case CORRUPT_DATA -> false;
+          case VERSION_EXPIRED -> throw createRetryableError(Pointer.getKey(segment));
+          default -> throw failure;
+        };
+      }
+    }
+
     private void rewritePointer() {
+      hasFoundDamage = true;
       conditions.clear();
       Pointer damaged =
           readIntact(Pointer.getKey(segment), bytes -> Pointer.decode(segment, bytes))
@@ -156,6 +238,7 @@ public final class PointerRepairer {
       if (findIntactPointer().isPresent()) {
         return; // Another repair finished before that read.
       }
+      audit.restoreCopiedRecords(store);
       String settingsKey = PointerSettings.getKey(segment);
       Optional<PointerSettings> copy =
           readIntact(settingsKey, bytes -> PointerSettings.decode(segment, bytes));
@@ -164,7 +247,8 @@ public final class PointerRepairer {
               .orElseGet(() -> PointerSettings.of(damaged));
       SegmentListing listing = SegmentListing.listSegment(metadata, segment);
       long epoch = Math.max(Math.max(settings.epoch(), damaged.epoch()), listing.getMaxEpoch()) + 1;
-      List<VersionRecord> history = rebuildHistory(damaged, listing, epoch);
+      RebuiltHistory rebuilt = rebuildHistory(damaged, listing, epoch);
+      List<VersionRecord> history = rebuilt.shortHistory();
       if (copy.isEmpty()) {
         writeObject(settingsKey, settings.encode());
       }
@@ -173,14 +257,13 @@ public final class PointerRepairer {
           Math.max(settings.revision(), damaged.revision())
               + (history.isEmpty() ? 0 : history.getLast().version())
               + 1;
-      writeObject(
-          Pointer.getKey(segment),
-          new Pointer(segment, revision, epoch, settings.policy(), history).encode());
+      Pointer repaired = new Pointer(segment, revision, epoch, settings.policy(), history);
+      proposals.add(new RepairResult(rebuilt.outcome(), repaired));
+      writeObject(Pointer.getKey(segment), repaired.encode());
     }
 
     /** Gives every used version number a record, and returns the new pointer's short history. */
-    private List<VersionRecord> rebuildHistory(
-        Pointer damaged, SegmentListing listing, long epoch) {
+    private RebuiltHistory rebuildHistory(Pointer damaged, SegmentListing listing, long epoch) {
       NavigableSet<Long> versions = metadata.listArchivedVersions(segment);
       long archivedVersion = versions.isEmpty() ? 0 : versions.getLast();
       Map<Long, VersionRecord> archived = new TreeMap<>();
@@ -201,16 +284,28 @@ public final class PointerRepairer {
       long lastVersion = plan.getLastUsedVersion();
       SegmentVersion content = selectContent(plan, listing);
       SegmentObject ids = isRepublished && content != null ? loader.loadObject(content) : null;
-      for (long version = 1; version <= lastVersion; version++) {
-        VersionRecord record = plan.getRecord(version);
-        if (!versions.contains(version) || conditions.containsKey(record.getKey())) {
-          archiveRecord(record, archived.get(version));
-        }
+      // The first record after the pointer stops its publishers, or loses to one and ends this
+      // attempt before a later record can make that publisher's version look damaged.
+      NavigableSet<Long> unarchived =
+          LongStream.rangeClosed(1, lastVersion)
+              .filter(version ->
+                  !versions.contains(version)
+                      || conditions.containsKey(VersionRecord.getKey(segment, version)))
+              .boxed()
+              .collect(Collectors.toCollection(TreeSet::new));
+      long fenceVersion = damaged.getVersion() + 1;
+      for (NavigableSet<Long> batch :
+          List.of(
+              unarchived.headSet(fenceVersion, true), unarchived.tailSet(fenceVersion, false))) {
+        environment.forEachInParallel(
+            batch,
+            HistoryAudit.PARALLELISM,
+            version -> archiveRecord(plan.getRecord(version), archived.get(version)));
       }
-      outcome = isRepublished ? Outcome.REPUBLISHED : Outcome.RESTORED;
       return isRepublished
-          ? List.of(copyVersion(content, ids, lastVersion + 1, epoch))
-          : plan.getShortHistory();
+          ? new RebuiltHistory(
+              Outcome.REPUBLISHED, List.of(copyVersion(content, ids, lastVersion + 1, epoch)))
+          : new RebuiltHistory(Outcome.RESTORED, plan.getShortHistory());
     }
 
     private void archiveRecord(VersionRecord record, @Nullable VersionRecord stored) {
@@ -237,23 +332,26 @@ public final class PointerRepairer {
                         "--object must be none or the key of an object under "
                             + ObjectKey.getSegmentPrefix(segment))));
       }
-      if (!plan.isLatestVersionUnknown()) {
+      if (!plan.isLatestVersionUnknown() && isReadable(plan.getKnownData())) {
         return plan.getKnownData();
       }
-      if (listing.objects().isEmpty()) {
-        return null;
-      }
+      String candidates =
+          listing.objects().stream()
+              .sorted(Comparator.comparingLong(ObjectKey::version).reversed())
+              .limit(MAX_CANDIDATE_COUNT)
+              .map(ObjectKey::format)
+              .collect(Collectors.joining(", "));
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
-          "the latest record of %s is version %d, but its object is missing or a later version has no record; select the content with --object: %s, or none for a deleted segment"
+          "the latest record of %s is version %d, but its object is missing or corrupt, or a later version has no record; %s"
               .formatted(
                   segment,
                   plan.getKnownVersion(),
-                  listing.objects().stream()
-                      .sorted(Comparator.comparingLong(ObjectKey::version).reversed())
-                      .limit(MAX_CANDIDATE_COUNT)
-                      .map(ObjectKey::format)
-                      .collect(Collectors.joining(", "))));
+                  candidates.isEmpty()
+                      ? "no object is left, so restore one under %s, or delete the segment with --object none"
+                          .formatted(ObjectKey.getSegmentPrefix(segment))
+                      : "select the content with --object: %s, or none for a deleted segment"
+                          .formatted(candidates)));
     }
 
     private VersionRecord copyVersion(
@@ -267,9 +365,9 @@ public final class PointerRepairer {
       Map<String, String> notes = new HashMap<>();
       if (source != null) {
         notes.put("copy_of", source.getObjectKey());
-        if (objectKey != null) {
-          notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(source.version()));
-        }
+      }
+      if (objectKey != null) {
+        notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(findParentVersion(source)));
       }
       return new VersionRecord(
           segment,
@@ -277,8 +375,23 @@ public final class PointerRepairer {
           data,
           "repair-" + HexFormat.of().toHexDigits(nonce),
           Instant.ofEpochMilli(environment.time().currentTimeMillis()),
-          "repair",
+          VersionRecord.REPAIR_SOURCE,
           notes);
+    }
+
+    /**
+     * Returns the version whose loads {@code source} is known to contain. It is 0 for a tombstone,
+     * and for an object that no record names, which may be a losing upload or follow a rollback.
+     */
+    private long findParentVersion(@Nullable SegmentVersion source) {
+      return source == null
+          ? 0
+          : MetadataReader.ignoreCorruption(
+                  () -> metadata.findArchivedRecord(segment, source.version()))
+              .flatMap(Function.identity())
+              .filter(record -> source.equals(record.data()))
+              .map(VersionRecord::version)
+              .orElse(0L);
     }
 
     /** Returns empty for a missing object, and for one that two reads return equally corrupt. */

@@ -100,8 +100,12 @@ final class RepairPlan {
             + records.tailMap(knownVersion).values().stream()
                 .filter(VersionRecord::isSkipped)
                 .count();
+    // Only a complete catalog shows that an upload of release f3adcc0 was never acknowledged.
     boolean hasOrphanedObject =
-        knownVersion == 0 && pointer.revision() == 0 && !listing.objects().isEmpty();
+        listing.getMaxVersion() > skippedVersion
+            && (knownVersion == 0
+                ? pointer.revision() == 0
+                : Objects.requireNonNull(records.get(knownVersion)).mayHaveUnrecordedSuccessor());
     return archivedVersion > skippedVersion
         || listing.provesReplacement(skippedVersion, getKnownData())
         || listing.lacksObject(getKnownData())

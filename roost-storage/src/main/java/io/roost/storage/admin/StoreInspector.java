@@ -1,11 +1,9 @@
 package io.roost.storage.admin;
 
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectKey;
-import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
@@ -13,10 +11,8 @@ import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HistoryLinks;
-import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
-import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collection;
@@ -25,31 +21,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Lists and verifies a store's segments. It writes nothing. */
 public final class StoreInspector {
   private static final int PARALLELISM = 64;
 
-  /** Bounds the heap: objects are verified whole, and a larger one is verified alone. */
-  private static final int MAX_BYTES_IN_FLIGHT = 256 << 20;
-
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
-  private final ObjectLoader loader;
+  private final SegmentVerifier segmentVerifier;
   private final CatalogTable catalog;
-  private final Semaphore scanPermits = HistoryLinks.createScanPermits();
-  private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
 
   /**
    * The result of a verification.
@@ -95,7 +85,7 @@ public final class StoreInspector {
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
-    this.loader = new ObjectLoader(store, environment);
+    this.segmentVerifier = new SegmentVerifier(store, environment);
     this.catalog = new CatalogTable(metadata);
   }
 
@@ -165,6 +155,7 @@ public final class StoreInspector {
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {
       segments.addAll(metadata.listSegmentNames(() -> {}));
+      segments.addAll(HistoryAudit.listSegmentNames(store, environment.createRetrier()));
       segments.addAll(catalog.getEntries().keySet());
     }
     if (!hasCatalog && !segments.isEmpty()) {
@@ -174,22 +165,15 @@ public final class StoreInspector {
         segments,
         PARALLELISM,
         segment -> {
+          Consumer<String> errorListener = error -> errors.add("segment " + segment + ": " + error);
           try {
             CatalogEntry entry =
                 hasCatalog ? catalog.getEntry(segment) : CatalogEntry.createUnknown(segment);
-            StoredPointer stored =
-                verifier.readPointer(segment, () -> entry, PointerVerifier.Scope.ALL).stored();
-            if (stored.isMissing() && !names.isEmpty()) {
-              throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "it does not exist");
-            }
-            Pointer pointer = stored.pointer();
-            verifyHistory(pointer, warnings);
-            byteCount.add(verifyObject(pointer));
-            if (hasCatalog && catalog.getVersion(segment) < pointer.getVersion()) {
-              warnings.add(segment + "@" + pointer.getVersion() + " is not in the catalog yet");
-            }
+            byteCount.add(
+                segmentVerifier.verifySegment(
+                    entry, !names.isEmpty(), errorListener, warnings::add));
           } catch (RoostException failure) {
-            errors.add("segment " + segment + ": " + failure.getMessage());
+            errorListener.accept(String.valueOf(failure.getMessage()));
           }
         });
     return new VerificationReport(
@@ -197,43 +181,5 @@ public final class StoreInspector {
         byteCount.sum(),
         errors.stream().sorted().toList(),
         warnings.stream().sorted().toList());
-  }
-
-  private void verifyHistory(Pointer pointer, Queue<String> warnings) {
-    boolean hasCombinedLoads = false;
-    for (long version = 1; version <= pointer.getVersion(); version++) {
-      VersionRecord record = metadata.readRecordOrLost(pointer, version);
-      if (!record.isReconstructed()
-          && !metadata.findLoad(pointer, record.loadId()).equals(Optional.of(record))) {
-        throw new RoostException(
-            ErrorCode.CORRUPT_DATA,
-            "load id " + record.loadId() + " does not resolve to version " + version);
-      }
-      hasCombinedLoads |= record.notes().containsKey(CombinedLoads.NOTE);
-    }
-    if (hasCombinedLoads) {
-      new LoadIndex(
-              store,
-              environment,
-              new HistoryLinks(metadata, environment, scanPermits),
-              pointer.segment())
-          .listDamage(pointer)
-          .forEach(damage -> warnings.add(damage + "; publishers rebuild it from the history"));
-    }
-  }
-
-  /** Returns the number of bytes verified. */
-  private int verifyObject(Pointer pointer) {
-    SegmentVersion data = pointer.getData();
-    if (data == null) {
-      return 0;
-    }
-    int permitCount = Math.min(data.object().length(), MAX_BYTES_IN_FLIGHT);
-    bytePermits.acquireUninterruptibly(permitCount);
-    try {
-      return loader.loadObject(data).getDescriptor().length();
-    } finally {
-      bytePermits.release(permitCount);
-    }
   }
 }

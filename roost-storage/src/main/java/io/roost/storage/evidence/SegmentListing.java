@@ -3,6 +3,7 @@ package io.roost.storage.evidence;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RetentionMark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,18 @@ public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
         metadata.listKeys(RetentionMark.getSegmentPrefix(segment), RetentionMark::parseKey);
     return new SegmentListing(
         objects, marks.stream().mapToLong(RetentionMark::version).max().orElse(0));
+  }
+
+  /**
+   * Returns whether the object at {@code key} may be an acknowledged version that {@code pointer},
+   * as a restored copy, lacks. After a loss of the catalog nothing tells it from an abandoned
+   * upload.
+   */
+  public static boolean mayBeUnrecordedVersion(ObjectKey key, Pointer pointer) {
+    return key.version() == pointer.getVersion() + 1
+        && key.epoch() == pointer.epoch()
+        && !pointer.history().isEmpty()
+        && pointer.history().getLast().mayHaveUnrecordedSuccessor();
   }
 
   /** Returns the highest version that was uploaded, whether or not it was committed. */

@@ -4,6 +4,8 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectVerifier;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
@@ -28,7 +30,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -36,18 +37,21 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what no reader can need, and repairs the catalog. Run it about once a minute, and keep
  * the instance, which remembers the pointers that it has checked.
  *
- * <p>Invariant: every reason to delete is permanent, and no key of an object is reused. A delete
- * may therefore be applied at any later time, and any number of collectors may run at once. The
- * reasons are: another object won the version; the epoch that the object needs has ended; or the
- * catalog has shown a newer version for the retention time, by the store's and the collectors'
- * clocks. Objects are listed before the catalog and the pointers are read, so none is newer than
- * the state that it is judged by. Deleting a mark too early only restarts the retention time.
- * Nothing is deleted for a pointer that is missing or damaged, or whose state has no evidence yet.
+ * <p>Invariant: no key of an object is reused, and a key that was once deletable is never current
+ * again. A delete may therefore be applied at any later time, and any number of collectors may run
+ * at once. The reasons to delete are: another object won the version; the epoch that the object
+ * needs has ended; or the catalog has shown a newer version for the retention time, by every {@link
+ * RetentionClock clock}. A policy can revoke the last reason, so it is read again before each such
+ * request. Objects are listed before the catalog and the pointers are read, so none is newer than
+ * the state that it is judged by. Deleting a mark too early only restarts the retention time. No
+ * object is deleted for a pointer that is missing or damaged, whose state has no evidence yet, or
+ * whose current object fails verification.
  */
 public final class GarbageCollector {
   private static final int PARALLELISM = 64;
@@ -61,10 +65,13 @@ public final class GarbageCollector {
   private final CatalogWriter catalogWriter;
   private final CatalogTable catalog;
   private final PointerVerifier verifier;
+  private final ObjectVerifier objectVerifier;
   private final EvidenceWriter evidence;
 
-  /** By segment, the ETag hash of the last pointer whose evidence was complete. */
-  private final Map<String, Long> recordedEtagHashes = new ConcurrentHashMap<>();
+  private record EvidenceState(long pointerEtagHash, @Nullable String settingsEtag) {}
+
+  /** By segment, the last pointer and settings whose evidence was complete. */
+  private final Map<String, EvidenceState> recordedStates = new ConcurrentHashMap<>();
 
   public GarbageCollector(ObjectStore store, CollectorOptions options) {
     this(store, options, StorageEnvironment.SYSTEM);
@@ -80,12 +87,14 @@ public final class GarbageCollector {
     this.catalogWriter = new CatalogWriter(this.store, environment);
     this.catalog = new CatalogTable(metadata);
     this.verifier = new PointerVerifier(metadata, environment.executor());
+    this.objectVerifier = new ObjectVerifier(store, environment);
     this.evidence = new EvidenceWriter(this.store, environment);
   }
 
   /**
    * Runs one collection. If a listing or the catalog cannot be read, it throws and deletes nothing.
-   * A segment whose pointer is unreadable or damaged is left untouched and reported as a problem.
+   * A segment whose pointer or current object is unreadable or damaged is left untouched and
+   * reported as a problem.
    */
   public synchronized CollectionReport collectGarbage() {
     return new Pass(false).run();
@@ -199,29 +208,18 @@ public final class GarbageCollector {
           hint -> deleteObject(new CollectorAction(Kind.DELETE_HINT, hint)));
     }
 
-    /** Returns whether an announced pointer has its evidence, and only its current object. */
+    /** Returns whether an announced pointer has its evidence, and exactly its current object. */
     private boolean isSettled(CatalogEntry entry) {
       Inventory.SegmentObjects listed = inventory.getSegment(entry.segment());
+      SegmentVersion data = entry.data();
       return listed.marks().isEmpty()
-          && listed.objects().values().stream()
-              .allMatch(object ->
-                  entry.data() != null && entry.data().getObjectKey().equals(object.key()))
-          && hasEvidence(entry);
+          && listed.objects().size() == (data == null ? 0 : 1)
+          && (data == null || listed.hasObject(data))
+          && getEvidenceState(entry).equals(recordedStates.get(entry.segment()));
     }
 
-    private boolean hasEvidence(CatalogEntry entry) {
-      Long etagHash = entry.pointerEtagHash();
-      boolean isRecorded =
-          etagHash.equals(recordedEtagHashes.get(entry.segment()))
-              || metadata
-                  .findArchivedRecord(entry.segment(), entry.version())
-                  .filter(record ->
-                      !record.isReconstructed() && Objects.equals(record.data(), entry.data()))
-                  .isPresent();
-      if (isRecorded) {
-        recordedEtagHashes.put(entry.segment(), etagHash);
-      }
-      return isRecorded;
+    private EvidenceState getEvidenceState(CatalogEntry entry) {
+      return new EvidenceState(entry.pointerEtagHash(), inventory.getSettingsEtag(entry.segment()));
     }
 
     private void collectSegment(CatalogEntry entry) {
@@ -243,18 +241,72 @@ public final class GarbageCollector {
         unannounced.add(stored.toCatalogEntry());
       } else if (!isDryRun) {
         catalog.updateEtagHash(stored.toCatalogEntry());
-        recordedEtagHashes.put(entry.segment(), stored.toCatalogEntry().pointerEtagHash());
+        if (verified.isRecorded()) {
+          recordedStates.put(entry.segment(), getEvidenceState(stored.toCatalogEntry()));
+        }
       }
       Set<CollectorAction> plan =
           new SegmentPlanner(inventory, entry.version(), stored.pointer(), options)
               .planActions(clock);
+      if (!verifyCurrentObject(stored.pointer(), plan)) {
+        return;
+      }
       if (plan.stream().anyMatch(action -> action.kind() == Kind.DELETE_FENCED_UPLOAD)
           && !verifyPointer(entry).stored().equals(stored)) {
         // The fence may be on a restored copy of a pointer that had committed the upload. Its
         // publisher has either recorded the version by now, or will find the copy of the fence.
         plan.removeIf(action -> action.kind() == Kind.DELETE_FENCED_UPLOAD);
       }
-      plan.forEach(action -> applySegmentAction(action, stored));
+      for (CollectorAction action : plan) {
+        if (action.kind() != Kind.DELETE_EXPIRED_VERSION) {
+          applySegmentAction(action, stored);
+        } else if (!deleteExpiredVersion(action, stored.pointer())) {
+          break;
+        }
+      }
+    }
+
+    /**
+     * Fails if the current object is damaged, since any other object may then be the last copy of
+     * the ids. Returns false if another collector has already deleted it as a replaced version.
+     */
+    private boolean verifyCurrentObject(Pointer pointer, Set<CollectorAction> plan) {
+      SegmentVersion data = pointer.getData();
+      if (data == null) {
+        return true;
+      }
+      try {
+        if (plan.stream().anyMatch(action -> action.key().startsWith(ObjectKey.PREFIX))) {
+          objectVerifier.verifyObject(data);
+        } else if (!inventory.getSegment(pointer.segment()).hasObject(data)) {
+          var _ = objectVerifier.verifyDirectory(data); // It may be newer than the listing.
+        }
+        return true;
+      } catch (RoostException failure) {
+        if (failure.getCode() != ErrorCode.VERSION_EXPIRED) {
+          throw failure;
+        }
+        return false;
+      }
+    }
+
+    /** Returns false, and deletes nothing, if the retention of {@code planned} may have risen. */
+    private boolean deleteExpiredVersion(CollectorAction action, Pointer planned) {
+      boolean isApplied =
+          isDryRun
+              || retrier.call(() -> {
+                Pointer latest = new MetadataReader(store).readPointer(planned.segment()).pointer();
+                if (latest.revision() < planned.revision()
+                    || latest.policy().retention().compareTo(planned.policy().retention()) > 0) {
+                  return false;
+                }
+                store.delete(action.key());
+                return true;
+              });
+      if (isApplied) {
+        actions.add(action);
+      }
+      return isApplied;
     }
 
     private VerifiedPointer verifyPointer(CatalogEntry entry) {
@@ -284,8 +336,7 @@ public final class GarbageCollector {
             evidence.recordSettings(fenced);
           }
         }
-        case DELETE_EXPIRED_VERSION, DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK ->
-            deleteObject(action);
+        case DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK -> deleteObject(action);
         default -> throw new IllegalStateException("not an action on a segment: " + action);
       }
     }

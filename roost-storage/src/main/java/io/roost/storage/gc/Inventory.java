@@ -1,8 +1,10 @@
 package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.ChangeSet;
+import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
@@ -19,14 +21,26 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** A listing of everything collectable. Keys that Roost cannot have written are left out. */
+/**
+ * A listing of everything collectable, and of the settings. Keys that Roost cannot have written are
+ * left out.
+ */
 final class Inventory {
   /** What the store holds of one segment. Marks are indexed by the version that they record. */
   record SegmentObjects(
       Map<ObjectKey, ObjectSummary> objects, NavigableMap<Long, ObjectSummary> marks) {
     SegmentObjects() {
       this(new LinkedHashMap<>(2), new TreeMap<>());
+    }
+
+    /** Returns whether the object of {@code data} was listed with its recorded length. */
+    boolean hasObject(SegmentVersion data) {
+      return objects.values().stream()
+          .anyMatch(object ->
+              object.key().equals(data.getObjectKey())
+                  && object.length() == data.object().length());
     }
 
     boolean hasVersionAfter(long version) {
@@ -37,6 +51,7 @@ final class Inventory {
 
   private final Instant storeTime;
   private final Map<String, SegmentObjects> segments = new HashMap<>();
+  private final Map<String, String> settingsEtags = new HashMap<>();
   private final List<ObjectSummary> snapshots = new ArrayList<>();
   private final List<ObjectSummary> hints = new ArrayList<>();
   private final Map<ObjectKey, ObjectSummary> changeSets = new LinkedHashMap<>();
@@ -45,6 +60,8 @@ final class Inventory {
     storeTime = retrier.call(store::getStoreTime);
     store.forEachObject(ObjectKey.PREFIX, retrier, this::addObject);
     store.forEachObject(RetentionMark.PREFIX, retrier, this::addMark);
+    store.forEachObject(
+        PointerSettings.PREFIX, retrier, object -> settingsEtags.put(object.key(), object.etag()));
     store.forEachObject(SnapshotReference.PREFIX, retrier, snapshots::add);
     snapshots.removeIf(snapshot -> !SnapshotReference.isKey(snapshot.key()));
     store.forEachObject(AnnouncementHint.PREFIX, retrier, hints::add);
@@ -67,6 +84,11 @@ final class Inventory {
 
   SegmentObjects getSegment(String segment) {
     return Objects.requireNonNullElseGet(segments.get(segment), SegmentObjects::new);
+  }
+
+  /** Returns null if the segment's settings were missing. */
+  @Nullable String getSettingsEtag(String segment) {
+    return settingsEtags.get(PointerSettings.getKey(segment));
   }
 
   List<ObjectSummary> getSnapshots() {

@@ -1,6 +1,7 @@
 package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
+import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.gc.Inventory.SegmentObjects;
 import io.roost.storage.gc.RetentionClock.MarkState;
@@ -10,6 +11,7 @@ import io.roost.storage.store.ObjectSummary;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -61,7 +63,10 @@ final class SegmentPlanner {
             actions.add(new CollectorAction(Kind.RESTART_RETENTION, mark.key()));
           }
         });
-    listed.objects().forEach(this::planObject);
+    // Oldest first, so that a longer retention that interrupts the deletions saves the newest.
+    listed.objects().entrySet().stream()
+        .sorted(Comparator.comparingLong(object -> object.getKey().version()))
+        .forEach(object -> planObject(object.getKey(), object.getValue()));
     return actions;
   }
 
@@ -69,7 +74,8 @@ final class SegmentPlanner {
     if (key.version() > pointer.getVersion()) {
       if (key.epoch() < pointer.epoch()) {
         actions.add(new CollectorAction(Kind.DELETE_FENCED_UPLOAD, object));
-      } else if (inventory.hasReachedAge(object.lastModified(), options.gracePeriod())) {
+      } else if (inventory.hasReachedAge(object.lastModified(), options.gracePeriod())
+          && !SegmentListing.mayBeUnrecordedVersion(key, pointer)) {
         actions.add(new CollectorAction(Kind.FENCE_UPLOADS, Pointer.getKey(pointer.segment())));
       }
     } else if (hasLost(key)) {

@@ -14,6 +14,7 @@ public enum VersionKind {
   OVERWRITE,
   /** A replacement with {@code allow_removals}. */
   ALLOWED_REMOVALS,
+  /** A rollback, or a version that may have been one before its record was lost. */
   ROLLBACK,
   /** A tombstone, or a version that may have been one before its record was lost. */
   DELETION;
@@ -49,6 +50,9 @@ public enum VersionKind {
   }
 
   static OptionalLong findRollbackTarget(VersionRecord record) {
+    if (record.isReconstructed() && !record.isSkipped()) {
+      return OptionalLong.of(0); // Its parent is unknown.
+    }
     String note = record.notes().getOrDefault(ROLLBACK_NOTE, "");
     return VERSION.matcher(note).matches() && Long.parseLong(note) < record.version()
         ? OptionalLong.of(Long.parseLong(note))

@@ -30,7 +30,9 @@ public record VersionRecord(
     Instant publishedAt,
     String source,
     Map<String, String> notes) {
-  private static final String PREFIX = "history/";
+  public static final String PREFIX = "history/";
+  public static final String REPAIR_SOURCE = "repair";
+
   private static final String RECOVERED_SOURCE = "catalog";
   private static final String SKIPPED_SOURCE = "skipped";
 
@@ -87,6 +89,14 @@ public record VersionRecord(
     return loadId.equals(id) || CombinedLoads.findSummary(this, id).isPresent();
   }
 
+  /**
+   * Returns whether release f3adcc0, which acknowledged a version before it had a record, may have
+   * published the next one. No record of that release or its successor has links.
+   */
+  public boolean mayHaveUnrecordedSuccessor() {
+    return !notes.containsKey(HistoryLinks.NOTE) && !source.equals(REPAIR_SOURCE);
+  }
+
   public boolean isDeleted() {
     return data == null;
   }
@@ -110,7 +120,11 @@ public record VersionRecord(
 
   /** Returns the key of the record's second copy, which makes a load id look-up one request. */
   public static String getLoadKey(String segment, String loadId) {
-    return PREFIX + segment + "/loads/" + HexFormat.of().formatHex(hashLoadId(loadId));
+    return getLoadKeyPrefix(segment) + HexFormat.of().formatHex(hashLoadId(loadId));
+  }
+
+  public static String getLoadKeyPrefix(String segment) {
+    return PREFIX + segment + "/loads/";
   }
 
   static String getLoadIndexPrefix(String segment) {

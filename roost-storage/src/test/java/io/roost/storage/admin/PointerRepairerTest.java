@@ -11,7 +11,9 @@ import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.admin.StoreInspector.HistoryEntry;
 import io.roost.storage.admin.StoreInspector.VersionState;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -20,7 +22,9 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -200,6 +204,144 @@ class PointerRepairerTest extends DamageFixture {
         .hasMessageContainingAll("--object", listKeys(ObjectKey.PREFIX).getFirst());
   }
 
+  @Test
+  void publishesNoTombstoneForASegmentWhoseOnlyObjectIsMissing() {
+    publishVersions(1);
+    String key = readPointer().getData().getObjectKey();
+    byte[] content = store.get(key).orElseThrow().content();
+    store.delete(key);
+    store.delete(POINTER_KEY);
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("no object is left", "--object none");
+
+    store.put(key, content, WriteCondition.NONE);
+    assertRepair(Outcome.RESTORED, 1, 1);
+  }
+
+  @Test
+  void anAdditionThatATombstoneOfARepairLostCanBeReplayed() {
+    publishVersions(1);
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("addition");
+    publisher.addIds("vip", IdSet.of(2), options);
+    listKeys(ObjectKey.PREFIX).forEach(store::delete);
+    store.delete(POINTER_KEY);
+    repairer.repairPointer("vip", PointerRepairer.TOMBSTONE_KEY);
+    publisher.publishSegment("vip", IdSet.of(1));
+
+    publisher.addIds("vip", IdSet.of(2), options);
+
+    assertContent("vip", 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesTheDamagedObjectOfAConsistentPointer(boolean isMissing) {
+    publishVersions(2);
+    List<String> keys = listKeys(ObjectKey.PREFIX);
+    if (isMissing) {
+      store.delete(keys.getLast());
+    } else {
+      flipByte(keys.getLast(), 10);
+    }
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", keys.getFirst());
+    assertThat(repairer.repairPointer("vip", keys.getFirst()).outcome())
+        .isEqualTo(Outcome.REPUBLISHED);
+
+    assertContent("vip", 1);
+    assertVerifies();
+  }
+
+  @Test
+  void lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog() {
+    String key = publishUnrecordedSuccessor();
+    store.delete(POINTER_KEY);
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", key);
+
+    repairer.repairPointer("vip", key);
+    assertContent("vip", 2);
+  }
+
+  @Test
+  void lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog() {
+    String key = publishUnrecordedSuccessor();
+
+    runCollections(4);
+
+    assertThat(inspector.verifySegments(List.of()).warnings())
+        .singleElement()
+        .asString()
+        .contains(key);
+    repairer.repairPointer("vip", key);
+    assertContent("vip", 2);
+    assertVerifies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairWithAnObjectKeyThatLosesARaceGetsAConflict(boolean isTombstone) {
+    publishVersions(2);
+    String key =
+        isTombstone ? PointerRepairer.TOMBSTONE_KEY : listKeys(ObjectKey.PREFIX).getFirst();
+    store.delete(POINTER_KEY);
+    ObjectStore stalling = stallFirstPut(POINTER_KEY, () -> repairer.repairPointer("vip", null));
+
+    assertFails(
+        ErrorCode.CONFLICT,
+        () -> new PointerRepairer(stalling, environment).repairPointer("vip", key));
+
+    assertContent("vip", 2);
+  }
+
+  @Test
+  void repairThatLosesARaceDoesNotClaimToHaveRestoredTheLatestVersion() {
+    publishVersions(2);
+    String key = listKeys(ObjectKey.PREFIX).getFirst();
+    store.delete(POINTER_KEY);
+    ObjectStore stalling = stallFirstPut(POINTER_KEY, () -> repairer.repairPointer("vip", key));
+
+    assertThat(new PointerRepairer(stalling, environment).repairPointer("vip", null).outcome())
+        .isEqualTo(Outcome.INTACT);
+  }
+
+  @Test
+  void repairWhoseResponseIsLostFindsItsVersion() {
+    publishVersions(2);
+    String key = listKeys(ObjectKey.PREFIX).getFirst();
+    store.delete(POINTER_KEY);
+    ObjectStore lossy =
+        interceptOnce(
+            Operation.PUT,
+            POINTER_KEY,
+            request -> {
+              var _ = request.get();
+              return throwTimeout();
+            });
+
+    assertThat(new PointerRepairer(lossy, environment).repairPointer("vip", key).outcome())
+        .isEqualTo(Outcome.REPUBLISHED);
+    assertContent("vip", 1);
+  }
+
+  @Test
+  void rewritesEitherKeyOfAnOlderVersionFromTheOther() {
+    publishVersions(14);
+    List<HistoryEntry> history = inspector.readHistory("vip", 100);
+    store.delete(VersionRecord.getKey("vip", 1));
+    flipByte(VersionRecord.getKey("vip", 2), 10);
+    store.delete(VersionRecord.getLoadKey("vip", "load-3"));
+    flipByte(VersionRecord.getLoadKey("vip", "load-4"), 10);
+
+    assertRepair(Outcome.RESTORED, 14, 14);
+
+    assertThat(inspector.readHistory("vip", 100)).isEqualTo(history);
+    assertRepair(Outcome.INTACT, 14, 14);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"settings/vip", "history/vip/versions/1", "history/vip/versions/2"})
   void rewritesCorruptEvidenceFromThePointer(String key) {
@@ -218,6 +360,32 @@ class PointerRepairerTest extends DamageFixture {
     assertFails(ErrorCode.SEGMENT_NOT_FOUND, () -> repairer.repairPointer("vpi", null));
 
     assertThat(store.list("")).isEqualTo(before);
+  }
+
+  /**
+   * Leaves two versions of release f3adcc0 without a catalog, with the record and the pointer of
+   * the first. Returns the second's object key.
+   */
+  private String publishUnrecordedSuccessor() {
+    publishVersions(2);
+    String key = readPointer().getData().getObjectKey();
+    VersionRecord withoutLinks =
+        new VersionRecord(
+            "vip",
+            1,
+            readPointer().history().getFirst().data(),
+            "old",
+            Instant.EPOCH,
+            "",
+            Map.of());
+    store.put(withoutLinks.getKey(), withoutLinks.encode(), WriteCondition.NONE);
+    store.put(
+        POINTER_KEY,
+        Pointer.createInitial("vip").withVersion(withoutLinks).encode(),
+        WriteCondition.NONE);
+    store.delete(VersionRecord.getKey("vip", 2));
+    store.delete(CatalogHead.KEY);
+    return key;
   }
 
   private void assertRepair(Outcome expectedOutcome, long expectedVersion, int expectedId) {

@@ -12,11 +12,15 @@ import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoreInspectorTest extends StorageFixture {
   private final StoreInspector inspector = new StoreInspector(store, environment);
@@ -98,6 +102,58 @@ class StoreInspectorTest extends StorageFixture {
             VersionState.DELETED,
             VersionState.RETAINED,
             VersionState.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, history/vip/versions/2", "GET_RANGE, data/"})
+  void versionThatIsCollectedDuringTheVerificationIsNoDamage(Operation operation, String prefix) {
+    publishPastShortHistory();
+    ObjectStore busy =
+        interceptOnce(
+            operation,
+            prefix,
+            request -> {
+              publishPastShortHistory();
+              return request.get();
+            });
+
+    var report = new StoreInspector(busy, environment).verifySegments(List.of());
+
+    assertThat(readCatalog()).containsEntry("vip", 20L);
+    assertThat(report.errors()).isEmpty();
+    assertThat(report.byteCount()).isPositive();
+  }
+
+  @Test
+  void damagedHistoryDoesNotHideAMissingObject() {
+    publishPastShortHistory();
+    String objectKey = listKeys("data/").getFirst();
+    store.delete(objectKey);
+    store.delete(VersionRecord.getKey("vip", 1));
+
+    assertThat(findErrors())
+        .satisfiesExactly(
+            error -> assertThat(error).contains(objectKey + " is missing"),
+            error -> assertThat(error).contains("versions/1 is missing"));
+  }
+
+  @Test
+  void reportsASegmentOfWhichOnlyALoadKeyRemains() {
+    publishPastShortHistory();
+    listKeys("").stream().filter(key -> !key.contains("/loads/")).forEach(store::delete);
+
+    assertThat(findErrors()).singleElement().asString().contains("the history reaches version 2");
+  }
+
+  @Test
+  void warnsOfMissingSettings() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    store.delete("settings/vip");
+
+    assertThat(inspector.verifySegments(List.of()).warnings())
+        .singleElement()
+        .asString()
+        .contains("settings/vip");
   }
 
   private void publishPastShortHistory() {

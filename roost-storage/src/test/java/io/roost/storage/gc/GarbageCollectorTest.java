@@ -8,9 +8,11 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
@@ -23,7 +25,10 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GarbageCollectorTest extends StorageFixture {
   private final SegmentVersion first = publisher.publishSegment("vip", IdSet.of(1)).data();
@@ -172,11 +177,95 @@ class GarbageCollectorTest extends StorageFixture {
   }
 
   @Test
-  void readsNoPointerOfASettledSegment() {
-    ObjectStore withoutPointers = interceptAll(Operation.GET, Pointer.PREFIX, _ -> throwTimeout());
+  void readsThePointerOfASettledSegmentOnce() {
+    var readCount = new AtomicInteger();
+    GarbageCollector counting =
+        createCollector(
+            interceptAll(
+                Operation.GET,
+                Pointer.PREFIX,
+                request -> {
+                  readCount.incrementAndGet();
+                  return request.get();
+                }));
 
-    assertThat(createCollector(withoutPointers).collectGarbage())
-        .isEqualTo(new CollectionReport(List.of(), List.of()));
+    for (int index = 0; index < 3; index++) {
+      assertThat(counting.collectGarbage()).isEqualTo(new CollectionReport(List.of(), List.of()));
+    }
+
+    assertThat(readCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "truncated", "corrupt"})
+  void keepsReplacedVersionsWhileTheCurrentObjectIsDamaged(String damage) {
+    startRetention();
+    String key = metadata.readPointer("vip").pointer().getData().getObjectKey();
+    switch (damage) {
+      case "missing" -> store.delete(key);
+      case "truncated" -> store.put(key, new byte[9], WriteCondition.NONE);
+      default -> flipByte(key, 10);
+    }
+    time.sleep(Duration.ofHours(1));
+
+    assertThat(collector.collectGarbage().problems()).singleElement().asString().contains(key);
+
+    publisher.rollBackSegment("vip", 1, LoadOptions.DEFAULT);
+    runCollections(3);
+    assertContent("vip", 1);
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(1);
+  }
+
+  @Test
+  void reportsTheMissingObjectOfASettledSegment() {
+    assertActions();
+    store.delete(first.getObjectKey());
+
+    assertThat(collector.collectGarbage().problems())
+        .singleElement()
+        .asString()
+        .contains(first.getObjectKey() + " is missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerRetentionStopsARunningCollection(boolean isFirstDeleteApplied) {
+    for (int id = 2; id <= 12; id++) {
+      publisher.publishSegment("vip", IdSet.of(id));
+    }
+    assertActions(Kind.START_RETENTION);
+    time.sleep(Duration.ofHours(1));
+    ObjectStore racing =
+        interceptOnce(
+            Operation.DELETE,
+            ObjectKey.PREFIX,
+            request -> {
+              publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
+              return isFirstDeleteApplied ? request.get() : throwTimeout();
+            });
+
+    assertThat(createCollector(racing).collectGarbage().problems()).isEmpty();
+
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(isFirstDeleteApplied ? 11 : 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewritesMissingOrOldSettingsOfASettledSegment(boolean isMissing) {
+    byte[] oldSettings = store.get("settings/vip").orElseThrow().content();
+    SegmentPolicy policy = publisher.updatePolicy("vip", _ -> new SegmentPolicy(0, Duration.ZERO));
+    new CatalogWriter(store, environment).rebuildCatalog();
+    assertActions();
+
+    for (GarbageCollector instance : List.of(collector, collector, createCollector(store))) {
+      if (isMissing) {
+        store.delete("settings/vip");
+      } else {
+        store.put("settings/vip", oldSettings, WriteCondition.NONE);
+      }
+      assertThat(instance.collectGarbage().problems()).isEmpty();
+      assertThat(metadata.findSettings("vip").map(PointerSettings::policy)).contains(policy);
+    }
   }
 
   @Test

@@ -1,0 +1,255 @@
+package io.roost.storage.admin;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.evidence.PointerDamageException;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ListPage;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and repairs the faults of one segment's history. A backup that was copied during publishes
+ * can lack any record or load key of that period, and can have some that its pointer lacks.
+ *
+ * <p>Invariant: the history is listed before any pointer that it is compared with is read, and both
+ * keys of a version are written before it leaves the short history. A concurrent publish therefore
+ * never looks like a fault.
+ */
+final class HistoryAudit {
+  static final int PARALLELISM = 128;
+
+  /** A missing or wrong {@code key}, and the record that belongs there. */
+  record Fault(String key, String description, VersionRecord expected) {}
+
+  /** The intact record at a key, or else why there is none. */
+  private record RecordRead(@Nullable VersionRecord record, String damage) {}
+
+  private final MetadataReader metadata;
+  private final StorageEnvironment environment;
+  private final Semaphore requestPermits;
+  private final String segment;
+  private final NavigableSet<Long> listedVersions;
+
+  /** By version, the intact load key that holds its record. */
+  private final NavigableMap<Long, String> loadKeys = new ConcurrentSkipListMap<>();
+
+  /** By intact load key, the hash code of its record, which itself can have 192 KiB. */
+  private final Map<String, Integer> recordHashes = new ConcurrentHashMap<>();
+
+  /** Lists the history and reads its load keys. */
+  HistoryAudit(
+      MetadataReader metadata,
+      StorageEnvironment environment,
+      Semaphore requestPermits,
+      String segment) {
+    this.metadata = metadata;
+    this.environment = environment;
+    this.requestPermits = requestPermits;
+    this.segment = segment;
+    this.listedVersions = metadata.listArchivedVersions(segment);
+    forEachWithPermit(
+        metadata.listKeys(VersionRecord.getLoadKeyPrefix(segment), Optional::of),
+        key -> {
+          VersionRecord record = readRecord(key).record();
+          if (record != null) {
+            loadKeys.put(record.version(), key);
+            recordHashes.put(key, record.hashCode());
+          }
+        });
+  }
+
+  /** Returns the names that have a history. It lists at most about one page of each. */
+  static Set<String> listSegmentNames(ObjectStore store, StoreRetrier retrier) {
+    Set<String> segments = new TreeSet<>();
+    String lastKey = "";
+    ListPage page;
+    do {
+      String startAfter = lastKey;
+      page = retrier.call(() -> store.listPage(VersionRecord.PREFIX, startAfter));
+      for (ObjectSummary object : page.objects()) {
+        String[] parts = object.key().split("/", 3);
+        lastKey = object.key();
+        if (parts.length == 3 && SegmentNames.isValid(parts[1]) && parts[2].compareTo("~") < 0) {
+          segments.add(parts[1]);
+          lastKey = VersionRecord.PREFIX + parts[1] + "/~";
+        }
+      }
+    } while (page.isTruncated());
+    return segments;
+  }
+
+  /** Fails if any record or load key names a version after that of {@code pointer}. */
+  void checkPointer(Pointer pointer) {
+    long lastVersion =
+        Math.max(
+            listedVersions.isEmpty() ? 0 : listedVersions.getLast(),
+            loadKeys.isEmpty() ? 0 : loadKeys.lastKey());
+    if (lastVersion > pointer.getVersion()) {
+      throw new PointerDamageException(
+          segment,
+          "it is at version %d, but the history reaches version %d"
+              .formatted(pointer.getVersion(), lastVersion));
+    }
+  }
+
+  /** Returns whether the listing lacked a record of the short history of {@code pointer}. */
+  boolean lacksRecentRecord(Pointer pointer) {
+    return !pointer.history().stream()
+        .map(VersionRecord::version)
+        .allMatch(listedVersions::contains);
+  }
+
+  /**
+   * Reads the versions before the short history of {@code pointer}. The listeners are called
+   * concurrently.
+   *
+   * @param recordListener receives each version's record, or its replacement
+   */
+  void findFaults(
+      Pointer pointer, Consumer<VersionRecord> recordListener, Consumer<Fault> faultListener) {
+    forEachWithPermit(
+        LongStream.rangeClosed(1, pointer.getVersion() - pointer.history().size()).boxed().toList(),
+        version -> {
+          String key = VersionRecord.getKey(segment, version);
+          RecordRead read = readRecord(key);
+          VersionRecord record = read.record();
+          if (record == null) {
+            record = readCopy(version).orElseGet(() -> VersionRecord.createLost(segment, version));
+            faultListener.accept(new Fault(key, read.damage(), record));
+          } else if (!record.isReconstructed()) {
+            findLoadKeyFault(record).ifPresent(faultListener);
+          }
+          recordListener.accept(record);
+        });
+  }
+
+  /** Returns whether there was a fault. A version that has lost both its keys becomes lost. */
+  boolean repairFaults(ObjectStore store, Pointer pointer) {
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    findFaults(
+        pointer,
+        _ -> {},
+        fault -> {
+          if (repairFault(store, fault)) {
+            hasWritten.set(true);
+          }
+        });
+    return hasWritten.get();
+  }
+
+  /** Writes each missing record that a load key holds, whatever the pointer's version. */
+  void restoreCopiedRecords(ObjectStore store) {
+    StoreRetrier retrier = environment.createRetrier();
+    forEachWithPermit(
+        loadKeys.keySet().stream().filter(version -> !listedVersions.contains(version)).toList(),
+        version ->
+            readCopy(version)
+                .ifPresent(record ->
+                    store.tryPut(
+                        record.getKey(), record.encode(), WriteCondition.IF_ABSENT, retrier)));
+  }
+
+  /** Never replaces an intact record of a version, even if reads are damaged in transit. */
+  private boolean repairFault(ObjectStore store, Fault fault) {
+    String key = fault.key();
+    StoredObject stored = metadata.readObject(key, object -> object).orElse(null);
+    if (stored != null && key.equals(fault.expected().getKey())) {
+      if (MetadataReader.ignoreCorruption(() -> VersionRecord.decode(key, stored.content()))
+          .isPresent()) {
+        return false;
+      }
+      if (!metadata
+          .readObject(key, second -> Arrays.equals(second.content(), stored.content()))
+          .orElse(false)) {
+        throw new RoostException(
+            ErrorCode.STORE_UNAVAILABLE, key + " changed during the repair; repeat the command");
+      }
+    }
+    var _ =
+        store.tryPut(
+            key,
+            fault.expected().encode(),
+            stored == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(stored.etag()),
+            environment.createRetrier());
+    return true;
+  }
+
+  private Optional<Fault> findLoadKeyFault(VersionRecord record) {
+    String key = VersionRecord.getLoadKey(segment, record.loadId());
+    if (Integer.valueOf(record.hashCode()).equals(recordHashes.get(key))) {
+      return Optional.empty();
+    }
+    RecordRead read = readRecord(key);
+    VersionRecord copy = read.record();
+    if (copy == null) {
+      return Optional.of(new Fault(key, read.damage(), record));
+    }
+    // A load id that was repeated while its key was missing has won a second version.
+    boolean isValid =
+        copy.equals(record)
+            || (copy.version() != record.version()
+                && copy.equals(readRecord(copy.getKey()).record()));
+    return isValid
+        ? Optional.empty()
+        : Optional.of(new Fault(key, key + " differs from " + record.getKey(), record));
+  }
+
+  private Optional<VersionRecord> readCopy(long version) {
+    return Optional.ofNullable(loadKeys.get(version))
+        .flatMap(
+            key -> metadata.readObject(key, object -> VersionRecord.decode(key, object.content())))
+        .filter(record -> record.version() == version);
+  }
+
+  private RecordRead readRecord(String key) {
+    try {
+      return new RecordRead(
+          metadata
+              .readObject(key, object -> VersionRecord.decode(key, object.content()))
+              .orElse(null),
+          key + " is missing");
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
+      }
+      return new RecordRead(null, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private <T> void forEachWithPermit(Collection<T> items, Consumer<T> action) {
+    environment.forEachInParallel(
+        items,
+        PARALLELISM,
+        item -> {
+          requestPermits.acquireUninterruptibly();
+          try {
+            action.accept(item);
+          } finally {
+            requestPermits.release();
+          }
+        });
+  }
+}
