@@ -70,7 +70,7 @@ class AdminCommandTest {
   }
 
   @Test
-  void gcDeletesOnceAMarkIsOldByBothClocks() {
+  void gcDeletesOnceAMarkIsOldByEveryClock() {
     assertThat(runCommand(0, "gc")).contains("start_retention");
     StoreSettings advancedClock =
         StoreSettings.UNLIMITED.withClockOffset(Duration.ofMinutes(16).toMillis());
@@ -78,7 +78,14 @@ class AdminCommandTest {
     assertThat(runCommand(0, "gc")).doesNotContain("delete_expired_version");
     server.getControl().setSettings(StoreSettings.UNLIMITED);
     String markKey = new RetentionMark("vip", 2).getKey();
-    store.put(markKey, RetentionMark.encodeTime(markKey, Instant.EPOCH), WriteCondition.NONE);
+    RetentionMark.StartTime start =
+        RetentionMark.decodeTime(markKey, store.get(markKey).orElseThrow().content());
+    var earlier =
+        new RetentionMark.StartTime(
+            Instant.EPOCH,
+            start.clockId(),
+            start.monotonicNanos() - Duration.ofMinutes(16).toNanos());
+    store.put(markKey, RetentionMark.encodeTime(markKey, earlier), WriteCondition.NONE);
     server.getControl().setSettings(advancedClock);
 
     assertThat(runCommand(0, "gc --dry-run")).contains("delete_expired_version");

@@ -79,7 +79,7 @@ final class ReaderFleet implements AutoCloseable {
         new TimeSource() {
           @Override
           public long nanoTime() {
-            return System.nanoTime();
+            return System.nanoTime() + Duration.ofSeconds(storeClockOffsetSeconds.get()).toNanos();
           }
 
           @Override

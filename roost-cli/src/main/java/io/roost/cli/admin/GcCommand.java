@@ -1,6 +1,7 @@
 package io.roost.cli.admin;
 
 import io.roost.cli.options.CollectorFlags;
+import io.roost.storage.TimeSource;
 import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorAction;
 import io.roost.storage.gc.GarbageCollector;
@@ -22,6 +23,21 @@ final class GcCommand extends AdminCommand {
   protected int executeCommand(ObjectStore store) {
     GarbageCollector collector = new GarbageCollector(store, collectorFlags.createOptions());
     CollectionReport report = isDryRun ? collector.planCollection() : collector.collectGarbage();
+    int exitCode = printReport(report);
+    if (isDryRun
+        || report.actions().stream()
+            .noneMatch(action -> action.kind() == CollectorAction.Kind.AWAIT_RETENTION)) {
+      return exitCode;
+    }
+    printMessage(
+        "Collecting again in %d s, to confirm retention times that another machine started. Interrupting is safe."
+            .formatted(GarbageCollector.OBSERVATION_TIME.toSeconds()));
+    TimeSource.SYSTEM.sleep(GarbageCollector.OBSERVATION_TIME);
+    return printReport(collector.collectGarbage());
+  }
+
+  /** Returns the exit code for {@code report}. */
+  private int printReport(CollectionReport report) {
     for (CollectorAction action : report.actions()) {
       printRow(
           List.of("action", "key", "freed_bytes"),

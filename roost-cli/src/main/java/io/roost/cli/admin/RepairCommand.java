@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "repair",
-    description = "Repair a missing, restored or corrupt pointer without reusing a version number.")
+    description = "Repair a segment's pointer, history or object without reusing a version number.")
 final class RepairCommand extends AdminCommand {
   @Parameters(paramLabel = "NAME", description = "The segment.")
   String segment = "";

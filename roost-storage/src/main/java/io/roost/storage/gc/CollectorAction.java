@@ -5,7 +5,8 @@ import io.roost.storage.store.ObjectSummary;
 /**
  * One write of a collection.
  *
- * @param key the object that is written or deleted; for evidence or an announcement, the pointer
+ * @param key the object that is written or deleted; for evidence, an announcement or a wait, the
+ *     pointer
  * @param freedBytes the length of a deleted object
  */
 public record CollectorAction(Kind kind, String key, long freedBytes) {
@@ -17,6 +18,8 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
     ANNOUNCE_POINTER,
     START_RETENTION,
     RESTART_RETENTION,
+    /** No write: a deletion waits for up to {@link GarbageCollector#OBSERVATION_TIME}. */
+    AWAIT_RETENTION,
     FENCE_UPLOADS,
     FENCE_SNAPSHOTS,
     ABORT_UPLOAD,

@@ -54,6 +54,10 @@ import org.jspecify.annotations.Nullable;
  * whose current object fails verification.
  */
 public final class GarbageCollector {
+  /** How long an instance must have seen a mark from another machine before the mark can expire. */
+  public static final Duration OBSERVATION_TIME =
+      CollectorOptions.MIN_RETENTION.plus(SegmentPlanner.RETENTION_MARGIN);
+
   private static final int PARALLELISM = 64;
   private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
@@ -67,6 +71,7 @@ public final class GarbageCollector {
   private final PointerVerifier verifier;
   private final ObjectVerifier objectVerifier;
   private final EvidenceWriter evidence;
+  private final MonotonicClock monotonicClock;
 
   private record EvidenceState(long pointerEtagHash, @Nullable String settingsEtag) {}
 
@@ -79,6 +84,12 @@ public final class GarbageCollector {
 
   public GarbageCollector(
       ObjectStore store, CollectorOptions options, StorageEnvironment environment) {
+    this(store, options, environment, MonotonicClock.SYSTEM_ID);
+  }
+
+  GarbageCollector(
+      ObjectStore store, CollectorOptions options, StorageEnvironment environment, String clockId) {
+    this.monotonicClock = new MonotonicClock(environment.time(), clockId);
     this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.options = options;
     this.environment = environment;
@@ -109,7 +120,7 @@ public final class GarbageCollector {
     private final boolean isDryRun;
     private final Inventory inventory = new Inventory(store, retrier);
     private final RetentionClock clock =
-        new RetentionClock(metadata, environment.time(), inventory.getStoreTime());
+        new RetentionClock(metadata, monotonicClock, inventory.getStoreTime());
     private final Queue<CollectorAction> actions = new ConcurrentLinkedQueue<>();
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
     private final Queue<CatalogEntry> unannounced = new ConcurrentLinkedQueue<>();
@@ -118,6 +129,7 @@ public final class GarbageCollector {
 
     Pass(boolean isDryRun) {
       this.isDryRun = isDryRun;
+      monotonicClock.observeMarks(inventory.getMarks());
     }
 
     CollectionReport run() {
@@ -330,6 +342,7 @@ public final class GarbageCollector {
             putObject(action, clock.encodeMark(action.key()), WriteCondition.IF_ABSENT);
         case RESTART_RETENTION ->
             putObject(action, clock.encodeMark(action.key()), WriteCondition.NONE);
+        case AWAIT_RETENTION -> actions.add(action);
         case FENCE_UPLOADS -> {
           Pointer fenced = stored.pointer().withNextEpoch();
           if (putObject(action, fenced.encode(), stored.getWriteCondition()) && !isDryRun) {

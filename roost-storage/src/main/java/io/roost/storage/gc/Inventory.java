@@ -91,6 +91,10 @@ final class Inventory {
     return settingsEtags.get(PointerSettings.getKey(segment));
   }
 
+  List<ObjectSummary> getMarks() {
+    return segments.values().stream().flatMap(listed -> listed.marks().values().stream()).toList();
+  }
+
   List<ObjectSummary> getSnapshots() {
     return snapshots;
   }

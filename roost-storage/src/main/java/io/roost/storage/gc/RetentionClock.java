@@ -1,40 +1,43 @@
 package io.roost.storage.gc;
 
-import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoredObject;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 
 /**
- * Measures the age of retention marks in one collection. A mark's age is the smaller of its ages on
- * the store's clock and on the collectors' clocks, so a jump of one clock shortens no retention.
+ * Measures the age of retention marks in one collection. A mark's age is the smallest of its ages
+ * on the store's clock, the collectors' wall clocks and a monotonic clock, so that no jump shortens
+ * the retention. A mark from another monotonic clock must instead have been listed by this
+ * collector for {@link GarbageCollector#OBSERVATION_TIME}.
  */
 final class RetentionClock {
   enum MarkState {
     RUNNING,
+    /** Expired on both wall clocks, but no monotonic clock shows that yet. */
+    UNCONFIRMED,
     EXPIRED,
     /** Empty, corrupt, or dated more than the retention time ahead. It must be written again. */
     INVALID
   }
 
   private final MetadataReader metadata;
-  private final TimeSource time;
+  private final MonotonicClock monotonicClock;
   private final Instant storeTime;
 
-  RetentionClock(MetadataReader metadata, TimeSource time, Instant storeTime) {
+  RetentionClock(MetadataReader metadata, MonotonicClock monotonicClock, Instant storeTime) {
     this.metadata = metadata;
-    this.time = time;
+    this.monotonicClock = monotonicClock;
     this.storeTime = storeTime;
   }
 
   /** Returns the content of a mark whose retention time starts now. */
   byte[] encodeMark(String key) {
-    return RetentionMark.encodeTime(key, getCollectorTime());
+    return RetentionMark.encodeTime(key, monotonicClock.getCurrentTime());
   }
 
   /** Reads {@code mark} only once it has expired on the store's clock. */
@@ -48,19 +51,31 @@ final class RetentionClock {
       return listedState;
     }
     return MetadataReader.ignoreCorruption(() ->
-            readAge(mark.key()).map(age -> classifyAge(age, retention)).orElse(MarkState.RUNNING))
+            metadata
+                .readObject(mark.key(), object -> classifyContent(mark, object, retention))
+                .orElse(MarkState.RUNNING))
         .orElse(MarkState.INVALID);
   }
 
-  private Optional<Duration> readAge(String key) {
-    return metadata.readObject(
-        key,
-        object ->
-            Collections.min(
-                List.of(
-                    Duration.between(object.lastModified(), storeTime),
-                    Duration.between(
-                        RetentionMark.decodeTime(key, object.content()), getCollectorTime()))));
+  private MarkState classifyContent(ObjectSummary mark, StoredObject object, Duration retention) {
+    RetentionMark.StartTime start = RetentionMark.decodeTime(mark.key(), object.content());
+    Duration wallAge =
+        Collections.min(
+            List.of(
+                Duration.between(object.lastModified(), storeTime),
+                Duration.between(start.wallTime(), monotonicClock.getCurrentTime().wallTime())));
+    MarkState wallState = classifyAge(wallAge, retention);
+    Duration observedAge = monotonicClock.getObservedAge(mark);
+    if (wallState != MarkState.EXPIRED || observedAge.compareTo(retention) >= 0) {
+      return wallState;
+    }
+    return monotonicClock
+        .findAge(start)
+        .map(age -> classifyAge(age, retention))
+        .orElse(
+            observedAge.compareTo(GarbageCollector.OBSERVATION_TIME) >= 0
+                ? MarkState.EXPIRED
+                : MarkState.UNCONFIRMED);
   }
 
   private static MarkState classifyAge(Duration age, Duration retention) {
@@ -68,9 +83,5 @@ final class RetentionClock {
       return MarkState.RUNNING;
     }
     return age.isNegative() ? MarkState.INVALID : MarkState.EXPIRED;
-  }
-
-  private Instant getCollectorTime() {
-    return Instant.ofEpochMilli(time.currentTimeMillis());
   }
 }

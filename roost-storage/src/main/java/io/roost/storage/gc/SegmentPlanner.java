@@ -21,7 +21,7 @@ import java.util.TreeMap;
 /** Decides what to do with one segment's objects. It writes nothing. */
 final class SegmentPlanner {
   /** Covers timestamps truncated to seconds and the 2 s in which readers may start new queries. */
-  private static final Duration RETENTION_MARGIN = Duration.ofSeconds(5);
+  static final Duration RETENTION_MARGIN = Duration.ofSeconds(5);
 
   private final Inventory inventory;
   private final SegmentObjects listed;
@@ -102,6 +102,8 @@ final class SegmentPlanner {
               Kind.START_RETENTION, new RetentionMark(pointer.segment(), catalogVersion).getKey()));
     } else if (states.contains(MarkState.EXPIRED)) {
       actions.add(new CollectorAction(Kind.DELETE_EXPIRED_VERSION, object));
+    } else if (states.contains(MarkState.UNCONFIRMED)) {
+      actions.add(new CollectorAction(Kind.AWAIT_RETENTION, Pointer.getKey(pointer.segment())));
     }
   }
 }

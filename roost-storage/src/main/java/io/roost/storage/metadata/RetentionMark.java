@@ -15,6 +15,14 @@ public record RetentionMark(String segment, long version) {
   private static final Pattern KEY_PATTERN =
       Pattern.compile(PREFIX + "([^/]+)/replaced-by-([1-9]\\d{0,17})");
 
+  /**
+   * The collector's clocks when it wrote a mark.
+   *
+   * @param clockId identifies the clock of {@code monotonicNanos}; empty in a mark of release
+   *     b050df6 or earlier
+   */
+  public record StartTime(Instant wallTime, String clockId, long monotonicNanos) {}
+
   public static String getSegmentPrefix(String segment) {
     return PREFIX + segment + "/";
   }
@@ -32,22 +40,27 @@ public record RetentionMark(String segment, long version) {
   }
 
   /** Returns the content of the mark at {@code key}. */
-  public static byte[] encodeTime(String key, Instant collectorTime) {
+  public static byte[] encodeTime(String key, StartTime start) {
     RecordEncoder encoder = new RecordEncoder(Format.MARK);
     encoder.writeString(key);
-    encoder.writeLong(collectorTime.toEpochMilli());
+    encoder.writeLong(start.wallTime().toEpochMilli());
+    encoder.writeString(start.clockId());
+    encoder.writeLong(start.monotonicNanos());
     return encoder.finish();
   }
 
   /** Returns the collector's time. An empty mark, or that of another key, is corrupt. */
-  public static Instant decodeTime(String key, byte[] bytes) {
+  public static StartTime decodeTime(String key, byte[] bytes) {
     return RecordDecoder.decode(
         Format.MARK,
         key,
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
-          return Instant.ofEpochMilli(decoder.readLong());
+          Instant wallTime = Instant.ofEpochMilli(decoder.readLong());
+          return decoder.hasRemaining()
+              ? new StartTime(wallTime, decoder.readString(), decoder.readLong())
+              : new StartTime(wallTime, "", 0);
         });
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.storage.gc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -7,7 +8,9 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.TimeSource;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.metadata.CatalogHead;
@@ -22,10 +25,14 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +85,52 @@ class GarbageCollectorTest extends StorageFixture {
     moveCollectorClock(Duration.ofDays(30));
 
     assertDeletionAfterRetention();
+  }
+
+  @Test
+  void jumpOfBothWallClocksDoesNotShortenRetentionForNewCollectorsOnOneMachine() {
+    startRetention();
+    StorageEnvironment jumped = advanceWallClocks();
+
+    assertDeletionAtMinute(16, () -> new GarbageCollector(store, CollectorOptions.DEFAULT, jumped));
+  }
+
+  @Test
+  void collectorOnAnotherMachineObservesAnExpiredMarkForTenMinutes() {
+    startRetention();
+    var remote =
+        new GarbageCollector(store, CollectorOptions.DEFAULT, advanceWallClocks(), "remote");
+
+    assertThat(remote.collectGarbage().actions())
+        .extracting(CollectorAction::kind)
+        .containsExactly(Kind.AWAIT_RETENTION);
+    assertDeletionAtMinute(11, () -> remote);
+  }
+
+  @Test
+  void runningCollectorOnAnotherMachineDeletesWithoutFurtherDelay() {
+    startRetention();
+    var remote = new GarbageCollector(store, CollectorOptions.DEFAULT, environment, "remote");
+
+    assertDeletionAtMinute(16, () -> remote);
+  }
+
+  @Test
+  void markWithoutAMonotonicTimeExpiresAfterItsObservation() {
+    startRetention();
+    String key = "gc/vip/replaced-by-2";
+    ByteBuffer mark = ByteBuffer.allocate(18 + key.length()).order(ByteOrder.LITTLE_ENDIAN);
+    mark.put("RMRK".getBytes(UTF_8))
+        .put((byte) 1)
+        .put((byte) key.length())
+        .put(key.getBytes(UTF_8));
+    mark.putLong(time.currentTimeMillis());
+    var checksum = new CRC32C();
+    checksum.update(mark.array(), 0, mark.position());
+    store.put(key, mark.putInt((int) checksum.getValue()).array(), WriteCondition.NONE);
+    time.sleep(Duration.ofHours(1));
+
+    assertDeletionAtMinute(11, () -> collector);
   }
 
   @Test
@@ -300,12 +353,41 @@ class GarbageCollectorTest extends StorageFixture {
     storeClockOffset = jump.negated();
   }
 
+  /**
+   * Moves the store's clock 30 days ahead, and returns an environment whose wall clock follows it.
+   */
+  private StorageEnvironment advanceWallClocks() {
+    storeClockOffset = Duration.ofDays(30);
+    TimeSource jumped =
+        new TimeSource() {
+          @Override
+          public long nanoTime() {
+            return time.nanoTime();
+          }
+
+          @Override
+          public long currentTimeMillis() {
+            return store.getStoreTime().toEpochMilli();
+          }
+
+          @Override
+          public void sleep(Duration duration) {
+            time.sleep(duration);
+          }
+        };
+    return new StorageEnvironment(jumped, environment.random(), Runnable::run, Duration.ZERO);
+  }
+
   private void assertDeletionAfterRetention() {
-    for (int minute = 0; minute <= 16; minute++) {
-      assertThat(collector.collectGarbage().problems()).isEmpty();
+    assertDeletionAtMinute(16, () -> collector);
+  }
+
+  private void assertDeletionAtMinute(int expectedMinute, Supplier<GarbageCollector> collectors) {
+    for (int minute = 0; minute <= expectedMinute; minute++) {
+      assertThat(collectors.get().collectGarbage().problems()).isEmpty();
       assertThat(store.get(first.getObjectKey()).isPresent())
           .as("minute %d", minute)
-          .isEqualTo(minute < 16);
+          .isEqualTo(minute < expectedMinute);
       time.sleep(Duration.ofMinutes(1));
     }
   }
