@@ -16,6 +16,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
@@ -34,7 +35,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens the buckets that each release wrote with {@link ReleasedBucket}. */
 @ParameterizedClass
 @ValueSource(
-    strings = {"f3adcc0-s3.zip", "f3adcc0-minio.zip", "b4ced8b-s3.zip", "b4ced8b-minio.zip"})
+    strings = {
+      "f3adcc0-s3.zip",
+      "f3adcc0-minio.zip",
+      "b4ced8b-s3.zip",
+      "b4ced8b-minio.zip",
+      "b050df6-s3.zip",
+      "b050df6-minio.zip"
+    })
 @Timeout(60)
 class ReleasedBucketTest {
   private final ObjectStore store;
@@ -87,7 +95,9 @@ class ReleasedBucketTest {
               LoadOptions.DEFAULT.withLoadId(options.loadId()));
       assertThat(record.version()).isEqualTo(version);
       assertThat(record.source()).isEqualTo(options.source());
-      assertThat(record.notes()).isEqualTo(options.notes());
+      assertThat(record.notes().entrySet())
+          .filteredOn(note -> !note.getKey().equals(HistoryLinks.NOTE))
+          .containsExactlyElementsOf(options.notes().entrySet());
     }
     assertThat(publisher.beginLoad("opted-out", LoadOptions.DEFAULT).getPolicy())
         .isEqualTo(ReleasedBucket.POLICY);

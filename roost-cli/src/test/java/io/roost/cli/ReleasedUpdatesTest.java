@@ -9,13 +9,15 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies the update rules to a history that a release wrote with {@link ReleasedBucket}. */
 class ReleasedUpdatesTest {
-  @Test
-  void additionsAndRollbacksRemainInForce() throws IOException {
-    ObjectStore store = ReleasedBucket.loadArchive("b4ced8b-updates.zip");
+  @ParameterizedTest
+  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
+  void additionsAndRollbacksRemainInForce(String archiveName) throws IOException {
+    ObjectStore store = ReleasedBucket.loadArchive(archiveName);
     try (var publisher = new Publisher(store)) {
       assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
           .hasMessageContaining("addition at version 40");
