@@ -67,6 +67,7 @@ class MainTest {
       strings = {
         "writer,-token,secret",
         "reader,-t,secret",
+        "list,--store,s3://key:secret@bucket,--endpoint,http://127.0.0.1:1",
         "count,a,-tsecret",
         "count,a,--token secret",
         "count,a,--token=,secret",

@@ -71,6 +71,7 @@ public final class GarbageCollector {
   private final PointerVerifier verifier;
   private final ObjectVerifier objectVerifier;
   private final EvidenceWriter evidence;
+  private final LoadKeyWriter loadKeyWriter;
   private final MonotonicClock monotonicClock;
 
   private record EvidenceState(long pointerEtagHash, @Nullable String settingsEtag) {}
@@ -100,6 +101,7 @@ public final class GarbageCollector {
     this.verifier = new PointerVerifier(metadata, environment.executor());
     this.objectVerifier = new ObjectVerifier(store, environment);
     this.evidence = new EvidenceWriter(this.store, environment);
+    this.loadKeyWriter = new LoadKeyWriter(store, environment);
   }
 
   /**
@@ -179,6 +181,14 @@ public final class GarbageCollector {
       runStep("multipart uploads", this::abortUploads);
       runStep("snapshots", () -> collectSnapshots(head));
       runStep("announcement hints", this::deleteHints);
+      if (!isDryRun) {
+        environment.forEachInParallel(
+            catalog.getEntries().values(),
+            PARALLELISM,
+            entry ->
+                runStep(
+                    "load ids of " + entry.segment(), () -> loadKeyWriter.writeLoadKeys(entry)));
+      }
       if (hasRestoredPointer) {
         runStep(
             "catalog",

@@ -1,6 +1,7 @@
 package io.roost.storage.metadata;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 public final class CombinedLoads {
   public static final String NOTE = "roost.combined_loads";
 
-  private static final Pattern LOAD_ID = Pattern.compile("\n([^\t\n]+)\t");
+  private static final Pattern LOAD_ID = Pattern.compile("\n([^\t\n]+)\t([^\n]*)");
 
   private CombinedLoads() {}
 
@@ -27,6 +28,23 @@ public final class CombinedLoads {
     return index < 0
         ? Optional.empty()
         : note.substring(index + prefix.length()).lines().findFirst();
+  }
+
+  /** Returns for each combined load a short copy of {@code record} with its id and summary. */
+  public static List<VersionRecord> splitRecord(VersionRecord record) {
+    return LOAD_ID
+        .matcher(record.notes().getOrDefault(NOTE, ""))
+        .results()
+        .map(match ->
+            new VersionRecord(
+                record.segment(),
+                record.version(),
+                record.data(),
+                match.group(1),
+                record.publishedAt(),
+                "",
+                Map.of(VersionKind.UPDATE_NOTE, match.group(2))))
+        .toList();
   }
 
   /** Returns the load ids that {@code record} combines, which exclude its own. */

@@ -108,15 +108,17 @@ public final class HistoryLinks {
         .isPresent();
   }
 
-  /** Reads one of many archived records, which no later search then reads again. */
-  VersionRecord scanRecord(Pointer pointer, long version) {
+  /**
+   * Reads one of many archived records, which no later search then reads again. Returns empty if it
+   * is missing or corrupt.
+   */
+  Optional<VersionRecord> scanRecord(Pointer pointer, long version) {
     scanPermits.acquireUninterruptibly();
     try {
-      VersionRecord record = readOrAssumeLost(pointer, version);
-      if (!record.isLost()) {
-        excludeVersions(record);
-      }
-      return record;
+      Optional<VersionRecord> found =
+          MetadataReader.ignoreCorruption(() -> metadata.readRecordOrLost(pointer, version));
+      found.filter(record -> !record.isLost()).ifPresent(this::excludeVersions);
+      return found;
     } finally {
       scanPermits.release();
     }

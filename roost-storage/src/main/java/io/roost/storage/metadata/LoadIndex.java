@@ -29,9 +29,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the version of one segment that a load id has won. Blocking and thread-safe.
  *
- * <p>A version's own load id has a key in the history, but its {@link CombinedLoads} do not. They
- * are found through blocks of hashes that cover aligned ranges of 16, 256 and 4,096 versions, so a
- * new process reads about 70 objects for a day with one version a second.
+ * <p>A version's own load id has a key in the history, and its {@link CombinedLoads} get theirs
+ * later, from a collector. Recent ones are found through blocks of hashes that cover aligned ranges
+ * of 16, 256 and 4,096 versions, so a new process reads about 70 objects for a day with one version
+ * a second.
  *
  * <p>Invariant: a block is a function of archived records only. Any process may therefore write it
  * without a condition, and one that is missing or corrupt is built again from smaller ranges. So is
@@ -39,7 +40,9 @@ import org.slf4j.LoggerFactory;
  * the pointer can show that a segment has no combined loads.
  */
 public final class LoadIndex {
-  /** The promised 24 hours, plus an allowance for the publishers' clock errors. */
+  /**
+   * How long a block is used at least: a day, plus an allowance for the publishers' clock errors.
+   */
   public static final Duration RETENTION = Duration.ofHours(25);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadIndex.class);
@@ -67,7 +70,7 @@ public final class LoadIndex {
   /** Blocks that were built since the last {@link #saveBlocks}, by key. */
   private final Map<String, LoadIndexBlock> unsavedBlocks = new ConcurrentHashMap<>();
 
-  /** Their records may be restored, so no block that covers one is stored. */
+  /** Their records may be restored, so no block that covers one is stored or reused. */
   private final SortedSet<Long> lostVersions = new ConcurrentSkipListSet<>();
 
   private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
@@ -82,7 +85,12 @@ public final class LoadIndex {
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.segment = segment;
-    this.markerKey = VersionRecord.getLoadIndexPrefix(segment) + "first-version";
+    this.markerKey = getMarkerKey(segment);
+  }
+
+  /** Returns the key that exists if {@code segment} has combined versions. */
+  public static String getMarkerKey(String segment) {
+    return VersionRecord.getLoadIndexPrefix(segment) + "first-version";
   }
 
   /**
@@ -209,7 +217,7 @@ public final class LoadIndex {
       for (var block : loadBlocks(ranges, FAN_OUT, previous, pointer).entrySet()) {
         Range range = block.getKey();
         if (range.versionCount() == LoadIndexBlock.MAX_VERSION_COUNT
-            && isExpired(block.getValue())) {
+            && isExpired(range, block.getValue())) {
           firstVersion = Math.max(firstVersion, range.getEndVersion());
         } else {
           blocks.put(range, block.getValue());
@@ -227,11 +235,18 @@ public final class LoadIndex {
     return new Range(endVersion - versionCount, versionCount);
   }
 
-  /** Requires both clocks to agree, so that a jump of one expires nothing. */
-  private boolean isExpired(LoadIndexBlock block) {
+  /**
+   * Requires both clocks to agree, so that a jump of one expires nothing. A block also waits for
+   * its load keys, unless it precedes the first collection that wrote any: such a backlog has no
+   * bound.
+   */
+  private boolean isExpired(Range range, LoadIndexBlock block) {
     long expiryMillis = block.getLatestMillis() + RETENTION.toMillis();
     return environment.time().currentTimeMillis() > expiryMillis
-        && environment.createRetrier().call(store::getStoreTime).toEpochMilli() > expiryMillis;
+        && environment.createRetrier().call(store::getStoreTime).toEpochMilli() > expiryMillis
+        && LoadKeyRange.readRange(metadata, segment)
+            .filter(keyed -> keyed.endVersion() < range.getEndVersion())
+            .isEmpty();
   }
 
   private Map<Range, LoadIndexBlock> loadBlocks(
@@ -244,8 +259,13 @@ public final class LoadIndex {
             blocks.put(
                 range,
                 Objects.requireNonNullElseGet(
-                    previous.blocks().get(range), () -> loadBlock(range, previous, pointer))));
+                    hasLostVersion(range) ? null : previous.blocks().get(range),
+                    () -> loadBlock(range, previous, pointer))));
     return blocks;
+  }
+
+  private boolean hasLostVersion(Range range) {
+    return !lostVersions.subSet(range.firstVersion(), range.getEndVersion()).isEmpty();
   }
 
   private LoadIndexBlock loadBlock(Range range, Snapshot previous, Pointer pointer) {
@@ -254,11 +274,12 @@ public final class LoadIndex {
     }
     if (range.versionCount() == 1) {
       // An addition of a damaged record may be applied twice, which is safer than refusing all.
-      VersionRecord record = links.scanRecord(pointer, range.firstVersion());
-      if (record.isLost()) {
-        lostVersions.add(record.version());
-      }
-      return LoadIndexBlock.of(record);
+      Optional<VersionRecord> record = links.scanRecord(pointer, range.firstVersion());
+      var _ =
+          record.isEmpty()
+              ? lostVersions.add(range.firstVersion())
+              : lostVersions.remove(range.firstVersion());
+      return record.map(LoadIndexBlock::of).orElse(LoadIndexBlock.EMPTY);
     }
     String key =
         VersionRecord.getLoadIndexPrefix(segment)
@@ -271,7 +292,10 @@ public final class LoadIndex {
     if (stored.isEmpty()) {
       corruptKeys.add(key);
     } else if (stored.get().isPresent()
-        && stored.get().get().coversRecord(links.scanRecord(pointer, range.getEndVersion() - 1))) {
+        && links
+            .scanRecord(pointer, range.getEndVersion() - 1)
+            .map(stored.get().get()::coversRecord)
+            .orElse(true)) {
       return stored.get().get();
     }
     int childLength = range.versionCount() / FAN_OUT;
@@ -283,7 +307,7 @@ public final class LoadIndex {
     int parallelism = childLength > FAN_OUT ? 1 : FAN_OUT;
     LoadIndexBlock block =
         LoadIndexBlock.mergeBlocks(loadBlocks(children, parallelism, previous, pointer).values());
-    if (lostVersions.subSet(range.firstVersion(), range.getEndVersion()).isEmpty()) {
+    if (!hasLostVersion(range)) {
       unsavedBlocks.put(key, block);
     }
     return block;

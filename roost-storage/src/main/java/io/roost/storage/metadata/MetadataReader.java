@@ -179,14 +179,22 @@ public final class MetadataReader {
     }
     return readArchivedRecord(VersionRecord.getLoadKey(pointer.segment(), loadId))
         .filter(record -> record.version() <= pointer.getVersion())
-        .filter(record -> !isNumberReused(pointer, record));
+        .flatMap(copy -> confirmLoad(pointer, copy));
   }
 
-  /** A restored bucket can have the load key of a version that it lacks and publishes anew. */
-  private boolean isNumberReused(Pointer pointer, VersionRecord copy) {
-    return ignoreCorruption(() -> readRecordOrLost(pointer, copy.version()))
-        .filter(record -> record.isLost() ? record.isSkipped() : !record.matchesVersion(copy))
-        .isPresent();
+  /**
+   * Returns the whole record of the version that a load key names, or {@code copy} if that record
+   * is lost. A restored bucket can have the load key of a version that it lacked and published
+   * anew.
+   */
+  private Optional<VersionRecord> confirmLoad(Pointer pointer, VersionRecord copy) {
+    VersionRecord record =
+        ignoreCorruption(() -> readRecordOrLost(pointer, copy.version())).orElse(copy);
+    if (!record.isReconstructed()) {
+      return Optional.of(record).filter(_ -> record.containsLoad(copy.loadId()));
+    }
+    return Optional.of(copy)
+        .filter(_ -> record.isLost() ? !record.isSkipped() : record.matchesVersion(copy));
   }
 
   /** Reads the head. Empty means that the catalog needs a rebuild, never that it has no entries. */

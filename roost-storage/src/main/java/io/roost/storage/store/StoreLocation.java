@@ -64,7 +64,11 @@ public record StoreLocation(
   public static StoreLocation parse(String storeUrl, @Nullable String endpointList) {
     Matcher matcher = STORE_URL.matcher(storeUrl);
     if (!matcher.matches()) {
-      throw createInvalidArgument("store must be s3://BUCKET[/PREFIX], but is '" + storeUrl + "'");
+      throw createInvalidArgument(
+          "store must be s3://BUCKET[/PREFIX], "
+              + (storeUrl.contains("@")
+                  ? "without a user name or password"
+                  : "but is '" + storeUrl + "'"));
     }
     String path = matcher.group(2).endsWith("/") ? matcher.group(2) : matcher.group(2) + "/";
     if (path.contains("//") || path.contains("/./") || path.contains("/../")) {

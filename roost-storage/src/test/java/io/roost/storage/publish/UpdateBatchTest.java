@@ -114,7 +114,7 @@ class UpdateBatchTest extends StorageFixture {
     List<PendingUpdate> additions = publishBatch(new Publisher(delaying, environment), 1, 2);
     assertThatThrownBy(additions.getLast()::awaitResult)
         .isInstanceOf(OutcomeUnknownException.class)
-        .hasMessageContaining("base 1 and load id add-2");
+        .hasMessageContaining("load id add-2");
 
     var _ = delayedSwaps.getFirst().get();
     assertThat(addAll(publisher, 2, 1)).containsExactly(2L, 2L);
@@ -163,7 +163,42 @@ class UpdateBatchTest extends StorageFixture {
     storeClockOffset = Duration.ofHours(-2);
     assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
     storeClockOffset = Duration.ZERO;
-    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(4402L);
+    runCollections(1);
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
+  }
+
+  @Test
+  void aCombinedLoadIdNeverExpires() {
+    for (int index = 1; index <= 4200; index++) {
+      if (index == 1 || index == 1000) {
+        addAll(publisher, index, index + 1);
+      } else {
+        publisher.publishSegment("a", IdSet.of(0), LoadOptions.DEFAULT.withAllowRemovals(true));
+      }
+      runCollections(index == 300 ? 1 : 0);
+    }
+    time.sleep(Duration.ofDays(400));
+    // Version 1001 has no load keys yet, so its block is still used.
+    assertThat(addAll(new Publisher(store, environment), 1, 1000)).containsExactly(2L, 1001L);
+
+    runCollections(1);
+    var later = new Publisher(store, environment);
+    assertThat(addAll(later, 2, 1001)).containsExactly(2L, 1001L);
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        () -> later.addIds("a", IdSet.of(5), LoadOptions.DEFAULT.withLoadId("add-1")));
+    assertContent("a", 0);
+  }
+
+  @Test
+  void aRunningProcessFindsTheLoadIdsOfARecordThatWasRestored() {
+    addAll(publisher, 1, 2);
+    IntStream.range(0, 30).forEach(_ -> publisher.addIds("a", IdSet.of(0), LoadOptions.DEFAULT));
+    flipByte("history/a/versions/2", 20);
+    addAll(publisher, 3);
+    flipByte("history/a/versions/2", 20);
+
+    assertThat(addAll(publisher, 1)).containsExactly(2L);
   }
 
   @ParameterizedTest
