@@ -6,6 +6,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
@@ -39,6 +40,7 @@ public final class StoreIdentity implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int NONCE_LENGTH = 2 * Long.BYTES;
+  private static final int MAX_WRITE_COUNT = 4;
 
   private final ObjectStore store;
   private final Thread refreshThread =
@@ -107,7 +109,7 @@ public final class StoreIdentity implements AutoCloseable {
    * Reads the key, and creates or restores it if necessary. Blocks, and fails if the store does.
    */
   public void refreshIds() {
-    while (true) {
+    for (int attempt = 0; attempt < MAX_WRITE_COUNT; attempt++) {
       Optional<StoredObject> object = store.get(KEY);
       if (object.isPresent() && decodeNonces(object.get()).isEmpty()) {
         // Only the response may have been corrupt.
@@ -132,6 +134,9 @@ public final class StoreIdentity implements AutoCloseable {
         return;
       }
     }
+    throw new StoreException(
+        StoreException.Kind.CONFLICT,
+        MAX_WRITE_COUNT + " conditional writes of " + KEY + " failed");
   }
 
   @Override

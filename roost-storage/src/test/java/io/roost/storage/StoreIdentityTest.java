@@ -15,6 +15,7 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +126,18 @@ class StoreIdentityTest {
       assertThat(identity.selectId(secondId)).isEqualTo(secondId);
       assertThat(identity.selectId("unknown")).isEqualTo(firstId);
     }
+  }
+
+  @Test
+  void refreshEndsIfEveryWriteFailsItsCondition() {
+    var writeCount = new AtomicInteger();
+    ObjectStore refusing =
+        interceptWrites(() -> {
+          assertThat(writeCount.incrementAndGet()).isLessThan(100);
+          throw new StoreException(StoreException.Kind.PRECONDITION_FAILED, "injected 412");
+        });
+
+    assertThatThrownBy(() -> loadIdentity(refusing)).hasFieldOrPropertyWithValue("transient", true);
   }
 
   private byte[] readContent() {

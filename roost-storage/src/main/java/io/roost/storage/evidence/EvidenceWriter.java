@@ -8,6 +8,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.util.List;
@@ -99,13 +100,25 @@ public final class EvidenceWriter {
     return store.tryPut(record.getKey(), record.encode(), WriteCondition.IF_ABSENT, retrier);
   }
 
+  /** Returns the version's existing record, or empty if this call stored {@code record}. */
+  private Optional<VersionRecord> createOrReadRecord(VersionRecord record) {
+    if (store.tryPut(
+        record.getKey(), record.encode(), WriteCondition.IF_ABSENT, StoreRetrier.NONE)) {
+      return Optional.empty();
+    }
+    Optional<VersionRecord> existing =
+        new MetadataReader(store).findArchivedRecord(record.segment(), record.version());
+    if (existing.isEmpty()) {
+      throw new StoreException(
+          StoreException.Kind.CONFLICT, record.getKey() + " failed If-None-Match, but is missing");
+    }
+    return existing;
+  }
+
   private void recordVersion(Pointer pointer, VersionRecord record) {
-    Optional<VersionRecord> existing = Optional.empty();
-    while (existing.isEmpty()) {
-      if (createRecord(record)) {
-        return;
-      }
-      existing = metadata.findArchivedRecord(record.segment(), record.version());
+    Optional<VersionRecord> existing = retrier.call(() -> createOrReadRecord(record));
+    if (existing.isEmpty()) {
+      return;
     }
     Optional<String> contradiction = PointerVerifier.compareRecord(pointer, existing.get());
     if (contradiction.isPresent()) {

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -74,14 +75,14 @@ final class RangeClient implements AutoCloseable {
       String request = signer.createRequest(key, range);
       var exchange = new Exchange(key, pool.acquireConnection(timeout), isBodyDeferred);
       try {
-        exchange.receiveHeaders(request, range);
+        exchange.receiveHeaders(request, offset, length);
       } catch (RuntimeException | Error failure) {
         exchange.close();
         throw failure;
       }
       return exchange;
     } catch (IOException | SdkException failure) {
-      throw createError(S3Failures.classifyFailure(failure), key, failure.getMessage(), failure);
+      throw createError(S3Replies.classifyFailure(failure), key, failure.getMessage(), failure);
     }
   }
 
@@ -112,7 +113,7 @@ final class RangeClient implements AutoCloseable {
       this.isBodyDeferred = isBodyDeferred;
     }
 
-    void receiveHeaders(String request, String range) {
+    void receiveHeaders(String request, long offset, long length) {
       Future<?> timer = startTimer(0);
       try {
         HttpResponse response = sendRequest(request);
@@ -122,9 +123,7 @@ final class RangeClient implements AutoCloseable {
           throw readError(response);
         }
         Header contentRange = response.getFirstHeader("Content-Range");
-        if (contentRange == null || !contentRange.getValue().startsWith("bytes " + range + "/")) {
-          throw createError(Kind.INVALID_RANGE, key, "it has no byte range " + range, null);
-        }
+        S3Replies.checkRange(contentRange == null ? null : contentRange.getValue(), offset, length);
       } catch (IOException | HttpException failure) {
         throw createTransportError(failure);
       } finally {
@@ -202,7 +201,7 @@ final class RangeClient implements AutoCloseable {
       byte[] body = connection.openBody(contentLength).readNBytes(MAX_ERROR_LENGTH);
       isBodyConsumed = status >= 300 && body.length < MAX_ERROR_LENGTH;
       Matcher matcher = ERROR_CODE.matcher(new String(body, StandardCharsets.ISO_8859_1));
-      String code = matcher.find() ? matcher.group(1) : "without an error code";
+      String code = matcher.find() ? matcher.group(1) : null;
       SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(status);
       response
           .headerIterator()
@@ -216,7 +215,10 @@ final class RangeClient implements AutoCloseable {
               .build();
       signer.recordFailure(error);
       return createError(
-          S3Failures.classifyFailure(error), key, "status " + status + " " + code, error);
+          S3Replies.classifyFailure(error),
+          key,
+          "status " + status + " " + Objects.toString(code, "without an error code"),
+          error);
     }
 
     private Future<?> startTimer(long bodyLength) {

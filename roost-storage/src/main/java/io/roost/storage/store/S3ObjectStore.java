@@ -3,6 +3,7 @@ package io.roost.storage.store;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,13 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.S3Response;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.utils.FunctionalUtils;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -38,8 +41,6 @@ import software.amazon.awssdk.utils.Md5Utils;
  * their completion have no total timeout, only that of {@link IdleTimeoutHttpClient}.
  */
 final class S3ObjectStore implements ObjectStore {
-  private static final int NOT_MODIFIED = 304;
-
   private final S3Client client;
   private final @Nullable RangeClient rangeClient;
   private final StoreCredentials credentials;
@@ -82,18 +83,21 @@ final class S3ObjectStore implements ObjectStore {
   private ConditionalRead readObject(String key, @Nullable String knownEtag) {
     GetObjectRequest request = createGet(key, 0).ifNoneMatch(knownEtag).build();
     try {
-      return send(
+      return translateFailures(
           "GET",
           key,
-          () ->
-              client.getObject(
-                  request,
-                  (response, body) ->
-                      new StoredObject(
-                          body.readAllBytes(), response.eTag(), response.lastModified())));
+          () -> {
+            var object = client.getObjectAsBytes(request);
+            var reply = S3Replies.checkResult(object.response());
+            return new StoredObject(object.asByteArrayUnsafe(), reply.eTag(), reply.lastModified());
+          });
     } catch (StoreException failure) {
-      if (failure.getCause() instanceof S3Exception error && error.statusCode() == NOT_MODIFIED) {
-        return new ConditionalRead.Unchanged();
+      var notModified = S3Replies.findNotModified(failure);
+      if (knownEtag != null && notModified.isPresent()) {
+        // A 304 confirms only the ETag that it names.
+        return notModified.get().matchingHeaders("ETag").contains(knownEtag)
+            ? new ConditionalRead.Unchanged()
+            : readObject(key, null);
       }
       if (failure.getKind() == Kind.NOT_FOUND) {
         return new ConditionalRead.Missing();
@@ -125,31 +129,40 @@ final class S3ObjectStore implements ObjectStore {
     long length = destination.byteSize();
     String range = offset + "-" + (offset + length - 1);
     GetObjectRequest request = createGet(key, length).range("bytes=" + range).build();
-    boolean isRangeComplete =
-        send(
-            "GET",
-            key,
-            () ->
-                client.getObject(
-                    request,
-                    (response, body) -> {
-                      String contentRange = String.valueOf(response.contentRange());
-                      if (!contentRange.startsWith("bytes " + range + "/")) {
-                        body.abort();
-                        return false;
-                      }
-                      HttpConnection.readFully(body, destination);
-                      return true;
-                    }));
-    if (!isRangeComplete) {
-      throw new StoreException(Kind.INVALID_RANGE, location + key + " has no byte range " + range);
+    translateFailures(
+        "GET",
+        key,
+        () -> {
+          var body =
+              openBody(
+                  request, reply -> S3Replies.checkRange(reply.contentRange(), offset, length));
+          try (body) {
+            HttpConnection.readFully(body, destination);
+            return true;
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
+  /** Returns the body of a GET, or aborts it if {@code headerCheck} throws. */
+  private ResponseInputStream<GetObjectResponse> openBody(
+      GetObjectRequest request, Consumer<GetObjectResponse> headerCheck) {
+    ResponseInputStream<GetObjectResponse> body = client.getObject(request);
+    try {
+      headerCheck.accept(body.response());
+      return body;
+    } catch (RuntimeException failure) {
+      body.abort();
+      throw failure;
     }
   }
 
   @Override
   public InputStream openStream(String key) {
     ResponseInputStream<?> body =
-        send("GET", key, () -> client.getObject(createGet(key, 0).build()));
+        translateFailures(
+            "GET", key, () -> openBody(createGet(key, 0).build(), S3Replies::checkResult));
     return new FilterInputStream(body) {
       // Aborts, because closing the SDK's stream would download the remaining bytes.
       @Override
@@ -173,10 +186,10 @@ final class S3ObjectStore implements ObjectStore {
       return send("PUT", key, () -> client.putObject(request, createBody(content, content.length)))
           .eTag();
     } catch (StoreException failure) {
-      // S3 answers If-Match on a missing key with 404.
-      throw failure.getKind() == Kind.NOT_FOUND
-          ? new StoreException(Kind.PRECONDITION_FAILED, failure.getMessage(), failure)
-          : failure;
+      throw new StoreException(
+          S3Replies.classifyPutFailure(failure.getKind(), condition),
+          failure.getMessage(),
+          failure.getCause());
     }
   }
 
@@ -290,11 +303,13 @@ final class S3ObjectStore implements ObjectStore {
             .bucket(bucket)
             .overrideConfiguration(createOverrides(0))
             .build();
-    return send(
+    return translateFailures(
         "ListMultipartUploads",
         prefix,
         () ->
-            client.listMultipartUploadsPaginator(request).uploads().stream()
+            client.listMultipartUploadsPaginator(request).stream()
+                .map(S3Replies::checkResult)
+                .flatMap(page -> page.uploads().stream())
                 .filter(upload -> upload.key().startsWith(toAbsoluteKey(prefix)))
                 .map(upload ->
                     new PendingUpload(
@@ -354,7 +369,7 @@ final class S3ObjectStore implements ObjectStore {
     return absoluteKey.substring(location.prefix().length());
   }
 
-  private void sendDelete(String key, Supplier<Object> request) {
+  private void sendDelete(String key, Supplier<S3Response> request) {
     try {
       send("DELETE", key, request);
     } catch (StoreException failure) {
@@ -364,7 +379,11 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
-  private <T> T send(String operation, String key, Supplier<T> request) {
+  private <T extends S3Response> T send(String operation, String key, Supplier<T> request) {
+    return translateFailures(operation, key, () -> S3Replies.checkResult(request.get()));
+  }
+
+  private <T> T translateFailures(String operation, String key, Supplier<T> request) {
     // The first load of credentials must not count toward the request's timeout.
     var _ = credentials.getCredentials();
     try {
@@ -373,7 +392,7 @@ final class S3ObjectStore implements ObjectStore {
       // The HTTP client throws IllegalStateException for a request that was aborted meanwhile.
       String message = operation + " " + location + key + " failed: " + failure.getMessage();
       credentials.recordFailure(failure);
-      throw new StoreException(S3Failures.classifyFailure(failure), message, failure);
+      throw new StoreException(S3Replies.classifyFailure(failure), message, failure);
     }
   }
 }

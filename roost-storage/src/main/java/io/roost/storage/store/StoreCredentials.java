@@ -55,7 +55,7 @@ final class StoreCredentials implements AutoCloseable {
 
   /** Makes the next refresh bypass the provider's cache, if {@code failure} reports an expiry. */
   void recordFailure(Exception failure) {
-    if (S3Failures.hasExpiredCredentials(failure)) {
+    if (S3Replies.hasExpiredCredentials(failure)) {
       isExpired = true;
     }
   }
@@ -86,7 +86,7 @@ final class StoreCredentials implements AutoCloseable {
     }
     RuntimeException failure = loadFailure;
     boolean isTransient =
-        failure instanceof AwsServiceException && S3Failures.classifyFailure(failure).isTransient();
+        failure instanceof AwsServiceException && S3Replies.classifyFailure(failure).isTransient();
     throw new StoreException(
         isTransient ? Kind.UNAVAILABLE : Kind.REJECTED,
         "cannot load AWS credentials: " + Objects.requireNonNull(failure).getMessage(),

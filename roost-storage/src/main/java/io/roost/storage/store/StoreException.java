@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreException extends RoostException {
   /** The cause, which tells the caller what is safe to do next. */
   public enum Kind {
-    /** The object or multipart upload does not exist. */
+    /** The store's error code says that the object or multipart upload does not exist. */
     NOT_FOUND,
     /** The object is shorter than the requested range. */
     INVALID_RANGE,
@@ -19,11 +19,11 @@ public final class StoreException extends RoostException {
     /** 503, 429 or a throttling code such as SlowDown. Transient. */
     THROTTLED,
     /**
-     * A timeout, I/O error, 5xx, damaged request or outdated signature. Transient; the outcome of a
-     * write is unknown.
+     * A timeout, I/O error, 5xx, damaged request, outdated signature or reply that proves nothing.
+     * Transient; the outcome of a write is unknown.
      */
     UNAVAILABLE,
-    /** Bad credentials, a missing bucket or another error that a retry does not resolve. */
+    /** Bad credentials, a missing bucket or another refusal: this attempt was not applied. */
     REJECTED;
 
     /** Returns whether repeating the same request may succeed. */

@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The precondition of a write: {@code If-None-Match: *}, {@code If-Match}, or neither. */
@@ -8,6 +9,6 @@ public record WriteCondition(boolean mustBeAbsent, @Nullable String expectedEtag
   public static final WriteCondition IF_ABSENT = new WriteCondition(true, null);
 
   public static WriteCondition ifMatch(String etag) {
-    return new WriteCondition(false, etag);
+    return new WriteCondition(false, Objects.requireNonNull(etag, "etag"));
   }
 }

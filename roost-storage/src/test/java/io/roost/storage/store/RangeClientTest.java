@@ -170,7 +170,10 @@ class RangeClientTest {
   void streamThatStallsTimesOut() throws Exception {
     requestTimeout = Duration.ofSeconds(1);
     String[] responses = new String[20];
-    Arrays.fill(responses, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\ndata");
+    Arrays.fill(
+        responses,
+        "HTTP/1.1 200 OK\r\nETag: 1\r\nLast-Modified: Fri, 12 Jan 2024 21:44:35 GMT\r\n"
+            + "Content-Length: 9\r\n\r\ndata");
     startTlsServer("127.0.0.1", true, responses);
     StoreRetrier retrier = StoreRetrier.withBackoff(Duration.ofSeconds(20));
     try (InputStream stream = retrier.call(() -> store.openStream("key"))) {
@@ -222,11 +225,12 @@ class RangeClientTest {
     "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: 4||da, UNAVAILABLE",
     "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: 2||da, UNAVAILABLE",
     "HTTP/1.1 206 Partial|Content-Range: bytes 0-3/9|Content-Length: x||data, UNAVAILABLE",
-    "HTTP/1.1 206 Partial|Content-Range: bytes 1-4/9|Content-Length: 4||data, INVALID_RANGE",
-    "HTTP/1.1 200 OK|Content-Length: 4||data, INVALID_RANGE",
+    "HTTP/1.1 206 Partial|Content-Range: bytes 1-4/9|Content-Length: 4||data, UNAVAILABLE",
+    "HTTP/1.1 206 Partial|Content-Range: bytes 0-1/2|Content-Length: 2||da, INVALID_RANGE",
+    "HTTP/1.1 200 OK|Content-Length: 4||data, UNAVAILABLE",
     "HTTP/1.1 404 No|Transfer-Encoding: chunked||19|<Code>NoSuchBucket</Code>|0||, REJECTED",
     "HTTP/1.1 404 No||<Code>NoSuchKey</Code>, NOT_FOUND",
-    "HTTP/1.1 301 Moved|Content-Length: 0||, REJECTED",
+    "HTTP/1.1 301 Moved||<Code>PermanentRedirect</Code>, REJECTED",
     "HTTP/1.1 503 Slow Down|Content-Length: 0||, THROTTLED",
     "not HTTP||, UNAVAILABLE"
   })
