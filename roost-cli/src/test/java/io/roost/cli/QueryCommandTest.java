@@ -16,10 +16,14 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,6 +158,80 @@ class QueryCommandTest {
 
     assertThat(errors.toString()).contains("The request is for store", "first");
     assertThat(file).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, ''", "200, OK", "502, Bad Gateway", "401, {\"code\":\"unauthenticated\"}"})
+  void exportSkipsAnotherServer(int status, String body) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", HttpHandlers.of(status, Headers.of(), body));
+    server.start();
+    Path file = directory.resolve("ids.txt");
+    try {
+      runCommand(
+          0,
+          "export",
+          "vip@1",
+          "--output=" + file,
+          "--reader=127.0.0.1:" + server.getAddress().getPort());
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(file).hasContent("1");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void exportLeavesASilentReader() throws IOException {
+    Path file = directory.resolve("ids.txt");
+    try (var silent = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
+      runCommand(
+          0, "export", "vip@1", "--output=" + file, "--reader=127.0.0.1:" + silent.getLocalPort());
+    }
+
+    assertThat(file).hasContent("1");
+  }
+
+  @Test
+  void exportAcceptsTheMostOperandsWithTheLongestNames() throws IOException {
+    List<String> names = IntStream.range(0, 256).mapToObj("n%0127d"::formatted).toList();
+    names.forEach(name -> publisher.publishSegment(name, IdSet.of(names.indexOf(name))));
+    // Otherwise the export would wait for 256 rate-limited pointer reads.
+    try (var client = TestReaders.connectClient(reader)) {
+      names.forEach(name -> client.count(name + "@>=1"));
+    }
+    Path file = directory.resolve("ids.txt");
+
+    runCommand(0, "export", String.join(" OR ", names), "--output=" + file);
+
+    assertThat(Files.readAllLines(file)).hasSize(256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rw-------", "rw-rw----", "r--r--r--"})
+  void exportKeepsTheModeOfTheFileThatItReplaces(String mode) throws IOException {
+    Path file = Files.writeString(directory.resolve("ids.txt"), "2");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+
+    runCommand(0, "export", "vip@1", "--output=" + file);
+
+    assertThat(file).hasContent("1");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo(mode);
+  }
+
+  @Test
+  void statusReportsAGivenReaderThatIsNoMember() throws IOException {
+    try (var refusingSocket = new Socket()) {
+      refusingSocket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      String address = "127.0.0.1:" + refusingSocket.getLocalPort();
+
+      assertThat(
+              runCommand(
+                  1, "status", "--reader=" + address + ",localhost:" + reader.getAddress().port()))
+          .hasLineCount(3)
+          .containsSubsequence(reader.getAddress().toString(), address, "unreachable");
+    }
   }
 
   @ParameterizedTest

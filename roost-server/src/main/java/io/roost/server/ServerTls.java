@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.roost.client.credentials.PemFiles;
 import io.roost.client.credentials.ReloadingSslContext;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
@@ -41,8 +41,12 @@ public final class ServerTls {
   /** Loads a PEM certificate chain and its unencrypted PKCS#8 PEM private key. */
   public static SslContext loadContext(Path certificateChain, Path privateKey) {
     try {
-      var builder = SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile());
-      verifyKeyPair(certificateChain, privateKey);
+      byte[] chain = PemFiles.readFile(certificateChain);
+      byte[] key = PemFiles.readFile(privateKey);
+      var builder =
+          SslContextBuilder.forServer(
+              new ByteArrayInputStream(chain), new ByteArrayInputStream(key));
+      verifyKeyPair(chain, key);
       return builder.protocols("TLSv1.3", "TLSv1.2").sessionCacheSize(SESSION_CACHE_SIZE).build();
     } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
       throw new RoostException(
@@ -54,7 +58,7 @@ public final class ServerTls {
   }
 
   /** Netty accepts the key of another certificate, with which every handshake then fails. */
-  private static void verifyKeyPair(Path certificateChain, Path privateKey)
+  private static void verifyKeyPair(byte[] certificateChain, byte[] privateKey)
       throws IOException, GeneralSecurityException {
     var certificate = new ByteArrayInputStream(readPemBlock(certificateChain, "CERTIFICATE"));
     PublicKey publicKey =
@@ -74,11 +78,11 @@ public final class ServerTls {
     }
   }
 
-  private static byte[] readPemBlock(Path file, String label) throws IOException {
+  private static byte[] readPemBlock(byte[] content, String label) throws IOException {
     Matcher block =
-        Pattern.compile("BEGIN " + label + "-+([^-]+)").matcher(Files.readString(file, ISO_8859_1));
+        Pattern.compile("BEGIN " + label + "-+([^-]+)").matcher(new String(content, ISO_8859_1));
     if (!block.find()) {
-      throw new IOException(file + " has no 'BEGIN " + label + "' line");
+      throw new IOException("found no 'BEGIN " + label + "' line");
     }
     return Base64.getMimeDecoder().decode(block.group(1));
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,8 +53,8 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     try (RoostClient client = clientOptions.connect()) {
       List<HostPort> members = client.getReaders().stream().map(Member::address).toList();
-      // A reader that has never reached the store knows no members.
-      List<HostPort> addresses = members.isEmpty() ? clientOptions.getReaders() : members;
+      List<HostPort> addresses =
+          Stream.concat(members.stream(), clientOptions.getReaders().stream()).distinct().toList();
       var statuses = addresses.stream().map(client::getStatusAsync).toList();
       PrintWriter output = command.commandLine().getOut();
       if (!printsJson) {
@@ -63,7 +64,15 @@ final class StatusCommand implements Callable<Integer> {
       for (int i = 0; i < addresses.size(); i++) {
         HostPort address = addresses.get(i);
         ReaderStatus status = awaitStatus(statuses.get(i));
-        output.println(printsJson ? formatJson(address, status) : formatRow(address, status));
+        // A given address of a serving reader is another name of a member, or a load balancer.
+        boolean isAlias =
+            !members.isEmpty()
+                && i >= members.size()
+                && status != null
+                && status.state().equals("serving");
+        if (!isAlias) {
+          output.println(printsJson ? formatJson(address, status) : formatRow(address, status));
+        }
         allReplied &= status != null;
       }
       return allReplied ? 0 : 1;

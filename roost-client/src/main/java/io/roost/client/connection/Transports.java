@@ -14,12 +14,14 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.roost.client.credentials.PemFiles;
 import io.roost.client.credentials.ReloadingSslContext;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Selects epoll where it is available and NIO elsewhere. */
@@ -59,13 +61,13 @@ public final class Transports {
     try {
       var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
       if (trustedCertificates != null) {
-        builder.trustManager(trustedCertificates.toFile());
+        builder.trustManager(new ByteArrayInputStream(PemFiles.readFile(trustedCertificates)));
       }
       return builder.build();
-    } catch (SSLException | IllegalArgumentException failure) {
+    } catch (IOException | IllegalArgumentException failure) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
-          "cannot load trusted PEM certificates from " + trustedCertificates,
+          "cannot load trusted PEM certificates from " + trustedCertificates + ": " + failure,
           failure);
     }
   }

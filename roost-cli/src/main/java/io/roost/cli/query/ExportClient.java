@@ -1,0 +1,240 @@
+package io.roost.cli.query;
+
+import static io.roost.server.HttpResponses.STORE_ID_HEADER;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.roost.cli.options.ClientOptions;
+import io.roost.client.connection.Transports;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.RoostException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Finds a reader that accepts {@code GET /v1/export}. Not thread-safe. */
+final class ExportClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A Roaring export sends nothing during its first pass. */
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+  /** {@code Roost-Versions} takes up to 39 KB, for 256 names of 128 characters. */
+  private static final int MAX_HEADER_LENGTH = 64 << 10;
+
+  /** Do not close {@code body}, because that would read the rest of an abandoned export. */
+  record Export(String versions, InputStream body) {}
+
+  private final ClientOptions clientOptions;
+  private final CloseableHttpClient http;
+
+  /** The store of the first reader that replied, even with a refusal. */
+  private @Nullable String storeId;
+
+  ExportClient(ClientOptions clientOptions) {
+    this.clientOptions = clientOptions;
+    this.http = createHttpClient(READ_TIMEOUT);
+  }
+
+  /** Retries refusals for as long as the Java client does for the other queries. */
+  Export startExport(String target) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return connectToAnyReader(target);
+      } catch (RoostException error) {
+        if (!isTransientRefusal(error) || System.nanoTime() - deadlineNanos > 0) {
+          throw error;
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    http.close();
+  }
+
+  /** Unlike the JDK's clients, this one tries every address of a host name. */
+  private CloseableHttpClient createHttpClient(Duration readTimeout) {
+    return HttpClients.createMinimal(
+        PoolingHttpClientConnectionManagerBuilder.create()
+            .setTlsSocketStrategy((socket, host, port, attachment, context) ->
+                createTlsStrategy().upgrade(socket, host, port, attachment, context))
+            .setConnectionFactory(
+                ManagedHttpClientConnectionFactory.builder()
+                    .http1Config(Http1Config.custom().setMaxLineLength(MAX_HEADER_LENGTH).build())
+                    .build())
+            .setDefaultConnectionConfig(
+                ConnectionConfig.custom()
+                    .setConnectTimeout(Timeout.of(CONNECT_TIMEOUT))
+                    .setSocketTimeout(Timeout.of(readTimeout))
+                    .build())
+            .build());
+  }
+
+  private TlsSocketStrategy createTlsStrategy() {
+    var tls = (JdkSslContext) Transports.createClientTlsContext(clientOptions.trustedCertificates);
+    return new DefaultClientTlsStrategy(tls.context(), HostnameVerificationPolicy.BUILTIN, null);
+  }
+
+  private static boolean isTransientRefusal(RoostException error) {
+    return error.getCode() == ErrorCode.OVERLOADED
+        || error.getCode() == ErrorCode.STORE_UNAVAILABLE;
+  }
+
+  /** Skips servers that are silent, are no reader, or may belong to another installation. */
+  private Export connectToAnyReader(String target) {
+    List<HostPort> readers = clientOptions.getReaders();
+    IOException lastFailure = null;
+    RoostException lastRefusal = null;
+    for (HostPort reader : readers) {
+      var request = new HttpGet(createUri(reader, target));
+      try {
+        ClassicHttpResponse response =
+            reader.equals(readers.getLast())
+                ? sendRequest(request)
+                : sendWithProbes(reader, request);
+        if (response.getCode() == HttpStatus.SC_OK) {
+          return openExport(reader, response);
+        }
+        RoostException refusal = readError(reader, response);
+        if (!isTransientRefusal(refusal) && refusal.getCode() != ErrorCode.UNAUTHENTICATED) {
+          throw refusal;
+        }
+        lastRefusal = lastRefusal == null || isTransientRefusal(refusal) ? refusal : lastRefusal;
+      } catch (IOException failure) {
+        request.cancel();
+        lastFailure = failure;
+      }
+    }
+    throw lastRefusal != null
+        ? lastRefusal
+        : new RoostException(
+            ErrorCode.READER_UNAVAILABLE,
+            "no reader of " + readers + " replied: " + lastFailure,
+            lastFailure);
+  }
+
+  /** Cancels {@code request} if {@code reader} stops answering health checks before it responds. */
+  private ClassicHttpResponse sendWithProbes(HostPort reader, HttpGet request) throws IOException {
+    var isSettled = new AtomicBoolean();
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            for (Thread.sleep(PROBE_INTERVAL); !isSettled.get(); Thread.sleep(PROBE_INTERVAL)) {
+              try (CloseableHttpClient probe = createHttpClient(PROBE_TIMEOUT)) {
+                probe.execute(new HttpGet(createUri(reader, "/healthz")), _ -> true);
+              }
+            }
+          } catch (IOException | InterruptedException _) {
+            if (!isSettled.getAndSet(true)) {
+              request.cancel();
+            }
+          }
+        });
+    try {
+      ClassicHttpResponse response = sendRequest(request);
+      if (isSettled.getAndSet(true)) {
+        throw new IOException(reader + " did not answer a health check");
+      }
+      return response;
+    } finally {
+      isSettled.set(true);
+    }
+  }
+
+  private URI createUri(HostPort reader, String target) {
+    return URI.create((clientOptions.usesTls() ? "https://" : "http://") + reader + target);
+  }
+
+  private ClassicHttpResponse sendRequest(HttpGet request) throws IOException {
+    String token = clientOptions.getToken();
+    if (token.chars().anyMatch(Character::isISOControl)) {
+      throw Arguments.createError("the token must not contain control characters");
+    }
+    if (!token.isEmpty()) {
+      request.setHeader("Authorization", "Bearer " + token);
+    }
+    if (storeId != null) {
+      request.setHeader(STORE_ID_HEADER, storeId);
+    }
+    ClassicHttpResponse response =
+        http.executeOpen(new HttpHost(request.getScheme(), request.getAuthority()), request, null);
+    if (storeId == null) {
+      storeId = findHeader(response, STORE_ID_HEADER);
+    }
+    return response;
+  }
+
+  private static @Nullable String findHeader(ClassicHttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    return header == null ? null : header.getValue();
+  }
+
+  /** Requires the versions, and a body whose truncation would show. */
+  private static Export openExport(HostPort reader, ClassicHttpResponse response)
+      throws IOException {
+    String versions = findHeader(response, "Roost-Versions");
+    HttpEntity body = response.getEntity();
+    if (versions == null || body == null) {
+      throw new IOException(reader + " is no Roost reader: its response lacks Roost-Versions");
+    }
+    if (!body.isChunked() && body.getContentLength() < 0) {
+      throw new IOException("the response of " + reader + " is not chunked and has no length");
+    }
+    return new Export(versions, body.getContent());
+  }
+
+  /** Throws unless the body is a Roost error. */
+  private static RoostException readError(HostPort reader, ClassicHttpResponse response)
+      throws IOException {
+    String statusMessage = reader + " replied with HTTP status " + response.getCode();
+    try (response) {
+      HttpEntity body = response.getEntity();
+      JsonNode error =
+          JsonMapper.shared()
+              .readTree(body == null ? InputStream.nullInputStream() : body.getContent());
+      ErrorCode code =
+          Arrays.stream(ErrorCode.values())
+              .filter(candidate -> candidate.getWireName().equals(error.path("code").asString("")))
+              .findFirst()
+              .orElseThrow(() -> new IOException(statusMessage));
+      return new RoostException(code, error.path("message").asString(statusMessage));
+    } catch (JacksonException malformed) {
+      throw new IOException(statusMessage, malformed);
+    }
+  }
+}
