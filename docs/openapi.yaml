@@ -391,8 +391,24 @@ paths:
         - {$ref: "#/components/parameters/name"}
         - name: age_ms
           in: query
-          description: Selects the version that was current this long before the request, by the publishers' clocks.
+          description: Selects the latest version whose loads were provably sent this long before the request arrived.
           schema: {type: integer, format: int64, minimum: 0, default: 0}
+        - name: min_version
+          in: query
+          description: A version that the caller had seen by that time, and that needs no proof.
+          schema: {type: integer, format: int64, minimum: 0, default: 0}
+        - name: max_version
+          in: query
+          description: The latest version to select.
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: load_id
+          in: query
+          description: Records the result as this load id's start version, or returns the earlier one that it has.
+          schema: {type: string, minLength: 1, maxLength: 256}
+        - name: mode
+          in: query
+          description: With add, wall clocks replace a missing proof, and nothing is recorded.
+          schema: {enum: [replace, add, remove], default: replace}
       responses:
         "200":
           description: The version, which may be a tombstone, or 0 for a segment that has none.
@@ -405,6 +421,11 @@ paths:
                 properties:
                   segment: {type: string}
                   version: {type: integer, format: int64, minimum: 0}
+                  age_ms:
+                    type: integer
+                    format: int64
+                    minimum: 0
+                    description: The version's loads were sent at least this long before the response. A request without parameters gets the current version and no age.
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/history:
     get:
@@ -553,7 +574,7 @@ components:
     start_version:
       name: start_version
       in: query
-      description: The version before the caller read its input. Retries must repeat it. Default is the version when the writer reads the request.
+      description: The version before the caller read its input. Retries must repeat it. Default is the version at the request's arrival.
       schema: {type: integer, format: int64, minimum: 0}
     allow_removals:
       name: allow_removals
@@ -563,7 +584,7 @@ components:
     load_id:
       name: load_id
       in: query
-      description: Repeating a load id that won returns its original version, unless a rollback has undone that.
+      description: Repeating a load id that won returns its original version, unless a rollback has undone that. Any other repeat, except an addition's, keeps the first start version.
       schema: {type: string, minLength: 1, maxLength: 256}
     expect_rows:
       name: expect_rows
@@ -630,7 +651,7 @@ components:
             properties:
               code: {$ref: "#/components/schemas/ErrorCode"}
               message: {type: string}
-              base: {type: integer, minimum: 0, description: For the retry of an unknown outcome.}
+              base: {type: integer, minimum: 0, description: The version that an unknown outcome may have replaced.}
               load_id: {type: string, description: For the retry of an unknown outcome.}
               retry_after_ms: {type: integer, minimum: 1}
               versions: {$ref: "#/components/schemas/Versions"}

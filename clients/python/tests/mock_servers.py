@@ -25,8 +25,11 @@ def create_error(status: int, code: str, **fields: Any) -> httpx.Response:
     return httpx.Response(status, json={"code": code, "message": "", **fields})
 
 
-def create_version(version: int, headers: dict[str, str] | None = None) -> httpx.Response:
-    return httpx.Response(200, json={"segment": "a", "version": version}, headers=headers)
+def create_version(
+    version: int, headers: dict[str, str] | None = None, age_ms: int = 3_600_000
+) -> httpx.Response:
+    body = {"segment": "a", "version": version, "age_ms": age_ms}
+    return httpx.Response(200, json=body, headers=headers)
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,9 @@
 
 import asyncio
 import pickle
+import threading
 import time
+import tracemalloc
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -90,7 +92,7 @@ def test_a_generated_load_id_keeps_its_start_version_on_another_client(
 
 def respond_after_pause() -> httpx.Response:
     time.sleep(0.25)
-    return create_version(9)
+    return create_version(9, age_ms=200)
 
 
 @pytest.mark.parametrize(
@@ -110,13 +112,124 @@ def test_a_removal_starts_at_its_call_after_a_pause_or_failover(
     assert get_sent_values(servers, "start_version") == {"7"}
 
 
-def test_clock_skew_moves_no_start_before_the_clients_own_publish(servers: MockServers) -> None:
+def test_a_version_that_may_follow_the_call_is_rejected_however_slow_the_link(
+    servers: MockServers,
+) -> None:
+    servers.versions += [respond_after_pause] * 4
+    servers.create_client(PUBLISHED).remove_ids("a", [1], roost.LoadOptions(load_id="x"))
+
+    reads = [request.parameters for request in servers.version_requests]
+    assert [read.get("max_version") for read in reads] == [None, "9", "8", "7", "5"]
+    assert {read["load_id"] for read in reads} == {"x"}
+    assert get_sent_values(servers, "start_version") == {"7"}
+
+
+def test_the_clients_own_publish_needs_no_proof(servers: MockServers) -> None:
     client = servers.create_client(PUBLISHED, PUBLISHED)
     client.add_ids("a", [1])
-    servers.versions = [None, create_version(3)]
+    servers.versions = [create_version(8, age_ms=0)]
     client.remove_ids("a", [1])
 
+    assert servers.version_requests[-1].parameters["min_version"] == "8"
     assert servers.requests[1].parameters["start_version"] == "8"
+
+
+def test_a_repeat_starts_at_a_call_that_failed_before_its_first_attempt(
+    servers: MockServers,
+) -> None:
+    options = roost.LoadOptions(load_id="x")
+    client = servers.create_client(PUBLISHED, retry_timeout=0)
+    servers.versions = [None]
+    with pytest.raises(roost.RoostError):
+        client.remove_ids("a", [1], options)
+    time.sleep(0.25)
+    client.remove_ids("a", [1], options)
+
+    assert int(servers.version_requests[-1].parameters["age_ms"]) >= 250
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+def test_a_repeat_starts_at_a_cancelled_call_that_has_not_unwound(
+    servers: MockServers, is_sent: bool
+) -> None:
+    options = roost.LoadOptions(load_id="x")
+    is_repeated = threading.Event()
+
+    def withhold_response() -> None:
+        servers.current_version = 9
+        is_repeated.wait()
+
+    async def repeat_removal() -> None:
+        async with roost.AsyncClient(writers=servers.urls) as client:
+            task = asyncio.create_task(client.remove_ids("a", [1], options))
+            while servers.current_version == 7 and not task.done():
+                await asyncio.wait([task], timeout=0.01)
+            await asyncio.sleep(0.25)
+            task.cancel()
+            await client.remove_ids("a", [1], options)
+
+    (servers.outcomes if is_sent else servers.versions).append(withhold_response)
+    servers.outcomes.append(PUBLISHED)
+    try:
+        asyncio.run(repeat_removal())
+    finally:
+        is_repeated.set()
+
+    if is_sent:
+        assert get_sent_values(servers, "start_version") == {"7"}
+    else:
+        assert int(servers.version_requests[-1].parameters["age_ms"]) >= 250
+
+
+@pytest.mark.parametrize("uses_same_client", [False, True])
+def test_a_repeat_refuses_a_consumed_iterator(servers: MockServers, uses_same_client: bool) -> None:
+    ids = iter([1, 2])
+    client = servers.create_client(None, PUBLISHED, retry_timeout=0)
+    with pytest.raises(roost.OutcomeUnknownError) as raised:
+        client.publish_ids("a", ids, roost.LoadOptions(allow_empty=True))
+    client = client if uses_same_client else servers.create_client()
+
+    with pytest.raises(ValueError, match="consumed iterator"):
+        client.publish_ids("a", ids, raised.value.options)
+    client.publish_ids("a", iter([2, 1]), raised.value.options)
+    assert [request.content for request in servers.requests] == [b"1\n2\n", b"2\n1\n"]
+
+
+@pytest.mark.parametrize("first_rows", [["x"], ["1", "x"]])
+def test_a_repeat_refuses_the_rest_of_an_interrupted_iterator(
+    servers: MockServers, first_rows: list[str]
+) -> None:
+    options = roost.LoadOptions(load_id="x")
+    ids = map(int, [*first_rows, "3", "4"])
+    client = servers.create_client(PUBLISHED)
+    with pytest.raises(ValueError, match="invalid literal"):
+        client.publish_ids("a", ids, options)
+
+    with pytest.raises(ValueError, match="consumed iterator"):
+        client.publish_ids("a", ids, options)
+    client.publish_ids("a", iter([1, 2, 3, 4]), options)
+    assert [request.content for request in servers.requests] == [b"1\n2\n3\n4\n"]
+
+
+@pytest.mark.parametrize("code", ["store_unavailable", "overloaded"])
+def test_a_refusal_that_may_hide_a_balancers_retry_is_an_unknown_outcome(
+    servers: MockServers, code: str
+) -> None:
+    with pytest.raises(roost.OutcomeUnknownError):
+        servers.create_client(create_error(503, code), retry_timeout=0).remove_ids("a", [1])
+
+
+def test_ids_take_about_11_bytes_each(client: roost.Client) -> None:
+    id_count = 2_000_000
+    tracemalloc.start()
+    try:
+        client.publish_ids("large", range(10**9, 10**9 + id_count))
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    # The margin covers the buffer's unused capacity and the blocks in flight.
+    assert peak_bytes < 15 * id_count
 
 
 @pytest.mark.parametrize(
@@ -138,7 +251,7 @@ def test_a_refusal_after_an_unsettled_attempt_is_an_unknown_outcome(
 
 
 def test_a_conflict_or_the_refusal_of_every_attempt_is_a_failure(servers: MockServers) -> None:
-    client = servers.create_client(None, CONFLICT, create_error(429, "overloaded"), REFUSED)
+    client = servers.create_client(None, CONFLICT, REFUSED)
 
     with pytest.raises(roost.ConflictError):
         client.remove_ids("a", [1], roost.LoadOptions(load_id="x"))

@@ -14,7 +14,6 @@ from ._base import BaseClient
 from ._call import Call, Service
 from ._exchange import Attempt, Operation
 from ._load import Load
-from ._upload import Upload
 from .results import Page, SegmentVersion
 
 P = ParamSpec("P")
@@ -117,7 +116,7 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
 
 async def _send_attempt(http: httpx.AsyncClient, attempt: Attempt) -> httpx.Response | Exception:
     body = attempt.content
-    content = body.read_blocks_async() if isinstance(body, Upload) else body
+    content = None if body is None else body.read_blocks_async()
     try:
         return await http.request(**attempt.arguments, content=content)
     except Exception as failure:

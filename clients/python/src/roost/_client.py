@@ -13,7 +13,6 @@ from ._base import BaseClient
 from ._call import Call
 from ._exchange import Attempt, Operation
 from ._load import Load
-from ._upload import Upload
 from .results import Page, SegmentVersion
 
 P = ParamSpec("P")
@@ -104,7 +103,7 @@ class Client(BaseClient[httpx.Client]):
 
 def _send_attempt(http: httpx.Client, attempt: Attempt) -> httpx.Response | Exception:
     body = attempt.content
-    content = body.read_blocks() if isinstance(body, Upload) else body
+    content = None if body is None else body.read_blocks()
     try:
         return http.request(**attempt.arguments, content=content)
     except Exception as failure:

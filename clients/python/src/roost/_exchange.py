@@ -18,16 +18,9 @@ T = TypeVar("T")
 _STORE_ID_HEADER = "Roost-Store-Id"
 _RETRYABLE_STATUSES = (429, 502, 503, 504)
 _UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, FileChangedError)
-# The codes that prove that an attempt published nothing. A proxy's JSON error has another code.
-_REFUSAL_CODES = {
-    *ERROR_TYPES,
-    "corrupt_data",
-    "invalid_argument",
-    "overloaded",
-    "store_unavailable",
-    "unauthenticated",
-    "version_not_found",
-}
+# The codes that prove that an attempt published nothing. A balancer may have sent the attempt to
+# several writers, so a code that describes only the last one, such as `overloaded`, is no proof.
+_REFUSAL_CODES = {*ERROR_TYPES, "invalid_argument", "unauthenticated", "version_not_found"}
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
 
@@ -37,7 +30,7 @@ class Attempt:
     """The arguments of httpx's `request`."""
 
     arguments: dict[str, Any]
-    content: bytes | Upload | None
+    content: Upload | None
 
 
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
@@ -113,7 +106,7 @@ class Exchange(Generic[T]):
             target = self._parameters if self._json is None else self._json
             target["q"] = require_versions(call.expression, versions)
 
-    def run_attempts(self, content: bytes | Upload | None = None) -> Operation[T]:
+    def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last attempt's error."""
         while True:
             url = self._servers.urls[self._index]
@@ -133,7 +126,7 @@ class Exchange(Generic[T]):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
             yield self._prepare_retry(outcome)
 
-    def _create_attempt(self, url: str, content: bytes | Upload | None) -> Attempt:
+    def _create_attempt(self, url: str, content: Upload | None) -> Attempt:
         headers = self._servers.headers | self._store.headers
         if isinstance(content, Upload):
             headers["Content-Length"] = str(content.length)

@@ -1,8 +1,7 @@
 """The validation and encoding of ids."""
 
-import io
 import operator
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sized
 from typing import Any, SupportsIndex
 
 MAX_ID = 2**32 - 1
@@ -21,10 +20,14 @@ def check_ids(ids: Iterable[SupportsIndex]) -> Iterator[int]:
     raise TypeError(f"ids must be an iterable of integers, not this {type(ids).__name__}: {advice}")
 
 
-def encode_ids(ids: Iterator[int]) -> bytes:
-    buffer = io.BytesIO()
-    buffer.writelines(b"%d\n" % value for value in ids)
-    return buffer.getvalue()
+class IdInput:
+    """The unread ids of a load."""
+
+    def __init__(self, source: Iterable[SupportsIndex]) -> None:
+        self.source = source
+        self.values = check_ids(source)
+        # An iterable without a length may wrap a cursor, although it is no iterator itself.
+        self.is_single_use = isinstance(source, Iterator) or not isinstance(source, Sized)
 
 
 def _is_byte_buffer(value: Any) -> bool:

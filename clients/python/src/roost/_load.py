@@ -2,15 +2,14 @@
 
 Every attempt has the same load id and the same start version or base. So at most one commits, none
 undoes a version that followed the start, and a conflict holds for all of them. Any other error
-holds only for its own attempt. See journal/python-retries.md.
+holds only for its own attempt. See journal/load-start.md.
 """
 
 import re
 import time
 import uuid
-from collections import OrderedDict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import asdict, dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -18,15 +17,14 @@ from typing import Any
 
 from ._call import Call, parse_value
 from ._exchange import Exchange, Operation
-from ._ids import encode_ids
-from ._upload import Upload
+from ._ids import IdInput
+from ._unsettled import UnsettledLoad, UnsettledLoads
+from ._upload import FileUpload, MemoryUpload, Upload
 from ._versions import LastSeenVersions
 from .errors import ConflictError, OutcomeUnknownError
 from .options import LoadOptions
 from .results import SegmentVersion
 
-_START_TOLERANCE_SECONDS = 0.1
-_MAX_UNSETTLED_LOADS = 100_000
 # A generated load id holds its start version, so that a repeat with only that id is safe.
 _GENERATED_LOAD_ID = re.compile(r"[0-9a-f-]{36}\.start-([0-9]+)")
 
@@ -41,7 +39,14 @@ class Load:
     options: LoadOptions
     parameters: dict[str, Any]
     json: dict[str, Any] | None = None
-    content: Iterator[int] | Path | None = None
+    content: IdInput | Path | None = None
+
+
+@dataclass(frozen=True)
+class _AgedVersion:
+    version: int
+    age_ms: int
+    """The loads up to `version` were sent at least this long before the response."""
 
 
 class Loader:
@@ -52,99 +57,121 @@ class Loader:
     ) -> None:
         self._begin_exchange = begin_exchange
         self._last_seen = last_seen
-        # The options of loads whose outcome is unknown, by segment and load id. A cancelled call
-        # has no error that could carry them.
-        self._unsettled: OrderedDict[tuple[str, str], LoadOptions] = OrderedDict()
+        self._unsettled = UnsettledLoads()
 
     def begin_load(self, load: Load) -> Operation[SegmentVersion]:
-        """The load starts now, however late the operation runs."""
-        seen_version = self._last_seen.get_versions(load.segment).get(load.segment, 0)
-        return self._run_load(load, time.monotonic(), seen_version)
+        """The load starts now or at an earlier call of its load id, however late it runs."""
+        current = UnsettledLoad(self._last_seen.get_versions(load.segment).get(load.segment, 0))
+        first = current
+        if load.options.load_id is not None:
+            first = self._unsettled.register_load(load.segment, load.options.load_id, current)
+        # An addition that a deletion has refused may be repeated on the new segment.
+        return self._run_load(load, first, current if _is_addition(load) else first)
 
     def _run_load(
-        self, load: Load, start_time: float, seen_version: int
+        self, load: Load, state: UnsettledLoad, start: UnsettledLoad
     ) -> Operation[SegmentVersion]:
-        options = self._restore_options(load)
+        options = _restore_options(load.options, state)
         # Base 0 fits any later tombstone too, so alone it would not make a conflict final.
         if options.base in (None, 0) and options.start_version is None:
-            version = yield from self._read_start_version(load, start_time, seen_version)
+            version = yield from self._read_start_version(load, start)
             options = replace(options, start_version=version)
+
+        with ExitStack() as resources:
+            content: Upload | None = None
+            if isinstance(load.content, Path):
+                content = FileUpload(resources.enter_context(load.content.open("rb")))
+            elif load.content is not None:
+                text, row_count = state.read_ids(load.content)
+                content, options = MemoryUpload(text), _bind_row_count(options, row_count)
+            return (yield from self._send_load(load, options, content, state))
+
+    def _send_load(
+        self, load: Load, options: LoadOptions, content: Upload | None, state: UnsettledLoad
+    ) -> Operation[SegmentVersion]:
         load_id = options.load_id
         if load_id is None:
             load_id = f"{uuid.uuid4()}.start-{options.base or options.start_version}"
             options = replace(options, load_id=load_id)
-        key = (load.segment, load_id)
-
+            self._unsettled.register_load(load.segment, load_id, state)
         exchange: Exchange[SegmentVersion] = self._begin_exchange(_create_call(load, options))
         exchange.may_have_published = options.may_have_published
+        options = replace(options, may_have_published=True)
+        state.sent_options.append(options)
         try:
-            with _open_content(load.content) as content:
-                published = yield from exchange.run_attempts(content)
+            published = yield from exchange.run_attempts(content)
         except ConflictError:
-            self._unsettled.pop(key, None)
+            self._unsettled.settle_load(load.segment, load_id)
             raise
         except BaseException as failure:
             if not exchange.may_have_published:
-                raise
-            options = self._unsettled[key] = replace(options, may_have_published=True)
-            if len(self._unsettled) > _MAX_UNSETTLED_LOADS:
-                self._unsettled.popitem(last=False)
-            if isinstance(failure, Exception):
+                state.sent_options.remove(options)
+            if state.sent_options and isinstance(failure, Exception):
                 raise OutcomeUnknownError(str(failure), load_id, options.base, options) from failure
             raise
-        self._unsettled.pop(key, None)
+        self._unsettled.settle_load(load.segment, load_id)
         return published
 
-    def _restore_options(self, load: Load) -> LoadOptions:
-        """Complete the options from an earlier call with their load id, if it is unsettled."""
-        options = load.options
-        load_id = options.load_id or ""
-        earlier = self._unsettled.get((load.segment, load_id))
-        if earlier is None and (generated := _GENERATED_LOAD_ID.fullmatch(load_id)):
-            earlier = LoadOptions(base=options.base, start_version=int(generated[1]))
-        if earlier is None:
-            return options
-        if options.base in (None, 0) and options.start_version is None:
-            options = replace(options, base=earlier.base, start_version=earlier.start_version)
-        return replace(options, may_have_published=True)
+    def _read_start_version(self, load: Load, start: UnsettledLoad) -> Operation[int]:
+        """Return a version whose loads were all sent before `start.start_time`.
 
-    def _read_start_version(
-        self, load: Load, start_time: float, seen_version: int
-    ) -> Operation[int]:
-        """Return the version that was current at `start_time`.
-
-        A writer counts `age_ms` back from when it reads the request, which is late if it was
-        paused. So a slow read is repeated, with a tolerance that doubles to suit a slow network.
-        The first attempt has no `age_ms`, which keeps the usual case independent of clock skew.
+        A writer counts `age_ms` back from the request's arrival, so a delay on the way can select
+        too late a version. The response's `age_ms` proves whether it did.
         """
-        send_time: float | None = None
 
-        def get_age_parameter() -> dict[str, int]:
-            nonlocal send_time
-            if send_time is None:
-                send_time = start_time
-                return {}
-            send_time = time.monotonic()
-            return {"age_ms": int((send_time - start_time) * 1000)}
+        def get_age_ms() -> int:
+            return int((time.monotonic() - start.start_time) * 1000)
 
         call = Call(
             "writer",
             "GET",
             f"/v1/segments/{load.segment}/version",
-            lambda body: parse_value(int, body["version"]),
-            get_attempt_parameters=get_age_parameter,
+            partial(parse_value, _AgedVersion),
+            {"min_version": start.seen_version}
+            | ({"mode": "add"} if _is_addition(load) else {"load_id": load.options.load_id}),
+            get_attempt_parameters=lambda: {"age_ms": get_age_ms()},
             uses_check_timeout=True,
         )
-        tolerance = _START_TOLERANCE_SECONDS
+        # The first repeat allows the same version, in case only the response was slow.
+        step = 0
         while True:
-            version: int = yield from self._begin_exchange(call).run_attempts()
-            assert send_time is not None
-            is_timely = time.monotonic() - send_time <= tolerance
+            found: _AgedVersion = yield from self._begin_exchange(call).run_attempts()
+            is_proven = found.version <= start.seen_version or found.age_ms >= get_age_ms()
             # An addition that starts late undoes nothing.
-            if is_timely or version <= seen_version or load.parameters.get("mode") == "add":
-                # Clock skew can make `age_ms` select a version before the last-seen one.
-                return version if send_time == start_time else max(version, seen_version)
-            tolerance *= 2
+            if is_proven or _is_addition(load):
+                return found.version
+            call.parameters["max_version"] = max(start.seen_version, found.version - step)
+            step = max(1, 2 * step)
+
+
+def _is_addition(load: Load) -> bool:
+    return load.parameters.get("mode") == "add"
+
+
+def _restore_options(options: LoadOptions, state: UnsettledLoad) -> LoadOptions:
+    """Complete `options` from an earlier call with their load id that may have published."""
+    earlier = next(iter(state.sent_options), None)
+    if earlier is None and (generated := _GENERATED_LOAD_ID.fullmatch(options.load_id or "")):
+        earlier = LoadOptions(base=options.base, start_version=int(generated[1]))
+    if earlier is None:
+        return options
+    if options.base in (None, 0) and options.start_version is None:
+        options = replace(options, base=earlier.base, start_version=earlier.start_version)
+    if options.expect_rows is None:
+        options = replace(options, expect_rows=earlier.expect_rows)
+    return replace(options, may_have_published=True)
+
+
+def _bind_row_count(options: LoadOptions, row_count: int) -> LoadOptions:
+    """Make the options of an unknown outcome refuse a repeat that has another row count."""
+    if options.expect_rows is None:
+        return replace(options, expect_rows=row_count)
+    if options.may_have_published and options.expect_rows != row_count:
+        raise ValueError(
+            f"ids has {row_count} rows, but load_id {options.load_id!r} had {options.expect_rows}, "
+            "and its outcome is still unknown. Repeat it with the same ids, not a consumed iterator"
+        )
+    return options
 
 
 def _create_call(load: Load, options: LoadOptions) -> Call[SegmentVersion]:
@@ -159,12 +186,3 @@ def _create_call(load: Load, options: LoadOptions) -> Call[SegmentVersion]:
         json=load.json,
         get_result_versions=lambda published: {published.segment: published.version},
     )
-
-
-@contextmanager
-def _open_content(content: Iterator[int] | Path | None) -> Iterator[bytes | Upload | None]:
-    if isinstance(content, Path):
-        with content.open("rb") as file:
-            yield Upload(file)
-    else:
-        yield None if content is None else encode_ids(content)

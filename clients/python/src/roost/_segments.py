@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Literal, SupportsIndex
 
 from ._call import Call, parse_value
-from ._ids import check_ids
+from ._ids import IdInput
 from ._load import Load
 from ._versions import check_segment_name
 from .options import LoadOptions
@@ -21,18 +21,18 @@ def publish_ids(
     segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT
 ) -> Load:
     """Replace the segment's ids. The request holds up to 11 bytes of memory for each."""
-    return replace(_create_load("PUT", segment, "", options), content=check_ids(ids))
+    return replace(_create_load("PUT", segment, "", options), content=IdInput(ids))
 
 
 def add_ids(segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT) -> Load:
     """Add ids to the current version. Without `options.base` it never conflicts."""
-    return replace(_create_load("PUT", segment, "", options, mode="add"), content=check_ids(ids))
+    return replace(_create_load("PUT", segment, "", options, mode="add"), content=IdInput(ids))
 
 
 def remove_ids(segment: str, ids: Iterable[SupportsIndex], options: LoadOptions = _DEFAULT) -> Load:
     """Remove ids from the current version."""
     call = _create_load("PUT", segment, "", options, mode="remove")
-    return replace(call, content=check_ids(ids))
+    return replace(call, content=IdInput(ids))
 
 
 def publish_file(

@@ -35,7 +35,7 @@ class CallState:
     start_versions: list[int] = field(default_factory=list)
     """The `start_version` parameter of each attempt."""
     sent_time: float | None = None
-    """When the client first read the input or sent an attempt."""
+    """When the client first read the input or sent a request, except an addition's read."""
 
     def record_sent_time(self) -> None:
         self.sent_time = self.sent_time or time.monotonic()
@@ -52,9 +52,11 @@ def discard_response(transport: httpx.HTTPTransport, request: httpx.Request) -> 
 
 
 def send_with_fault(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
-    if request.method == "GET":
-        return send_request(transport, request)
     call = current_call.get()
+    if request.method == "GET":
+        if request.url.params.get("mode") != "add":
+            call.record_sent_time()
+        return send_request(transport, request)
     call.record_sent_time()
     call.start_versions.append(int(request.url.params.get("start_version", NO_VERSION)))
     if len(call.start_versions) > 1 or call.fault not in ("LOST_RESPONSE", "LATE_REQUEST"):

@@ -20,6 +20,11 @@ public interface TimeSource {
         }
 
         @Override
+        public String getClockId() {
+          return MonotonicClockId.VALUE;
+        }
+
+        @Override
         public void sleep(Duration duration) {
           try {
             Thread.sleep(duration);
@@ -32,6 +37,11 @@ public interface TimeSource {
 
   /** Returns the monotonic clock, as {@link System#nanoTime} does. */
   long nanoTime();
+
+  /** Names the monotonic clock among processes, or is empty if no other one can read it. */
+  default String getClockId() {
+    return "";
+  }
 
   /** Returns the wall clock, which may jump and may differ from the store's. */
   long currentTimeMillis();

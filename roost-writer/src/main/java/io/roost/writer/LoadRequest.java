@@ -19,4 +19,8 @@ public record LoadRequest(
       Arguments.checkRange("expect-rows", expectedRowCount, 0, Long.MAX_VALUE);
     }
   }
+
+  public LoadRequest withOptions(LoadOptions value) {
+    return new LoadRequest(segment, change, value, expectedRowCount);
+  }
 }

@@ -21,7 +21,6 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.InputReader;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -103,12 +102,9 @@ public final class QueryLoad {
       BiFunction<MetadataReader, Expression, Evaluation> evaluator) {
     Expression expression = Expression.parse(query);
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
-    Pointer target = publisher.readPointer(segment);
     LoadOptions annotated =
-        options
-            .withStartVersion(
-                Objects.requireNonNullElse(options.startVersion(), target.getVersion()))
-            .withNote(SegmentLoader.QUERY_NOTE, query);
+        publisher.startLoad(segment, options.withNote(SegmentLoader.QUERY_NOTE, query));
+    Pointer target = publisher.readPointer(segment);
     Optional<VersionRecord> published =
         Optional.ofNullable(options.loadId())
             .flatMap(loadId -> metadata.findLoad(target, loadId))

@@ -68,7 +68,7 @@ public final class SegmentLoader {
     if (request.change() instanceof SegmentChange.Update change
         && change.removed() == null
         && request.options().baseVersion() == null) {
-      return publishInOrder(request, createQueueEntry(request.segment(), () -> {}));
+      return publishInOrder(request, createQueueEntry(request.segment()));
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
@@ -95,12 +95,9 @@ public final class SegmentLoader {
   /**
    * Returns the entry for one queued load. Enqueue it when the load's request is complete, or else
    * the load is enqueued after its input has been read.
-   *
-   * @param callerCheck runs before each attempt that removes ids without a named base, and throws
-   *     to drop the load
    */
-  public SegmentQueues.Entry createQueueEntry(String segment, Runnable callerCheck) {
-    return queues.createEntry(segment, callerCheck);
+  public SegmentQueues.Entry createQueueEntry(String segment) {
+    return queues.createEntry(segment);
   }
 
   /**
@@ -115,11 +112,14 @@ public final class SegmentLoader {
     }
     // The memory that this load would wait for may belong to a load that is queued behind it.
     try (MemoryBudget.Reservation reservation = budget.createReservation(entry::dequeue)) {
-      PendingUpdate update = publisher.beginUpdate(request.segment(), request.options());
+      LoadOptions options =
+          change.removed() == null
+              ? request.options()
+              : publisher.startLoad(request.segment(), request.options());
+      PendingUpdate update = publisher.beginUpdate(request.segment(), options);
       UpdateInput input = readUpdate(change, observeRead(reservation));
       checkRowCount(request, input.rowCount());
       update.setChange(input.update());
-      update.setRemovalPrecondition(entry.callerCheck);
       return entry.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
     }
   }
@@ -157,7 +157,7 @@ public final class SegmentLoader {
           request.change() instanceof SegmentChange.Update
               ? request.options().withStartVersion(null)
               : request.options();
-      Load load = publisher.beginLoad(request.segment(), options);
+      Load load = publisher.beginLoad(request.segment(), options.withDryRun());
       Content content = readContent(request, load, reservation);
       reserveBase(load, reservation);
       IdSet ids = content.ids();
@@ -178,14 +178,8 @@ public final class SegmentLoader {
 
   private VersionRecord publishAfterUpdates(
       SegmentQueues.Entry entry, LoadOptions options, Function<Load, VersionRecord> publish) {
-    Function<Load, VersionRecord> attempt =
-        load -> {
-          if (options.baseVersion() == null && !load.isRepeated()) {
-            entry.callerCheck.run();
-          }
-          return publish.apply(load);
-        };
-    return entry.runLoad(() -> publisher.publishAfterUpdates(entry.segment, options, attempt));
+    LoadOptions started = publisher.startLoad(entry.segment, options);
+    return entry.runLoad(() -> publisher.publishAfterUpdates(entry.segment, started, publish));
   }
 
   private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {

@@ -42,8 +42,8 @@ public final class SegmentQueues {
     this.timeout = timeout;
   }
 
-  Entry createEntry(String segment, Runnable callerCheck) {
-    return new Entry(segment, callerCheck);
+  Entry createEntry(String segment) {
+    return new Entry(segment);
   }
 
   /** Returns the number of loads that wait only for earlier ones. */
@@ -56,9 +56,6 @@ public final class SegmentQueues {
 
   /** One load's position in its segment's queue. Later loads wait until it is closed. */
   public final class Entry implements AutoCloseable {
-    /** Throws if nobody waits for the load's result any more. */
-    final Runnable callerCheck;
-
     final String segment;
 
     /** Completes with false when a leader's batch takes {@code update}. */
@@ -68,9 +65,8 @@ public final class SegmentQueues {
     private boolean isReady;
     private boolean isClosed;
 
-    private Entry(String segment, Runnable callerCheck) {
+    private Entry(String segment) {
       this.segment = segment;
-      this.callerCheck = callerCheck;
     }
 
     /** Appends this entry unless it is queued or closed. It does not block. */

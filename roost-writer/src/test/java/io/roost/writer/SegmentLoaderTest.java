@@ -102,8 +102,7 @@ class SegmentLoaderTest {
         () -> QueryLoad.createRequest(store, publisher, "a", "b", LoadOptions.DEFAULT, null),
         ErrorCode.CORRUPT_DATA,
         "pointers/a");
-    assertFails(
-        () -> publisher.readVersion("a", Duration.ZERO), ErrorCode.CORRUPT_DATA, "pointers/a");
+    assertFails(() -> publisher.readVersion("a"), ErrorCode.CORRUPT_DATA, "pointers/a");
   }
 
   /** Release f3adcc0 uploaded a segment's first object before it created the pointer. */
@@ -197,7 +196,7 @@ class SegmentLoaderTest {
   @Test
   void aWaitInTheQueueTimesOut() {
     var queues = new SegmentQueues(publisher, Duration.ZERO);
-    Supplier<SegmentQueues.Entry> factory = () -> queues.createEntry("a", () -> {});
+    Supplier<SegmentQueues.Entry> factory = () -> queues.createEntry("a");
     Supplier<VersionRecord> load = () -> publisher.publishSegment("a", IdSet.of(5));
 
     assertFails(
@@ -210,7 +209,7 @@ class SegmentLoaderTest {
   @Test
   void anUpdateThatWaitsForMemoryDoesNotBlockItsQueue() {
     var timedLoader = new SegmentLoader(publisher, _ -> {}, Duration.ofMinutes(1));
-    var entry = timedLoader.createQueueEntry("a", () -> {});
+    var entry = timedLoader.createQueueEntry("a");
     entry.enqueue();
     var reservedCount = new Semaphore(0);
     IdSource largeSource =

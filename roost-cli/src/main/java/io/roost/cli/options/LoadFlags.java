@@ -1,6 +1,7 @@
 package io.roost.cli.options;
 
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,15 @@ public final class LoadFlags {
       names = "--base",
       paramLabel = "N",
       description =
-          "The version to replace; 0 means that the segment is new or deleted. Default: the current version.")
+          "The version to replace; 0 means that the segment is new or deleted. Default: the start version.")
   @Nullable Long baseVersion;
+
+  @Option(
+      names = "--start-version",
+      paramLabel = "N",
+      description =
+          "The last version that the load may undo. Unlike --base, it waives no guard. Default: the version at the command's start.")
+  @Nullable Long startVersion;
 
   @Option(
       names = "--load-id",
@@ -29,7 +37,10 @@ public final class LoadFlags {
       description = "Skip the segment's limit on removed ids. The history records the override.")
   boolean overridePolicy;
 
+  private final LoadOrigin origin = new LoadOrigin(System.nanoTime(), false);
+
   public LoadOptions createLoadOptions(String source) {
-    return new LoadOptions(baseVersion, null, loadId, source, notes, false, overridePolicy, false);
+    return new LoadOptions(
+        baseVersion, startVersion, loadId, source, notes, false, overridePolicy, false, origin);
   }
 }

@@ -5,6 +5,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
@@ -26,9 +27,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -77,6 +81,7 @@ final class PublishAllCommand extends LoadCommand {
       description = "The largest number of concurrent loads. Default: ${DEFAULT-VALUE}.")
   int parallelism = 384;
 
+  private final long arrivalNanos = System.nanoTime();
   private final Queue<RoostException> errors = new ConcurrentLinkedQueue<>();
   private final AtomicInteger successCount = new AtomicInteger();
   private volatile boolean hasStoreFailed;
@@ -92,8 +97,14 @@ final class PublishAllCommand extends LoadCommand {
             new ProgressLine(String.format(Locale.ROOT, "of %,d segments", requests.size()));
         var publisher = new Publisher(store)) {
       var loader = new SegmentLoader(publisher, _ -> {});
-      StorageEnvironment.SYSTEM.forEachInParallel(
-          requests, parallelism, request -> attemptLoad(loader, request, progress));
+      forEachLoad(
+          isAddition ? requests : startLoads(publisher, requests, progress),
+          progress,
+          request -> {
+            executeLoad(loader, request, progress);
+            successCount.incrementAndGet();
+            progress.addCount(1);
+          });
     }
     if (errors.isEmpty()) {
       return 0;
@@ -112,13 +123,37 @@ final class PublishAllCommand extends LoadCommand {
                 requests.size() - errors.size() - successCount.get()));
   }
 
-  private void attemptLoad(SegmentLoader loader, LoadRequest request, ProgressLine progress) {
+  /**
+   * Fixes every start version before the first load. A version that is published during this run,
+   * or before a second run of its load id, then causes a conflict.
+   */
+  private List<LoadRequest> startLoads(
+      Publisher publisher, List<LoadRequest> requests, ProgressLine progress) {
+    Map<String, LoadRequest> started = new ConcurrentHashMap<>();
+    forEachLoad(
+        requests,
+        progress,
+        request ->
+            started.put(
+                request.segment(),
+                request.withOptions(publisher.startLoad(request.segment(), request.options()))));
+    return requests.stream()
+        .flatMap(request -> Stream.ofNullable(started.get(request.segment())))
+        .toList();
+  }
+
+  private void forEachLoad(
+      List<LoadRequest> requests, ProgressLine progress, Consumer<LoadRequest> step) {
+    StorageEnvironment.SYSTEM.forEachInParallel(
+        requests, parallelism, request -> attemptStep(step, request, progress));
+  }
+
+  private void attemptStep(Consumer<LoadRequest> step, LoadRequest request, ProgressLine progress) {
     if (hasStoreFailed) {
       return;
     }
     try {
-      executeLoad(loader, request, progress);
-      successCount.incrementAndGet();
+      step.accept(request);
     } catch (RoostException error) {
       errors.add(error);
       if (error instanceof StoreException || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
@@ -129,8 +164,8 @@ final class PublishAllCommand extends LoadCommand {
               "roost: %s: %s: %s"
                   .formatted(
                       request.segment(), error.getCode().getWireName(), error.getMessage())));
+      progress.addCount(1);
     }
-    progress.addCount(1);
   }
 
   /** Validates every name and extension before anything is published. */
@@ -159,6 +194,7 @@ final class PublishAllCommand extends LoadCommand {
       }
       LoadOptions options =
           LoadOptions.DEFAULT
+              .withOrigin(new LoadOrigin(arrivalNanos, inputFlags.isDryRun))
               .withLoadId(loadId)
               .withSource(path.toString())
               .withAllowEmpty(inputFlags.allowEmpty)
@@ -193,6 +229,8 @@ final class PublishAllCommand extends LoadCommand {
       };
     }
     input.parts().forEach(options::getFormat);
-    return IdSource.of(List.of(input), options);
+    // The listing fixes the content, so it is repeated after the load has started.
+    return listener ->
+        IdSource.of(List.of(InputResolver.resolvePath(path)), options).readIds(listener);
   }
 }

@@ -96,20 +96,14 @@ final class PublishCommand extends LoadCommand {
         }
       } else {
         try (var resolver = new InputResolver(storeOptions.getLocation())) {
-          executeLoad(loader, createFileRequest(resolver), progress);
+          executeLoad(loader, createFileRequest(publisher, resolver), progress);
         }
       }
     }
     return 0;
   }
 
-  private LoadRequest createFileRequest(InputResolver resolver) {
-    IdSource replacement = resolveSource(resolver, inputs);
-    SegmentChange change =
-        replacement != null
-            ? new SegmentChange.Replace(replacement)
-            : new SegmentChange.Update(
-                resolveSource(resolver, addedInputs), resolveSource(resolver, removedInputs));
+  private LoadRequest createFileRequest(Publisher publisher, InputResolver resolver) {
     List<String> names = new ArrayList<>(inputs);
     addedInputs.forEach(input -> names.add("--add " + input));
     removedInputs.forEach(input -> names.add("--remove " + input));
@@ -117,7 +111,18 @@ final class PublishCommand extends LoadCommand {
         names.size() <= MAX_SOURCE_NAMES
             ? String.join(" ", names)
             : names.getFirst() + " and " + (names.size() - 1) + " more inputs";
-    return new LoadRequest(segment, change, createLoadOptions(source), expectedRowCount);
+    LoadOptions options = createLoadOptions(source);
+    // The listing of an input's parts fixes its content, so it must follow the start.
+    if (!inputs.isEmpty() || !removedInputs.isEmpty()) {
+      options = publisher.startLoad(segment, options);
+    }
+    IdSource replacement = resolveSource(resolver, inputs);
+    SegmentChange change =
+        replacement != null
+            ? new SegmentChange.Replace(replacement)
+            : new SegmentChange.Update(
+                resolveSource(resolver, addedInputs), resolveSource(resolver, removedInputs));
+    return new LoadRequest(segment, change, options, expectedRowCount);
   }
 
   private @Nullable IdSource resolveSource(InputResolver resolver, List<String> arguments) {
@@ -128,8 +133,8 @@ final class PublishCommand extends LoadCommand {
   }
 
   private LoadOptions createLoadOptions(String source) {
-    return loadFlags
-        .createLoadOptions(source)
+    LoadOptions options = loadFlags.createLoadOptions(source);
+    return (inputFlags.isDryRun ? options.withDryRun() : options)
         .withAllowEmpty(inputFlags.allowEmpty)
         .withAllowRemovals(allowRemovals);
   }

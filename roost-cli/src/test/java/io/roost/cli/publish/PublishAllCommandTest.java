@@ -3,6 +3,8 @@ package io.roost.cli.publish;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -74,6 +76,31 @@ class PublishAllCommandTest {
     assertThatThrownBy(() -> runCommand(failingStore, directory.toString(), "--parallelism=1"))
         .hasMessageContaining("1 of 2 segments failed, 0 succeeded and 1 were not attempted");
     assertThat(output.toString()).contains("a: outcome_unknown");
+  }
+
+  @Test
+  void overwritesNoLoadThatIsPublishedDuringTheRunOrBeforeItsRepeat() throws IOException {
+    Files.writeString(directory.resolve("a.txt"), "1\n");
+    Files.writeString(Files.createDirectory(directory.resolve("b")).resolve("part-0.txt"), "1\n");
+    var racingStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (operation == Operation.PUT && key.matches("data/../a/.*")) {
+              try (var publisher = new Publisher(store)) {
+                publisher.publishSegment("b", IdSet.of(1, 2));
+              }
+            }
+            return request.get();
+          }
+        };
+
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(
+              () -> runCommand(racingStore, directory.toString(), "--parallelism=1", "--load-id=x"))
+          .hasMessageContaining("1 of 2 segments failed, 1 succeeded");
+    }
+    assertThat(output.toString()).contains("b: conflict");
   }
 
   @Test

@@ -14,6 +14,7 @@ final class PublishChecker {
   private record VersionKey(int segmentIndex, long version) {}
 
   private final Report report;
+  private final Map<Event.Load, Long> firstAttemptMicros = new HashMap<>();
   private final StoredHistories stored;
   private final List<SegmentHistory> histories;
   private final FaultTimeline faults;
@@ -34,6 +35,8 @@ final class PublishChecker {
             histories
                 .get(attempt.load().segmentIndex())
                 .addAcknowledgement(attempt.response().value(), attempt.endMicros()));
+    attempts.forEach(
+        attempt -> firstAttemptMicros.merge(attempt.load(), attempt.startMicros(), Math::min));
     attempts.forEach(this::checkAttempt);
 
     List<Event.Load> loads = attempts.stream().map(Event.Attempt::load).distinct().toList();
@@ -137,8 +140,11 @@ final class PublishChecker {
       return storedVersion == null
           && history.getStartMicros(load.baseVersion() + 1) <= attempt.endMicros();
     }
-    // Each attempt reads its own base, so another attempt of the load may win a later version.
-    long oldestLostVersion = history.findAcknowledgedVersion(attempt.startMicros()) + 1;
+    // A repeat starts with the first attempt. One that overtakes it may win a later version.
+    long oldestLostVersion =
+        history.findAcknowledgedVersion(
+                firstAttemptMicros.getOrDefault(load, attempt.startMicros()))
+            + 1;
     return (storedVersion == null || storedVersion > oldestLostVersion)
         && history.getStartMicros(oldestLostVersion) <= attempt.endMicros();
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -71,7 +72,7 @@ final class UpdateChecker {
                       .sorted(Comparator.comparingLong(Event.UpdateVersion::version))
                       .toList(),
                   reads.stream().filter(read -> read.segment().equals(segment)).toList());
-          new UpdateOrderChecker(faults, coverage, report).checkCalls(calls);
+          new UpdateOrderChecker(coverage, report).checkCalls(calls);
         });
     report.addMeasurement("Update versions", versions.size());
     report.addMeasurement(
@@ -174,13 +175,6 @@ final class UpdateChecker {
     } else {
       boolean isRebased =
           candidates.stream().allMatch(call -> getMaxStartVersion(call) < baseVersion);
-      if (update.kind() == LoadKind.REMOVE
-          && candidates.stream()
-              .noneMatch(call ->
-                  history.canRebase(
-                      update, timeline.findStartedVersion(call.startMicros()), baseVersion))) {
-        coverage.countLateRemoval(candidates.getFirst().publisher());
-      }
       coverage.countCase(Case.REBASED_REMOVAL, isRebased && update.kind() == LoadKind.REMOVE);
       coverage.countCase(Case.REBASED_ROLLBACK, isRebased && update.kind() == LoadKind.ROLLBACK);
       coverage.countCase(
@@ -305,7 +299,7 @@ final class UpdateChecker {
     }
     long version = versions.getFirst();
     if (version == Update.NO_VERSION
-        || version > timeline.findStartedVersion(call.sentMicros())
+        || version > findVersionAtCall(call)
         || versions.stream().anyMatch(other -> other != version)) {
       addViolation("a client did not fix its start version first", call);
     }
@@ -322,19 +316,49 @@ final class UpdateChecker {
         getMinStartVersion(call), timeline.findStartedVersion(call.endMicros()));
   }
 
+  /** Unless it only adds, a repeat starts as early as any call of its load id. */
   private long getMinStartVersion(UpdateCall call) {
-    return call.findStartVersion().orElse(timeline.findAcknowledgedVersion(call.startMicros()));
+    return findCallsThatShareStart(call, other -> other.startMicros() <= call.endMicros())
+        .mapToLong(other ->
+            other.findStartVersion().orElse(timeline.findAcknowledgedVersion(other.startMicros())))
+        .min()
+        .orElseThrow();
   }
 
-  /** A writer may start a plain addition or replacement after its caller has disconnected. */
+  /** A repeat must keep the start of each earlier call that a writer has provably started. */
   private long getMaxStartVersion(UpdateCall call) {
-    boolean canStartLate =
+    return findCallsThatShareStart(
+            call, other -> other.endMicros() < call.startMicros() && hasRecordedStart(other))
+        .mapToLong(other -> other.findStartVersion().orElse(findVersionAtCall(other)))
+        .min()
+        .orElseThrow();
+  }
+
+  private Stream<UpdateCall> findCallsThatShareStart(
+      UpdateCall call, Predicate<UpdateCall> filter) {
+    return getCalls(call.update().loadId()).stream()
+        .filter(other ->
+            other.equals(call) || (call.update().kind() != LoadKind.ADD && filter.test(other)));
+  }
+
+  private static boolean hasRecordedStart(UpdateCall call) {
+    Outcome outcome = call.response().outcome();
+    return outcome == Outcome.CONFLICT
+        || outcome == Outcome.GUARD_REFUSED
+        || (call.usesPython()
+            && call.update().startVersion() == Update.NO_VERSION
+            && !call.startVersions().isEmpty());
+  }
+
+  /** Returns the last version whose loads were all called before {@code call} was sent. */
+  private long findVersionAtCall(UpdateCall call) {
+    // The last bytes of an abandoned request are its close_notify. Only an addition survives that.
+    boolean isAbandonedAddition =
         call.usesPlainHttp()
             && call.response().outcome().isUnknown()
-            && (call.update().kind() == LoadKind.ADD || call.update().replacesContent());
-    long deadlineMicros = call.usesPython() ? call.sentMicros() : call.endMicros();
-    return call.findStartVersion()
-        .orElse(timeline.findStartedVersion(canStartLate ? SegmentHistory.NEVER : deadlineMicros));
+            && call.update().kind() == LoadKind.ADD;
+    long sentMicros = isAbandonedAddition ? call.endMicros() : call.sentMicros();
+    return timeline.findStartedVersion(sentMicros + UpdateOrderChecker.MIN_INTERVAL_MICROS - 1);
   }
 
   private void addViolation(String rule, Object evidence) {

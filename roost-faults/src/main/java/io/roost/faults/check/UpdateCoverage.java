@@ -2,7 +2,6 @@ package io.roost.faults.check;
 
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Counts the cases of the update rules that a run reached. A run must reach all of them. */
 final class UpdateCoverage {
@@ -27,7 +26,6 @@ final class UpdateCoverage {
   }
 
   private final Map<Case, Integer> countByCase = new EnumMap<>(Case.class);
-  private final Map<String, Integer> lateRemovalCountByPublisher = new TreeMap<>();
 
   void countCase(Case reached, boolean condition) {
     if (condition) {
@@ -35,13 +33,7 @@ final class UpdateCoverage {
     }
   }
 
-  /** Counts a valid removal that would have conflicted if it had started when it was called. */
-  void countLateRemoval(String publisher) {
-    lateRemovalCountByPublisher.merge(publisher, 1, Integer::sum);
-  }
-
   void reportResults(Report report) {
-    report.addMeasurement("Removals that started after a later call", lateRemovalCountByPublisher);
     report.addMeasurement("Update cases", countByCase);
     for (Case required : Case.values()) {
       if (!countByCase.containsKey(required)) {

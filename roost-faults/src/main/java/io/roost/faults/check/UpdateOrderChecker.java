@@ -8,12 +8,9 @@ import java.util.Collections;
 import java.util.List;
 
 /** Checks that one writer applies a segment's plain HTTP requests in the order of their arrival. */
-record UpdateOrderChecker(FaultTimeline faults, UpdateCoverage coverage, Report report) {
+record UpdateOrderChecker(UpdateCoverage coverage, Report report) {
   /** Requests on two connections count as ordered if they are sent this far apart. */
-  private static final long MIN_INTERVAL_MICROS = 30_000;
-
-  /** A signal takes effect up to this long before or after the recorded pause. */
-  private static final long SIGNAL_DELAY_MICROS = 1_000_000;
+  static final long MIN_INTERVAL_MICROS = 30_000;
 
   void checkCalls(List<UpdateCall> calls) {
     List<UpdateCall> queued =
@@ -37,16 +34,10 @@ record UpdateOrderChecker(FaultTimeline faults, UpdateCoverage coverage, Report 
         && other.startMicros() <= call.endMicros();
   }
 
-  /** A paused writer cannot observe the order of arrival. */
   private boolean isQueuedAfter(UpdateCall first, UpdateCall second) {
     return first.publisher().equals(second.publisher())
         && first.sentMicros() + MIN_INTERVAL_MICROS <= second.startMicros()
-        && second.startMicros() <= first.endMicros()
-        && faults
-            .findPauses(first.publisher())
-            .noneMatch(pause ->
-                pause.startMicros() - SIGNAL_DELAY_MICROS <= second.sentMicros()
-                    && first.startMicros() <= pause.endMicros() + SIGNAL_DELAY_MICROS);
+        && second.startMicros() <= first.endMicros();
   }
 
   private void checkPair(UpdateCall first, UpdateCall second) {

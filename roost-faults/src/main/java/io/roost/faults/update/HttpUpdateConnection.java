@@ -33,10 +33,12 @@ final class HttpUpdateConnection implements Closeable {
   private final ManagedProcess writer;
   private final TraceWriter trace;
   private final Socket socket;
+  private final long connectMicros;
 
   HttpUpdateConnection(ManagedProcess writer, TraceWriter trace) throws IOException {
     this.writer = writer;
     this.trace = trace;
+    connectMicros = trace.getTimeMicros();
     socket = ClusterAccess.openSocket(writer.getUri());
     try {
       socket.setTcpNoDelay(true);
@@ -50,8 +52,16 @@ final class HttpUpdateConnection implements Closeable {
     }
   }
 
+  /** Runs a call that began with this connection, and so includes its TLS handshake. */
+  Event.UpdateCall executeUpdate(Update update, Duration timeout) {
+    return sendUpdate(update, connectMicros).finishCall(timeout);
+  }
+
   PendingCall sendUpdate(Update update) {
-    long startMicros = trace.getTimeMicros();
+    return sendUpdate(update, trace.getTimeMicros());
+  }
+
+  private PendingCall sendUpdate(Update update, long startMicros) {
     try {
       socket.getOutputStream().write(formatRequest(update).getBytes(StandardCharsets.US_ASCII));
     } catch (IOException _) {

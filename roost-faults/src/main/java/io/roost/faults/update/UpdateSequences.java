@@ -271,7 +271,7 @@ final class UpdateSequences {
   /** Returns whether the result is definite. */
   private boolean callHttp(Update update, int writerIndex, Duration timeout)
       throws IOException, InterruptedException {
-    var call = clients.openConnection(writerIndex).sendUpdate(update).finishCall(timeout);
+    var call = clients.openConnection(writerIndex).executeUpdate(update, timeout);
     recorder.recordCall(call);
     return !call.response().outcome().isUnknown() && !call.response().outcome().isRefusal();
   }

@@ -114,14 +114,28 @@ class UpdateCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1100,", "1101, REMOVE overwrote"})
-  void rejectsARemovalOfAnIdThatWasAddedAfterItsTimeout(long additionMillis, String expected)
+  @CsvSource({
+    "REMOVE, 1029,",
+    "REMOVE, 1030, REMOVE overwrote",
+    "QUERY, 1029,",
+    "QUERY, 1030, QUERY overwrote"
+  })
+  void rejectsALoadThatUndoesALaterCall(LoadKind kind, long additionMillis, String expected)
       throws IOException {
-    Update removal = createUpdate(REMOVE, 1);
-    writeCall(removal, 1000, Outcome.DISCONNECTED, 0);
+    Update update = createUpdate(kind, 1);
+    writeCall(update, 1000, Outcome.DISCONNECTED, 0);
     publishUpdate(createUpdate(ADD, 1), additionMillis);
-    commitUpdate(removal);
+    commitUpdate(update);
     assertViolation(expected);
+  }
+
+  @Test
+  void rejectsARepeatThatStartsAfterItsFirstAttempt() throws IOException {
+    Update removal = createUpdate(REMOVE, 1);
+    publishUpdate(createUpdate(ADD, 1), 1050);
+    writeCall(removal, 1000, Outcome.CONFLICT, 0);
+    publishUpdate(removal, 2000);
+    assertViolation("REMOVE overwrote");
   }
 
   @ParameterizedTest
@@ -167,12 +181,12 @@ class UpdateCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1029, writer-1,", "1030, writer-1, reordered", "1030, writer-0,"})
+  @CsvSource({"1029, writer-1,", "1030, writer-1, reordered", "1030, writer-0, reordered"})
   void checksTheOrderAtOneWriter(long additionMillis, String pausedWriter, String expected)
       throws IOException {
     writer.writeEvent(new Event.Pause(pausedWriter, 900_000, 1_050_000));
     publishUpdate(createUpdate(ADD, 1), additionMillis);
-    publishUpdate(createUpdate(REMOVE, 1), 1000);
+    publishUpdate(createUpdate(REMOVE, 2), 1000);
     assertViolation(expected);
   }
 

@@ -51,6 +51,11 @@ final class Scheduler implements TimeSource {
       }
 
       @Override
+      public String getClockId() {
+        return "scheduler";
+      }
+
+      @Override
       public long currentTimeMillis() {
         return nowMillis + skewMillis.getAsLong();
       }

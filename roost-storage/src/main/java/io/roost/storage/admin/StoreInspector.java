@@ -13,6 +13,7 @@ import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collection;
@@ -67,6 +68,7 @@ public final class StoreInspector {
       Map<String, String> notes = new TreeMap<>(record.notes());
       notes.remove(CombinedLoads.NOTE);
       notes.remove(HistoryLinks.NOTE);
+      notes.remove(SendTime.NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());
       fields.put("state", state.name().toLowerCase(Locale.ROOT));

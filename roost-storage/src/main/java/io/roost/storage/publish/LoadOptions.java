@@ -3,6 +3,7 @@ package io.roost.storage.publish;
 import io.roost.protocol.Arguments;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionKind;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion the version to replace, 0 if the segment must be new or deleted, or null for
  *     the start version. Naming it waives the guard of {@code allowRemovals}.
  * @param startVersion the version that was current before the caller read its input, or null for
- *     the one that is current when the load begins. It waives no guard.
+ *     the one that was current at the {@code origin}. It waives no guard. A repeat of {@code
+ *     loadId} never starts later than its first attempt.
  * @param loadId makes the load idempotent within its segment; null generates a unique one
  * @param source a description of where the ids came from, for the history
  * @param notes annotations for the history
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param overridePolicy whether to skip the segment's limit on removed ids
  * @param allowRemovals whether a replacement may drop ids although the segment has had an addition
  *     since the last load with this option
+ * @param origin the call or request of the load, or null for the call of the {@link Publisher}
  */
 public record LoadOptions(
     @Nullable Long baseVersion,
@@ -32,7 +35,8 @@ public record LoadOptions(
     Map<String, String> notes,
     boolean allowEmpty,
     boolean overridePolicy,
-    boolean allowRemovals) {
+    boolean allowRemovals,
+    @Nullable LoadOrigin origin) {
   public static final int MAX_LOAD_ID_LENGTH = 256;
 
   /** The limit on the source and the notes together, in characters. */
@@ -42,11 +46,12 @@ public record LoadOptions(
       List.of(
           CombinedLoads.NOTE,
           HistoryLinks.NOTE,
+          SendTime.NOTE,
           VersionKind.ALLOW_REMOVALS_NOTE,
           VersionKind.ROLLBACK_NOTE);
 
   public static final LoadOptions DEFAULT =
-      new LoadOptions(null, null, null, "", Map.of(), false, false, false);
+      new LoadOptions(null, null, null, "", Map.of(), false, false, false, null);
 
   public LoadOptions {
     notes = Map.copyOf(notes);
@@ -82,22 +87,54 @@ public record LoadOptions(
 
   public LoadOptions withBaseVersion(@Nullable Long value) {
     return new LoadOptions(
-        value, startVersion, loadId, source, notes, allowEmpty, overridePolicy, allowRemovals);
+        value,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withStartVersion(@Nullable Long value) {
     return new LoadOptions(
-        baseVersion, value, loadId, source, notes, allowEmpty, overridePolicy, allowRemovals);
+        baseVersion,
+        value,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withLoadId(@Nullable String value) {
     return new LoadOptions(
-        baseVersion, startVersion, value, source, notes, allowEmpty, overridePolicy, allowRemovals);
+        baseVersion,
+        startVersion,
+        value,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withSource(String value) {
     return new LoadOptions(
-        baseVersion, startVersion, loadId, value, notes, allowEmpty, overridePolicy, allowRemovals);
+        baseVersion,
+        startVersion,
+        loadId,
+        value,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withNote(String name, String value) {
@@ -111,22 +148,79 @@ public record LoadOptions(
         extended,
         allowEmpty,
         overridePolicy,
-        allowRemovals);
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withAllowEmpty(boolean value) {
     return new LoadOptions(
-        baseVersion, startVersion, loadId, source, notes, value, overridePolicy, allowRemovals);
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        value,
+        overridePolicy,
+        allowRemovals,
+        origin);
   }
 
   public LoadOptions withOverridePolicy(boolean value) {
     return new LoadOptions(
-        baseVersion, startVersion, loadId, source, notes, allowEmpty, value, allowRemovals);
+        baseVersion, startVersion, loadId, source, notes, allowEmpty, value, allowRemovals, origin);
   }
 
   public LoadOptions withAllowRemovals(boolean value) {
     return new LoadOptions(
-        baseVersion, startVersion, loadId, source, notes, allowEmpty, overridePolicy, value);
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        value,
+        origin);
+  }
+
+  public LoadOptions withOrigin(LoadOrigin value) {
+    return new LoadOptions(
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        value);
+  }
+
+  /** Returns options with which a load begins without writing anything. */
+  public LoadOptions withDryRun() {
+    return withOrigin(resolveOrigin(System.nanoTime()).markDryRun());
+  }
+
+  /** Returns the origin, or else one that arrives at {@code nowNanos}. */
+  LoadOrigin resolveOrigin(long nowNanos) {
+    return origin == null ? new LoadOrigin(nowNanos, false) : origin;
+  }
+
+  /** Base 0 fits every tombstone, so it does not name one version. */
+  boolean namesBase() {
+    return baseVersion != null && baseVersion > 0;
+  }
+
+  /** Returns whether the start version matters and is not fixed yet. */
+  boolean needsStart() {
+    return !namesBase() && (origin == null || !origin.isStarted());
+  }
+
+  /** Runs the origin's {@link LoadOrigin#callerCheck}. */
+  void checkCaller() {
+    if (origin != null) {
+      origin.callerCheck().run();
+    }
   }
 
   /** Fails if an option does not apply to additions and removals. */

@@ -3,7 +3,7 @@ package io.roost.storage.publish;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 
-/** A load may have committed, or may still commit. Repeat it with this base and load id. */
+/** A load may have committed, or may still commit. Repeat it with this load id. */
 public final class OutcomeUnknownException extends RoostException {
   private final long baseVersion;
   private final String loadId;
@@ -11,8 +11,8 @@ public final class OutcomeUnknownException extends RoostException {
   OutcomeUnknownException(String segment, long baseVersion, String loadId, RuntimeException cause) {
     super(
         ErrorCode.OUTCOME_UNKNOWN,
-        "the outcome of publishing %s is unknown; retry with base %d and load id %s (%s)"
-            .formatted(segment, baseVersion, loadId, cause.getMessage()),
+        "the outcome of publishing %s is unknown; repeat it with load id %s (%s)"
+            .formatted(segment, loadId, cause.getMessage()),
         cause);
     this.baseVersion = baseVersion;
     this.loadId = loadId;

@@ -35,7 +35,6 @@ public final class PendingUpdate {
   private long checkedVersion;
 
   private @Nullable IdUpdate change;
-  private Runnable removalPrecondition = () -> {};
 
   PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
     this.segment = pointer.segment();
@@ -59,11 +58,6 @@ public final class PendingUpdate {
     this.change = change;
   }
 
-  /** Sets a check that runs before each attempt of a removal, and throws to drop it. */
-  public void setRemovalPrecondition(Runnable precondition) {
-    removalPrecondition = precondition;
-  }
-
   /** Waits for the batch that took this update. See {@link Publisher} for the outcomes. */
   public VersionRecord awaitResult() {
     StorageEnvironment.joinFuture(result);
@@ -84,7 +78,7 @@ public final class PendingUpdate {
     if (getChange().hasRemoval()) {
       rules.checkRemoval(pointer, startVersion, checkedVersion, getChange().removed());
       checkedVersion = pointer.getVersion();
-      removalPrecondition.run();
+      options.checkCaller();
     }
   }
 

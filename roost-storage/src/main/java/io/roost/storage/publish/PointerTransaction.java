@@ -21,6 +21,7 @@ import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
@@ -70,7 +71,9 @@ final class PointerTransaction {
   private final Supplier<VerifiedPointer> pointerReader;
   private final String segment;
   private final LoadLookup lookup;
-  private final String source;
+  private final LoadOptions options;
+  private final VersionTimeline timeline;
+  private final long sentNanos;
   private final long baseVersion;
   private final @Nullable SegmentVersion baseData;
 
@@ -105,12 +108,14 @@ final class PointerTransaction {
     this.loadIndex = publisher.loadIndex;
     this.evidence = new EvidenceWriter(store, environment);
     this.pointerReader = publisher::readPointer;
-    this.source = options.source();
+    this.options = options;
+    this.timeline = publisher.timeline;
+    this.sentNanos = timeline.getPendingSentNanos(observed.getPointer());
     this.observed = observed;
     this.segment = publisher.segment;
     this.lookup = lookup;
     this.committed = lookup.committed();
-    baseVersion = committed == null ? resolveBase(options) : committed.version() - 1;
+    baseVersion = committed == null ? resolveBase() : committed.version() - 1;
     // Only a repeat has a base before the short history, and its result does not depend on it.
     baseData =
         baseVersion == 0
@@ -247,7 +252,7 @@ final class PointerTransaction {
     }
   }
 
-  private long resolveBase(LoadOptions options) {
+  private long resolveBase() {
     long current = getPointer().getVersion();
     Long named = options.baseVersion();
     // Base 0 fits every tombstone, so a start version selects which one the load may replace.
@@ -289,6 +294,7 @@ final class PointerTransaction {
         continue;
       }
       archiveHistory();
+      options.checkCaller();
       try {
         swapPointer(markedNotes);
       } catch (StoreException failure) {
@@ -402,11 +408,19 @@ final class PointerTransaction {
     Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
     Map<String, String> linkedNotes = new HashMap<>(notes);
     linkedNotes.put(HistoryLinks.NOTE, links.formatNote(getPointer()));
+    linkedNotes.put(SendTime.NOTE, timeline.formatNote(sentNanos));
     VersionRecord record =
         new VersionRecord(
-            segment, baseVersion + 1, upload, lookup.storedId(), now, source, linkedNotes);
+            segment,
+            baseVersion + 1,
+            upload,
+            lookup.storedId(),
+            now,
+            options.source(),
+            linkedNotes);
     observed = new VerifiedPointer(writePointer(getPointer().withVersion(record)), true, true);
     committed = record;
+    timeline.recordVersion(segment, record.version(), Long.MIN_VALUE);
   }
 
   boolean hasContent(@Nullable SegmentVersion data, @Nullable IdSet ids) {
@@ -428,7 +442,7 @@ final class PointerTransaction {
     }
     return new RoostException(
         ErrorCode.CONFLICT,
-        "base version %d of %s was replaced by %s; the segment is now at version %d"
+        "base version %d of %s was replaced by %s; the segment is now at version %d. A load replaces only versions that provably precede its first attempt, so use a new load id to publish it anyway"
             .formatted(
                 base,
                 segment,

@@ -17,7 +17,6 @@ import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +39,7 @@ public final class Publisher implements AutoCloseable {
   private final StorageEnvironment environment;
   private final Announcer announcer;
   private final CatalogView catalog;
+  private final VersionTimeline timeline;
   private final ObjectVerifier verifier;
   private final Semaphore scanPermits = HistoryLinks.createScanPermits();
 
@@ -55,9 +55,26 @@ public final class Publisher implements AutoCloseable {
     this.environment = environment;
     this.announcer = new Announcer(this.store, environment);
     this.verifier = new ObjectVerifier(store, environment);
+    this.timeline = new VersionTimeline(store, environment.time());
     this.catalog =
         new CatalogView(
             new MetadataReader(store, environment.createRetrier()), environment.executor());
+  }
+
+  /**
+   * Returns {@code options} with the start version of their origin, or of an earlier attempt of
+   * their load id. Call this first if a load does anything before it begins, and for a removal.
+   */
+  public LoadOptions startLoad(String segment, LoadOptions options) {
+    return getSegment(segment).startLoad(options);
+  }
+
+  /**
+   * Observes every segment's version, which proves that it precedes later loads. A service calls
+   * this about once a second, from one thread at a time.
+   */
+  public void pollCatalog() {
+    timeline.pollCatalog();
   }
 
   /**
@@ -95,12 +112,14 @@ public final class Publisher implements AutoCloseable {
     return addition.awaitResult();
   }
 
-  /**
-   * Returns the version that was current {@code age} before this call by the publishers' clocks,
-   * for {@link LoadOptions#startVersion}. It may be a tombstone, and is 0 for a new segment.
-   */
-  public long readVersion(String segment, Duration age) {
-    return getSegment(segment).readVersion(age);
+  /** Returns the current version. It may be a tombstone, and is 0 for a new segment. */
+  public long readVersion(String segment) {
+    return getSegment(segment).readStartPointer().getVersion();
+  }
+
+  /** Returns the {@link LoadOptions#startVersion} for a load that a client is about to send. */
+  public StartQuery.Result readStartVersion(String segment, StartQuery query) {
+    return getSegment(segment).answerQuery(query);
   }
 
   /** Reads and verifies the pointer that a load of {@code segment} would begin on. */
@@ -169,7 +188,8 @@ public final class Publisher implements AutoCloseable {
     SegmentPublisher segment = segments.get(SegmentNames.checkName(name));
     if (segment == null) {
       segment =
-          new SegmentPublisher(name, store, environment, announcer, catalog, verifier, scanPermits);
+          new SegmentPublisher(
+              name, store, environment, announcer, catalog, verifier, timeline, scanPermits);
     }
     segments.putLast(name, segment);
     if (segments.size() > MAX_CACHED_SEGMENT_COUNT) {

@@ -15,9 +15,9 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 /** What the loads of one segment share within a process. Blocking and thread-safe. */
 final class SegmentPublisher {
   static final int HISTORY_READ_PARALLELISM = 32;
+
+  /** Further reads of a start pointer share one request. */
+  private static final int MAX_UNSHARED_READ_COUNT = 4;
+
+  private static final int MAX_HEDGED_READ_COUNT = 3;
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
 
   final String segment;
   final ConditionCheckingStore store;
@@ -37,6 +43,9 @@ final class SegmentPublisher {
   final LoadIndex loadIndex;
   final TicketLock lock;
   final RebaseRules rules;
+  final VersionTimeline timeline;
+  private final StartSelector starts;
+  private final Semaphore unsharedReads = new Semaphore(MAX_UNSHARED_READ_COUNT);
 
   private final SingleFlight startRead = new SingleFlight();
 
@@ -50,11 +59,14 @@ final class SegmentPublisher {
       Announcer announcer,
       CatalogView catalog,
       ObjectVerifier verifier,
+      VersionTimeline timeline,
       Semaphore scanPermits) {
     this.segment = segment;
     this.store = store;
     this.environment = environment;
-    this.metadata = new MetadataReader(store, environment.createRetrier());
+    this.timeline = timeline;
+    this.starts = new StartSelector(this);
+    this.metadata = new MetadataReader(store, starts.observeFailures(environment.createRetrier()));
     this.announcer = announcer;
     this.catalog = catalog;
     this.verifier = verifier;
@@ -65,20 +77,46 @@ final class SegmentPublisher {
     this.rules = new RebaseRules(this);
   }
 
-  VerifiedPointer readPointer() {
-    return new PointerVerifier(metadata, environment.executor())
-        .readPointer(segment, () -> catalog.readEntry(segment), PointerVerifier.Scope.SETTINGS);
+  long getNanoTime() {
+    return environment.time().nanoTime();
   }
 
-  Load beginLoad(LoadOptions options) {
+  VerifiedPointer readPointer() {
+    long readStartNanos = getNanoTime();
+    VerifiedPointer verified =
+        new PointerVerifier(metadata, environment.executor())
+            .readPointer(segment, () -> catalog.readEntry(segment), PointerVerifier.Scope.SETTINGS);
+    timeline.recordVersion(segment, verified.getPointer().getVersion(), readStartNanos);
+    return verified;
+  }
+
+  LoadOptions startLoad(LoadOptions options) {
+    long readStartNanos = getNanoTime();
+    timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
+    if (!options.needsStart()) {
+      return options;
+    }
+    Pointer pointer = timeline.followsCatalog() ? readStartPointer() : readHedgedPointer();
+    return starts.fixStart(options, pointer, readStartNanos);
+  }
+
+  Load beginLoad(LoadOptions requested) {
+    LoadOptions started = startLoad(requested);
     VerifiedPointer observed = readPointer();
-    return new Load(this, observed, options, lookUpLoad(observed.getPointer(), options.loadId()));
+    LoadOptions options = starts.restoreGuard(started, observed.getPointer());
+    return new Load(this, observed, options, lookUpStartedLoad(observed.getPointer(), options));
   }
 
   PendingUpdate beginUpdate(LoadOptions options) {
     options.checkUpdateOptions();
+    long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
+    timeline.recordArrival(segment, arrivalNanos);
     Pointer shared = readStartPointer();
-    long startVersion = Objects.requireNonNullElse(options.startVersion(), shared.getVersion());
+    Long startVersion = options.startVersion();
+    if (startVersion == null) {
+      var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true, null);
+      startVersion = starts.answerQuery(query, shared, arrivalNanos).version();
+    }
     // Only a verified pointer tells a wrong start version from damage.
     Pointer pointer = startVersion > shared.getVersion() ? readPointer().getPointer() : shared;
     RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
@@ -89,22 +127,16 @@ final class SegmentPublisher {
     return new PendingUpdate(pointer, startVersion, lookup, options);
   }
 
-  long readVersion(Duration age) {
-    Instant cutoff = Instant.ofEpochMilli(environment.time().currentTimeMillis()).minus(age);
-    Pointer pointer = readStartPointer();
-    long highVersion = pointer.getVersion();
-    long lowVersion = age.isZero() ? highVersion : 0;
-    // The first step of this binary search tests the current version, which is the usual result.
-    for (long version = highVersion;
-        lowVersion < highVersion;
-        version = Math.ceilDiv(lowVersion + highVersion, 2)) {
-      if (metadata.readRecordOrLost(pointer, version).publishedAt().isBefore(cutoff)) {
-        lowVersion = version;
-      } else {
-        highVersion = version - 1;
-      }
-    }
-    return lowVersion;
+  StartQuery.Result answerQuery(StartQuery query) {
+    long readStartNanos = getNanoTime();
+    return starts.answerQuery(query, readStartPointer(), readStartNanos);
+  }
+
+  private LoadLookup lookUpStartedLoad(Pointer pointer, LoadOptions started) {
+    LoadLookup lookup = lookUpLoad(pointer, started.loadId());
+    return started.loadId() == null
+        ? LoadLookup.createUnused(GeneratedLoadIds.formatId(lookup.loadId(), started))
+        : lookup;
   }
 
   /** Generates a load id if {@code loadId} is null. */
@@ -123,19 +155,20 @@ final class SegmentPublisher {
     }
   }
 
-  VersionRecord publishAfterUpdates(LoadOptions options, Function<Load, VersionRecord> publish) {
-    Long startVersion = options.startVersion();
+  VersionRecord publishAfterUpdates(LoadOptions requested, Function<Load, VersionRecord> publish) {
+    LoadOptions options = startLoad(requested);
     for (int lossCount = 0; ; lossCount++) {
       rules.checkLossCount(lossCount);
       try (TicketLock.Lease lease = lock.acquireLease()) {
         VerifiedPointer observed = readPointer();
         Pointer pointer = observed.getPointer();
-        LoadLookup lookup = lookUpLoad(pointer, options.loadId());
-        startVersion = Objects.requireNonNullElse(startVersion, pointer.getVersion());
+        LoadLookup lookup = lookUpStartedLoad(pointer, options);
         boolean isRebased = options.baseVersion() == null && !lookup.hasWon();
         if (isRebased) {
+          long startVersion = Objects.requireNonNull(options.startVersion());
           RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
           rules.checkOnlyUpdates(pointer, startVersion);
+          options.checkCaller();
         }
         try {
           LoadOptions attempt = isRebased ? options.withStartVersion(null) : options;
@@ -151,12 +184,43 @@ final class SegmentPublisher {
     }
   }
 
-  /** Concurrent calls share one read, which is sent after each of them began. */
-  private Pointer readStartPointer() {
-    startRead.awaitActiveRun();
-    startRead.runOrJoin(() -> startPointer = metadata.readPointer(segment).pointer());
-    Pointer shared = startPointer;
+  /** Returns the result of a read that is sent after this call began. Many calls share one. */
+  Pointer readStartPointer() {
+    Pointer pointer;
+    if (unsharedReads.tryAcquire()) {
+      try {
+        pointer = readUnverifiedPointer();
+      } finally {
+        unsharedReads.release();
+      }
+    } else {
+      startRead.awaitActiveRun();
+      startRead.runOrJoin(() -> startPointer = readUnverifiedPointer());
+      pointer = startPointer;
+    }
     // Only a verified pointer tells a new or deleted segment from a damaged one.
-    return shared.getData() == null ? readPointer().getPointer() : shared;
+    return pointer.getData() == null ? readPointer().getPointer() : pointer;
+  }
+
+  private Pointer readUnverifiedPointer() {
+    long readStartNanos = getNanoTime();
+    Pointer pointer = metadata.readPointer(segment).pointer();
+    timeline.recordVersion(segment, pointer.getVersion(), readStartNanos);
+    return pointer;
+  }
+
+  /** Without earlier observations, a wait for a lost response would cause a conflict. */
+  private Pointer readHedgedPointer() {
+    var result = new CompletableFuture<Pointer>();
+    for (int count = 0; count < MAX_HEDGED_READ_COUNT && !result.isDone(); count++) {
+      if (!result.completeAsync(this::readStartPointer, environment.executor()).isDone()) {
+        CompletableFuture<Void> delay =
+            CompletableFuture.runAsync(
+                () -> environment.time().sleep(HEDGE_DELAY), environment.executor());
+        StorageEnvironment.joinFuture(CompletableFuture.anyOf(result, delay));
+      }
+    }
+    StorageEnvironment.joinFuture(result);
+    return result.join();
   }
 }

@@ -149,14 +149,16 @@ public final class UpdateBatch {
     return List.copyOf(selected.values());
   }
 
-  /** Returns null if the attempt has provably lost, or if a guard has refused its removal. */
+  /** Returns null if the attempt has provably lost, or if its removal was refused or dropped. */
   private @Nullable VersionRecord tryPublishVersion(LockedBase base, List<PendingUpdate> selected) {
     PendingUpdate removal =
         selected.stream().filter(update -> update.getChange().hasRemoval()).findAny().orElse(null);
     try {
       return publishVersion(base, selected, selected.size() == 1 ? selected.getFirst() : removal);
     } catch (RoostException failure) {
-      if (removal != null && failure.getCode() == ErrorCode.GUARD_REFUSED) {
+      if (removal != null
+          && (failure.getCode() == ErrorCode.GUARD_REFUSED
+              || failure instanceof LoadDroppedException)) {
         removal.result.completeExceptionally(failure);
       } else if (failure.getCode() != ErrorCode.CONFLICT) {
         throw failure;

@@ -11,7 +11,6 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.WriteCondition;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -228,19 +227,6 @@ class UpdateRulesTest extends StorageFixture {
 
     loads.forEach(load -> assertFails(ErrorCode.CONFLICT, load));
     assertContent("a", 1, 2);
-  }
-
-  @Test
-  void readsTheVersionThatWasCurrentAtAnEarlierTime() {
-    for (int index = 0; index < 20; index++) {
-      time.sleep(Duration.ofSeconds(1));
-      publisher.addIds("a", IdSet.of(index), DEFAULT);
-    }
-
-    assertThat(IntStream.of(0, 500, 15_500, 60_000))
-        .map(millis -> publisher.readVersion("a", Duration.ofMillis(millis)))
-        .containsExactly(21L, 20L, 5L, 0L);
-    assertThat(publisher.readVersion("b", Duration.ZERO)).isZero();
   }
 
   private static VersionRecord removeId(Publisher target, int id, LoadOptions options) {

@@ -7,6 +7,7 @@ import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import java.time.Duration;
@@ -17,7 +18,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The writer's periodic tasks: garbage collection, head repair and the readiness probe. */
+/**
+ * The writer's periodic tasks: garbage collection, head repair, catalog polls and the readiness
+ * probe.
+ */
 final class Maintenance implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -29,20 +33,24 @@ final class Maintenance implements AutoCloseable {
   private static final String PROBE_KEY = "catalog/probe";
 
   private final ObjectStore store;
+  private final Publisher publisher;
   private final WriterMetrics metrics;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
+          4, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
   private volatile boolean isStoreReachable;
+  private volatile boolean hasPolledCatalog;
 
-  Maintenance(ObjectStore store, WriterMetrics metrics) {
+  Maintenance(ObjectStore store, Publisher publisher, WriterMetrics metrics) {
     this.store = store;
+    this.publisher = publisher;
     this.metrics = metrics;
   }
 
   void startTasks(CollectorOptions options, Duration collectionInterval) {
     var collector = new GarbageCollector(store, options);
     scheduleTask(this::probeStore, PROBE_INTERVAL);
+    scheduleTask(this::pollCatalog, PROBE_INTERVAL);
     var catalog = new CatalogWriter(store, StorageEnvironment.SYSTEM);
     scheduleTask(() -> repairHead(catalog), PROBE_INTERVAL);
     scheduleTask(() -> collectGarbage(collector), collectionInterval);
@@ -50,7 +58,7 @@ final class Maintenance implements AutoCloseable {
 
   /** Throws {@code store_unavailable} unless the last probe succeeded. */
   void checkStore() {
-    if (!isStoreReachable) {
+    if (!isStoreReachable || !hasPolledCatalog) {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE, "The writer cannot read from the store");
     }
@@ -71,6 +79,16 @@ final class Maintenance implements AutoCloseable {
       isStoreReachable = false;
     }
     metrics.storeReachable.set(isStoreReachable ? 1 : 0);
+  }
+
+  private void pollCatalog() {
+    try {
+      publisher.pollCatalog();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // The probe or the head repair reports the cause.
+      LOGGER.debug("Cannot poll the catalog: {}", failure.getMessage());
+    }
+    hasPolledCatalog = true;
   }
 
   /** Readers serve few segments without the head, so this cannot wait for the next collection. */

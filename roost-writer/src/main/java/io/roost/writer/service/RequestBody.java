@@ -61,6 +61,20 @@ final class RequestBody extends InputStream {
     }
   }
 
+  synchronized long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  /** Returns whether the read-ahead has stopped at its limit. */
+  synchronized boolean isSuspended() {
+    return completionListener != null && failure == null && !hasPendingDemand;
+  }
+
+  /** Records that the caller requests more bytes, whatever the limit. */
+  synchronized void resumeReading() {
+    hasPendingDemand = true;
+  }
+
   /** Ends the body after the appended bytes, unless it has been aborted. */
   synchronized void completeUpload() {
     if (failure == null) {

@@ -1,5 +1,7 @@
 package io.roost.writer.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
@@ -11,7 +13,9 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.StartQuery;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.IdSource;
 import io.roost.writer.LoadPreview;
@@ -27,15 +31,17 @@ import io.roost.writer.input.InputReader;
 import io.roost.writer.input.TextOptions;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,13 +61,22 @@ final class SegmentEndpoints {
   private static final int MAX_JSON_LENGTH = 384 << 10;
   private static final int MAX_HISTORY_LIMIT = 1000;
 
-  /** A request whose segment name and parameter names are valid. */
+  /** 35 years. A greater age selects the same version, and would overflow in nanoseconds. */
+  private static final long MAX_AGE_MILLIS = 1L << 40;
+
+  /**
+   * A request whose segment name and parameter names are valid.
+   *
+   * @param digest covers the method and the URI. A handler adds the body.
+   */
   record Call(
       Route route,
       String segment,
       HttpRequest request,
       QueryParameters parameters,
       InputStream body,
+      MessageDigest digest,
+      Caller caller,
       SegmentQueues.Entry queueEntry) {
     /** Returns whether the load keeps its arrival order among the segment's updates. */
     boolean isQueued() {
@@ -118,7 +133,26 @@ final class SegmentEndpoints {
           Map.of(),
           getFlag("allow_empty"),
           getFlag("override_policy"),
-          getFlag("allow_removals"));
+          getFlag("allow_removals"),
+          new LoadOrigin(caller.getArrivalNanos(), getFlag("dry_run"))
+              .withCallerCheck(getCallerCheck()));
+    }
+
+    private Runnable getCallerCheck() {
+      if (getMode().equals("add") || parameters.getOptional("base") != null) {
+        return () -> {};
+      }
+      return isQueued() ? caller::checkConnection : caller::checkSession;
+    }
+
+    /** Returns whether the load gets its id from {@link UnansweredRequests}. */
+    private boolean needsMarker() {
+      return parameters.getOptional("load_id") == null && !isPlainAddition() && !getFlag("dry_run");
+    }
+
+    /** Returns whether the load is an addition that never conflicts. */
+    private boolean isPlainAddition() {
+      return getMode().equals("add") && parameters.getOptional("base") == null;
     }
   }
 
@@ -175,7 +209,10 @@ final class SegmentEndpoints {
           "POST /v1/segments/{name}/rollback",
           Route.ofLoad(Route.Kind.QUEUED, this::rollBackSegment, "version"),
           "GET /v1/segments/{name}/version",
-          new Route(Route.Kind.SMALL, this::readVersion, List.of("age_ms")),
+          new Route(
+              Route.Kind.SMALL,
+              this::readVersion,
+              List.of("age_ms", "min_version", "max_version", "load_id", "mode")),
           "GET /v1/segments/{name}/history",
           new Route(Route.Kind.OTHER, this::readHistory, List.of("limit", "cursor")),
           "GET /v1/segments/{name}/policy",
@@ -189,6 +226,7 @@ final class SegmentEndpoints {
   private final ObjectStore store;
   private final Publisher publisher;
   private final SegmentLoader loader;
+  private final UnansweredRequests unansweredRequests;
   private final WriterMetrics metrics;
   private final Duration waitTimeout;
 
@@ -203,6 +241,7 @@ final class SegmentEndpoints {
     this.store = store;
     this.publisher = publisher;
     this.loader = new SegmentLoader(publisher, metrics.rows::inc, waitTimeout);
+    this.unansweredRequests = new UnansweredRequests(store, publisher);
     this.metrics = metrics;
     this.waitTimeout = waitTimeout;
     metrics.registerCallback(
@@ -213,7 +252,7 @@ final class SegmentEndpoints {
 
   /** Returns null if no route matches. */
   @Nullable Call matchRequest(
-      HttpRequest request, QueryParameters parameters, InputStream body, Runnable callerCheck) {
+      HttpRequest request, QueryParameters parameters, InputStream body, Caller caller) {
     Matcher path = PATH.matcher(parameters.getPath());
     Route route =
         path.matches()
@@ -227,45 +266,69 @@ final class SegmentEndpoints {
     }
     parameters.allowOnly(route.parameterNames());
     String segment = SegmentNames.checkName(path.group(1));
+    MessageDigest digest = BodyDigests.createDigest("SHA-256");
+    digest.update((request.method() + " " + request.uri() + "\n").getBytes(UTF_8));
     return new Call(
-        route, segment, request, parameters, body, loader.createQueueEntry(segment, callerCheck));
+        route,
+        segment,
+        request,
+        parameters,
+        BodyDigests.verifyBody(request.headers(), body),
+        digest,
+        caller,
+        loader.createQueueEntry(segment));
   }
 
   private Map<String, ?> publishBody(Call call) {
     checkFraming(call.request());
-    IdSource source = createSource(call);
+    Function<InputStream, IdSource> parser = createParser(call);
     String mode = call.getMode();
-    SegmentChange change =
+    Function<IdSource, SegmentChange> change =
         switch (mode) {
-          case "replace" -> new SegmentChange.Replace(source);
-          case "add" -> new SegmentChange.Update(source, null);
-          case "remove" -> new SegmentChange.Update(null, source);
+          case "replace" -> SegmentChange.Replace::new;
+          case "add" -> source -> new SegmentChange.Update(source, null);
+          case "remove" -> source -> new SegmentChange.Update(null, source);
           default ->
               throw Arguments.createError(
                   "mode must be replace, add or remove, got " + Arguments.quoteValue(mode));
         };
-    LoadOptions options =
+    Long rowCount = call.getCount("expect_rows");
+    LoadOptions requested =
         mode.equals("replace")
             ? call.getLoadOptions()
             : call.getLoadOptions().withNote("mode", mode);
-    return executeLoad(
-        call, new LoadRequest(call.segment(), change, options, call.getCount("expect_rows")));
+    LoadOptions options =
+        call.isPlainAddition() ? requested : publisher.startLoad(call.segment(), requested);
+    Function<IdSource, Map<String, ?>> load =
+        source ->
+            executeLoad(
+                call, new LoadRequest(call.segment(), change.apply(source), options, rowCount));
+    // A load whose id depends on its body begins after it. Any other may be refused before it.
+    return call.needsMarker()
+        ? SpooledBody.parseBody(
+            new DigestInputStream(call.body(), call.digest()), parser.andThen(load))
+        : load.apply(listener ->
+            SpooledBody.parseBody(call.body(), content -> parser.apply(content).readIds(listener)));
   }
 
   private Map<String, ?> freezeQuery(Call call) {
+    LoadOptions options = publisher.startLoad(call.segment(), call.getLoadOptions());
     return executeLoad(
         call,
         QueryLoad.createRequest(
             store,
             publisher,
             call.segment(),
-            parseQuery(call.body()),
-            call.getLoadOptions(),
+            parseQuery(new DigestInputStream(call.body(), call.digest())),
+            options,
             call.getCount("expect_rows")));
   }
 
   private Map<String, ?> deleteSegment(Call call) {
-    return reportPublish(() -> loader.deleteSegment(call.queueEntry(), call.getLoadOptions()));
+    return reportPublish(
+        call,
+        publisher.startLoad(call.segment(), call.getLoadOptions()),
+        options -> loader.deleteSegment(call.queueEntry(), options));
   }
 
   private Map<String, ?> rollBackSegment(Call call) {
@@ -273,14 +336,33 @@ final class SegmentEndpoints {
         Arguments.parseDecimal(
             "version", call.parameters().getRequired("version"), 1, Long.MAX_VALUE);
     return reportPublish(
-        () -> loader.rollBackSegment(call.queueEntry(), version, call.getLoadOptions()));
+        call,
+        publisher.startLoad(call.segment(), call.getLoadOptions()),
+        options -> loader.rollBackSegment(call.queueEntry(), version, options));
   }
 
   private Map<String, ?> readVersion(Call call) {
-    Duration age = Duration.ofMillis(call.parameters().getLong("age_ms", 0, Long.MAX_VALUE, 0));
+    QueryParameters parameters = call.parameters();
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("segment", call.segment());
-    fields.put("version", publisher.readVersion(call.segment(), age));
+    if (call.route().parameterNames().stream()
+        .map(parameters::getOptional)
+        .allMatch(Objects::isNull)) {
+      fields.put("version", publisher.readVersion(call.segment()));
+      return fields;
+    }
+    long ageMillis = Math.min(parameters.getLong("age_ms", 0, Long.MAX_VALUE, 0), MAX_AGE_MILLIS);
+    StartQuery.Result start =
+        publisher.readStartVersion(
+            call.segment(),
+            new StartQuery(
+                call.caller().getArrivalNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis),
+                parameters.getLong("min_version", 0, Long.MAX_VALUE, 0),
+                parameters.getLong("max_version", 0, Long.MAX_VALUE, Long.MAX_VALUE),
+                call.isPlainAddition(),
+                call.getLoadOptions().loadId()));
+    fields.put("version", start.version());
+    fields.put("age_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start.sentNanos()));
     return fields;
   }
 
@@ -309,7 +391,10 @@ final class SegmentEndpoints {
 
   private Map<String, ?> executeLoad(Call call, LoadRequest load) {
     if (!call.getFlag("dry_run")) {
-      return reportPublish(() -> loader.publishInOrder(load, call.queueEntry()));
+      return reportPublish(
+          call,
+          load.options(),
+          options -> loader.publishInOrder(load.withOptions(options), call.queueEntry()));
     }
     LoadPreview preview = loader.previewSegment(load);
     if (preview.refusal() != null) {
@@ -318,9 +403,20 @@ final class SegmentEndpoints {
     return preview.getFields();
   }
 
-  private Map<String, ?> reportPublish(Supplier<VersionRecord> load) {
+  private Map<String, ?> reportPublish(
+      Call call, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
     long startNanos = System.nanoTime();
-    VersionRecord record = load.get();
+    VersionRecord record =
+        call.needsMarker()
+            ? unansweredRequests.publishOnce(
+                new UnansweredRequests.Request(
+                    call.segment(),
+                    call.digest().digest(),
+                    call.route().kind() == Route.Kind.OTHER,
+                    call.caller()),
+                started,
+                load)
+            : load.apply(started);
     metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
     if (!record.equals(lastLoggedRecord.getAndSet(record))) {
       LOGGER.info(
@@ -348,7 +444,8 @@ final class SegmentEndpoints {
         "Content-Length", HttpUtil.getContentLength(request, 0L), 0, SpooledBody.MAX_LENGTH);
   }
 
-  private IdSource createSource(Call call) {
+  /** Returns the parser of a body that has been received whole. */
+  private Function<InputStream, IdSource> createParser(Call call) {
     QueryParameters parameters = call.parameters();
     InputOptions options =
         InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
@@ -362,22 +459,20 @@ final class SegmentEndpoints {
         HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
             HttpUtil.getMimeType(call.request()));
     boolean needsPermit = call.isSmall();
-    return listener ->
-        SpooledBody.parseBody(
-            call.body(),
-            content -> {
-              String name = "request body";
-              Input input =
-                  isFormData ? Input.ofFormData(name, content) : Input.ofStream(name, content);
-              if (needsPermit) {
-                Permits.acquirePermits(smallParserPermits, 1, waitTimeout, "a parser");
-              }
-              try {
-                return InputReader.readInputs(List.of(input), options, listener);
-              } finally {
-                smallParserPermits.release(needsPermit ? 1 : 0);
-              }
-            });
+    return content ->
+        listener -> {
+          String name = "request body";
+          Input input =
+              isFormData ? Input.ofFormData(name, content) : Input.ofStream(name, content);
+          if (needsPermit) {
+            Permits.acquirePermits(smallParserPermits, 1, waitTimeout, "a parser");
+          }
+          try {
+            return InputReader.readInputs(List.of(input), options, listener);
+          } finally {
+            smallParserPermits.release(needsPermit ? 1 : 0);
+          }
+        };
   }
 
   private static byte[] readSmallBody(InputStream body) {

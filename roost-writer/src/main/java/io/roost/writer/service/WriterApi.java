@@ -71,14 +71,9 @@ final class WriterApi {
   /**
    * Admits {@code request} on the event loop, so that loads are queued in arrival order, and serves
    * it on a virtual thread. It passes one response to {@code responder}.
-   *
-   * @param callerCheck throws if the caller has closed the connection
    */
   void startRequest(
-      HttpRequest request,
-      RequestBody body,
-      Runnable callerCheck,
-      Consumer<FullHttpResponse> responder) {
+      HttpRequest request, RequestBody body, Caller caller, Consumer<FullHttpResponse> responder) {
     Consumer<FullHttpResponse> identifiedResponder = responder;
     try {
       if (request.decoderResult().isFailure()) {
@@ -99,7 +94,7 @@ final class WriterApi {
             };
         StoreIdentity.checkClientId(clientId, storeId);
       }
-      startCall(request, parameters, body, callerCheck, identifiedResponder);
+      startCall(request, parameters, body, caller, identifiedResponder);
     } catch (RuntimeException failure) {
       identifiedResponder.accept(reportFailure(RoostException.from(failure)));
     }
@@ -109,9 +104,9 @@ final class WriterApi {
       HttpRequest request,
       QueryParameters parameters,
       RequestBody body,
-      Runnable callerCheck,
+      Caller caller,
       Consumer<FullHttpResponse> responder) {
-    SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, callerCheck);
+    SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, caller);
     if (call == null) {
       Thread.startVirtualThread(() ->
           responder.accept(

@@ -1,45 +1,64 @@
 package io.roost.writer.service;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.roost.protocol.Arguments;
+import io.roost.storage.publish.LoadDroppedException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves one request on a virtual thread, then closes. Only the event loop accesses the mutable
- * fields.
+ * fields that are not volatile.
  */
-final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class WriterConnection extends SimpleChannelInboundHandler<Object> implements Caller {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterConnection.class);
+
+  private static final Pattern REQUEST_LINE = Pattern.compile("[A-Z]+ /");
+  private static final String SURPLUS_REASON =
+      "more bytes follow the end of the body; Content-Length must count bytes, not characters";
 
   private final Channel channel;
   private final ArrivalSorter.SocketObserver arrivalObserver;
   private final WriterApi api;
   private final Duration readTimeout;
   private final RequestBody body;
+  private final CompletableFuture<Boolean> isDelivered = new CompletableFuture<>();
   private ScheduledFuture<?> closeTimer;
   private boolean hasRequest;
   private boolean isContinueExpected;
   private boolean isInputFinished;
   private boolean isCallerGone;
   private boolean isResponseSent;
+  private boolean hasEndedSession;
+  private boolean hasSurplus;
+  private boolean isPipelined;
+  private volatile long arrivalNanos;
+  private volatile boolean isDeliveryWatched;
 
   WriterConnection(
       Channel channel,
@@ -60,16 +79,20 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (isInputFinished) {
+  protected void channelRead0(ChannelHandlerContext context, Object input) {
+    if (input instanceof ByteBuf surplus) {
+      checkSurplus(surplus.toString(ISO_8859_1).strip());
+    }
+    if (isInputFinished || !(input instanceof HttpObject message)) {
       return;
     }
     if (message instanceof HttpRequest request) {
       hasRequest = true;
+      arrivalNanos = arrivalObserver.getRequestNanos();
       closeTimer.cancel(false);
       isContinueExpected = HttpUtil.is100ContinueExpected(request);
-      api.startRequest(
-          request, body, this::checkCaller, response -> runIfOpen(() -> sendResponse(response)));
+      api.startRequest(request, body, this, response -> runIfOpen(() -> sendResponse(response)));
+      arrivalObserver.watchUpload(channel, body);
     }
     if (message.decoderResult().isFailure()) {
       finishInput("the HTTP framing is malformed");
@@ -77,6 +100,11 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
       isInputFinished = content instanceof LastHttpContent;
       body.appendBytes(ByteBufUtil.getBytes(content.content()));
       if (isInputFinished) {
+        if (BodyDigests.hasDigest(((LastHttpContent) content).trailingHeaders())) {
+          body.abortUpload("a digest must be sent in a header, not in a trailer");
+        }
+        // Later bytes reach this handler undecoded.
+        context.pipeline().get(HttpServerCodec.class).removeInboundHandler();
         arrivalObserver.addRequest(body::completeUpload);
         channel.config().setAutoRead(true); // Detects that the caller closes the connection.
       }
@@ -88,6 +116,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // A TLS client may keep its socket open until its close_notify is answered.
     if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      hasEndedSession |= event instanceof SslCloseCompletionEvent;
       finishInput("the upload ended before its last byte");
     }
   }
@@ -105,14 +134,35 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
+  @Override
+  public long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  @Override
+  public void checkConnection() {
+    dropLoadIf(() -> isCallerGone, "it removes ids and its caller closed the connection");
+    dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
+  }
+
+  @Override
+  public void checkSession() {
+    dropLoadIf(() -> hasEndedSession, "its caller ended the TLS session");
+    dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> watchDelivery() {
+    isDeliveryWatched = true;
+    return isDelivered;
+  }
+
   /**
-   * Throws if the caller has closed the connection or its half of it. It waits for the event loop,
-   * which may not have handled that yet if this process was paused.
+   * Waits for the event loop, which may not have read the socket yet if this process was paused.
    */
-  private void checkCaller() {
-    if (channel.eventLoop().submit(() -> isCallerGone).syncUninterruptibly().getNow()) {
-      throw Arguments.createError(
-          "The load was dropped, because it removes ids and its caller closed the connection");
+  private void dropLoadIf(Callable<Boolean> condition, String reason) {
+    if (channel.eventLoop().submit(condition).syncUninterruptibly().getNow()) {
+      throw new LoadDroppedException(reason);
     }
   }
 
@@ -141,13 +191,16 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     // Closing with unread input resets the connection and loses the response, so discard the rest.
     body.abortUpload("the request has been answered");
     if (channel.isActive()) {
-      channel.config().setAutoRead(!isInputFinished);
+      channel.config().setAutoRead(!isInputFinished || isAwaitingDelivery());
       closeTimer = scheduleClose();
     }
     channel
         .writeAndFlush(response)
-        .addListener(_ -> {
+        .addListener(write -> {
           isResponseSent = true;
+          if (!write.isSuccess()) {
+            isDelivered.complete(false);
+          }
           closeIfFinished();
         });
   }
@@ -158,12 +211,33 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     isInputFinished = true;
     isCallerGone = true;
+    isDelivered.complete(isResponseSent);
     closeIfFinished();
   }
 
   private void closeIfFinished() {
-    if (isInputFinished && (isResponseSent || !hasRequest)) {
+    if (!isInputFinished || (hasRequest && !isResponseSent)) {
+      return;
+    }
+    if (isAwaitingDelivery()) {
+      // A caller may read up to the end of the stream before it closes.
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      var _ = tls == null ? ((DuplexChannel) channel).shutdownOutput() : tls.closeOutbound();
+    } else {
       var _ = channel.close();
+    }
+  }
+
+  private boolean isAwaitingDelivery() {
+    return isDeliveryWatched && !isDelivered.isDone();
+  }
+
+  /** A line break or another request after the body cannot be a part of it. */
+  private void checkSurplus(String text) {
+    isPipelined |= REQUEST_LINE.matcher(text).lookingAt();
+    if (!text.isEmpty() && !isPipelined) {
+      hasSurplus = true;
+      body.abortUpload(SURPLUS_REASON);
     }
   }
 
@@ -172,6 +246,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<HttpObject> {
         .eventLoop()
         .schedule(
             () -> {
+              isDelivered.complete(false);
               var _ = channel.close();
             },
             readTimeout.toMillis(),

@@ -50,7 +50,7 @@ public final class WriterServer implements AutoCloseable {
     publisher = new Publisher(store);
     admission = new LoadAdmission(settings.maxLoadCount());
     var metrics = new WriterMetrics(admission);
-    maintenance = new Maintenance(store, metrics);
+    maintenance = new Maintenance(store, publisher, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
     api =

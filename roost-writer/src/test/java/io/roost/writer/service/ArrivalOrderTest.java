@@ -12,6 +12,8 @@ import io.roost.client.connection.Transports;
 import io.roost.server.ServerTls;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -20,12 +22,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,9 +44,15 @@ class ArrivalOrderTest {
   /** Above the resolution of the kernel's receive times. */
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(30);
 
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
+
   /** The event loop needs the permit to accept a connection. */
   private final Semaphore acceptPermit = new Semaphore(1);
 
+  /** The writer needs the permit to read a pointer. */
+  private final Semaphore pointerPermit = new Semaphore(1);
+
+  private final ObjectStore store = new InMemoryObjectStore();
   private final List<Socket> openedSockets = new ArrayList<>();
   private SSLSocketFactory tlsFactory;
   private WriterServer server;
@@ -68,11 +78,21 @@ class ArrivalOrderTest {
             acceptPermit.release();
           }
         };
-    var store = new InMemoryObjectStore();
     try (var publisher = new Publisher(store)) {
       publisher.publishSegment("a", IdSet.of(1, 2));
     }
-    server = WriterServerTest.startServer(store, tls, Duration.ofHours(1));
+    ObjectStore stallingStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (key.equals("pointers/a")) {
+              pointerPermit.acquireUninterruptibly();
+              pointerPermit.release();
+            }
+            return request.get();
+          }
+        };
+    server = WriterServerTest.startServer(stallingStore, tls, Duration.ofHours(1));
   }
 
   @AfterEach
@@ -130,6 +150,49 @@ class ArrivalOrderTest {
     assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains(expectedText);
   }
 
+  @ParameterizedTest
+  @CsvSource({"remove, true", "replace, true", "remove, false", "replace, false"})
+  void requestThatWaitsInAStallUndoesNoLaterLoad(String mode, boolean isConnected)
+      throws Exception {
+    Socket socket = isConnected ? openTlsSocket() : null;
+    stallEventLoop();
+    String request = formatRequest("PUT", "?mode=" + mode, "1\n");
+    if (isConnected) {
+      writeText(socket, request);
+    } else {
+      socket = openSocket(tlsFactory); // Its handshake needs the event loop.
+    }
+    Thread.sleep(REQUEST_INTERVAL.multipliedBy(4));
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("a", IdSet.of(1, 3));
+    }
+    if (!isConnected) {
+      Thread.sleep(HANDSHAKE_TIMEOUT);
+    }
+    acceptPermit.release();
+    if (!isConnected) {
+      writeText(socket, request);
+    }
+
+    assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
+  }
+
+  @Test
+  void requestDoesNotOvertakeAnUploadWhoseReadsAreSuspended() throws Exception {
+    Socket addition = openTlsSocket();
+    Socket rollback = openTlsSocket();
+    pointerPermit.acquire();
+    // The sockets hold the part of the body that exceeds the writer's read-ahead.
+    addition.setSendBufferSize(1 << 20);
+    writeText(addition, formatRequest("PUT", "?mode=add", "3\n".repeat(570_000)));
+    Thread.sleep(REQUEST_INTERVAL.multipliedBy(30));
+    writeText(rollback, formatRequest("POST", "/rollback?version=1", ""));
+    Thread.sleep(REQUEST_INTERVAL);
+    pointerPermit.release();
+
+    assertThat(List.of(readVersion(addition), readVersion(rollback))).containsExactly(2L, 3L);
+  }
+
   private void stallEventLoop() throws Exception {
     acceptPermit.acquire();
     var _ = openSocket(SocketFactory.getDefault());
@@ -165,7 +228,7 @@ class ArrivalOrderTest {
         .asLong();
   }
 
-  private static String formatRequest(String method, String targetSuffix, String body) {
+  static String formatRequest(String method, String targetSuffix, String body) {
     return "%s /v1/segments/a%s HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: %d\r\n\r\n%s"
         .formatted(method, targetSuffix, body.length(), body);
   }

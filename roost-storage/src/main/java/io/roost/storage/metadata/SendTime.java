@@ -1,0 +1,35 @@
+package io.roost.storage.metadata;
+
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A time by which the loads of a version, and of all earlier versions, had been sent.
+ *
+ * @param clockId the publisher's monotonic clock, or empty if no other process can read it
+ * @param nanos the time on that clock
+ * @param ageNanos how long before its compare-and-swap that time was
+ */
+public record SendTime(String clockId, long nanos, long ageNanos) {
+  public static final String NOTE = "roost.sent";
+
+  private static final Pattern FORMAT =
+      Pattern.compile("(\\w*) (\\p{XDigit}{1,16}) (\\p{XDigit}{1,15})");
+
+  /** Returns empty for a version of a repair, or of release b050df6 or an earlier one. */
+  public static Optional<SendTime> parseNote(VersionRecord record) {
+    return Optional.of(FORMAT.matcher(record.notes().getOrDefault(NOTE, "")))
+        .filter(Matcher::matches)
+        .map(note ->
+            new SendTime(
+                note.group(1),
+                HexFormat.fromHexDigitsToLong(note.group(2)),
+                HexFormat.fromHexDigitsToLong(note.group(3))));
+  }
+
+  public String formatNote() {
+    return "%s %x %x".formatted(clockId, nanos, ageNanos);
+  }
+}

@@ -1,0 +1,150 @@
+package io.roost.writer.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.GeneratedLoadIds;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a balancer's copy of a request without {@code load_id} the load id and start version of the
+ * original. Blocking and thread-safe.
+ *
+ * <p>Invariant: from before such a load can commit until its caller has received a final response,
+ * a marker under the request's digest holds its load id. An identical request that finds no marker
+ * is therefore a new load. One that finds a marker may be either, and succeeds only where both have
+ * the same effect.
+ */
+final class UnansweredRequests {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnansweredRequests.class);
+  private static final String PREFIX = "requests/";
+  private static final Pattern LOAD_ID = Pattern.compile("[0-9a-z.-]{36,64}");
+
+  /** A caller's next request can overtake the deletion of the marker, so it waits for that. */
+  private static final int MAX_POLL_COUNT = 10;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** How long a marker waits for copies after a response that may not have arrived. */
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * A request without {@code load_id}.
+   *
+   * @param digest covers the method, the URI and the body
+   * @param readsOperands whether its result depends on other segments' current versions
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  record Request(String segment, byte[] digest, boolean readsOperands, Caller caller) {}
+
+  private final ObjectStore store;
+  private final Publisher publisher;
+  private final StoreRetrier retrier = StorageEnvironment.SYSTEM.createRetrier();
+
+  UnansweredRequests(ObjectStore store, Publisher publisher) {
+    this.store = store;
+    this.publisher = publisher;
+  }
+
+  /** Runs {@code load} with the {@code started} options and the load id of {@code request}. */
+  VersionRecord publishOnce(
+      Request request, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
+    String key = PREFIX + HexFormat.of().formatHex(request.digest());
+    String ownId = GeneratedLoadIds.formatId(UUID.randomUUID().toString(), started);
+    String loadId = claimMarker(key, ownId);
+    LoadOptions options = started.withLoadId(loadId);
+    long minVersion = 0;
+    if (!loadId.equals(ownId)) {
+      minVersion = publisher.readVersion(request.segment()) + (request.readsOperands() ? 1 : 0);
+      if (started.startVersion() != null) {
+        long original = GeneratedLoadIds.findStartVersion(loadId).orElse(Long.MAX_VALUE);
+        options = options.withStartVersion(Math.min(original, started.startVersion()));
+      }
+    }
+
+    VersionRecord record;
+    try {
+      record = load.apply(options);
+    } catch (RoostException failure) {
+      // Any other status invites a retry, for which the marker stays.
+      if (failure.getCode().getHttpStatus() < 500 && failure.getCode() != ErrorCode.OVERLOADED) {
+        scheduleDeletion(key, loadId, request.caller().watchDelivery());
+      }
+      throw failure;
+    }
+    if (record.version() >= minVersion) {
+      scheduleDeletion(key, loadId, request.caller().watchDelivery());
+      return record;
+    }
+    scheduleDeletion(key, loadId, CompletableFuture.completedFuture(false));
+    throw new RoostException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "An identical request published %s@%d, and its response was not received. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
+            .formatted(record.segment(), record.version()));
+  }
+
+  /** Returns {@code ownId}, or the load id of an identical request that remains unanswered. */
+  private String claimMarker(String key, String ownId) {
+    WriteCondition condition = WriteCondition.IF_ABSENT;
+    String previousId = "";
+    int pollCount = 0;
+    while (!store.tryPut(key, ownId.getBytes(UTF_8), condition, retrier)) {
+      StoredObject marker = retrier.call(() -> store.get(key)).orElse(null);
+      condition = WriteCondition.IF_ABSENT;
+      if (marker != null) {
+        String loadId = new String(marker.content(), UTF_8);
+        if (!LOAD_ID.matcher(loadId).matches()) {
+          condition = WriteCondition.ifMatch(marker.etag());
+        } else if (loadId.equals(ownId)
+            || (++pollCount > MAX_POLL_COUNT && loadId.equals(previousId))) {
+          return loadId;
+        }
+        previousId = loadId;
+      }
+      TimeSource.SYSTEM.sleep(POLL_INTERVAL);
+    }
+    return ownId;
+  }
+
+  private void scheduleDeletion(String key, String loadId, CompletableFuture<Boolean> delivery) {
+    var _ =
+        delivery.thenAcceptAsync(
+            isDelivered -> {
+              TimeSource.SYSTEM.sleep(isDelivered ? Duration.ZERO : COPY_TIMEOUT);
+              deleteMarker(key, loadId);
+            },
+            StorageEnvironment.SYSTEM.executor());
+  }
+
+  private void deleteMarker(String key, String loadId) {
+    try {
+      retrier.run(() -> {
+        if (store
+            .get(key)
+            .filter(marker -> loadId.equals(new String(marker.content(), UTF_8)))
+            .isPresent()) {
+          store.delete(key);
+        }
+      });
+    } catch (RuntimeException failure) {
+      LOGGER.warn("Cannot delete {}: {}", key, failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.roost.writer.service;
+
+import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests that are resent, abandoned or damaged on their way to a writer. */
+@Timeout(120)
+class RequestIntegrityTest {
+  private final ObjectStore backend = new InMemoryObjectStore();
+
+  /** The next PUT under this prefix waits for {@code resumePermit}. */
+  private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
+
+  private final Semaphore resumePermit = new Semaphore(0);
+  @AutoClose private WriterServer server;
+
+  @BeforeEach
+  void startServer() {
+    try (var publisher = new Publisher(backend)) {
+      publisher.publishSegment("a", IdSet.of(1, 7));
+    }
+    ObjectStore store =
+        new InterceptingObjectStore(backend) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            String prefix = stalledPrefix.get();
+            if (operation == Operation.PUT
+                && prefix != null
+                && key.startsWith(prefix)
+                && stalledPrefix.compareAndSet(prefix, null)) {
+              resumePermit.acquireUninterruptibly();
+            }
+            return request.get();
+          }
+        };
+    server = WriterServerTest.startServer(store, null, Duration.ofHours(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, ?mode=remove",
+    "PUT, ''",
+    "PUT, ?base=1",
+    "DELETE, ''",
+    "POST, /rollback?version=1"
+  })
+  void copyOfAnUnansweredRequestGetsItsResult(String method, String target) throws Exception {
+    abandonRequest(formatRequest(method, target, "7\n"), "pointers/");
+
+    assertThat(sendRequest(formatRequest(method, target, "7\n")))
+        .contains("200 OK", "\"version\":2");
+    assertThat(readVersion()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
+  void copyUndoesNoLaterLoad(String method, String target) throws Exception {
+    abandonRequest(formatRequest(method, target, "7\n"), "pointers/");
+    assertThat(sendRequest(formatRequest("PUT", "", "7\n8\n"))).contains("\"version\":3");
+
+    assertThat(sendRequest(formatRequest(method, target, "7\n"))).contains("outcome_unknown");
+    assertThat(readVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void identicalRequestAfterAResponseIsANewLoad() throws Exception {
+    for (int version = 2; version < 8; version++) {
+      String target = version % 2 == 0 ? "?mode=remove" : "?mode=add";
+      assertThat(sendRequest(formatRequest("PUT", target, "7\n")))
+          .contains("\"version\":" + version);
+      while (!backend.list("requests/").isEmpty()) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, ?mode=remove", "POST, /rollback?version=1"})
+  void loadIsDroppedIfItsCallerLeavesDuringTheUpload(String method, String target)
+      throws Exception {
+    assertThat(abandonRequest(formatRequest(method, target, "7\n"), "data/")).contains("dropped");
+    assertThat(readVersion()).isOne();
+  }
+
+  @Test
+  void readOfAStartVersionBindsItsLoadId() throws IOException {
+    String read = formatRequest("GET", "/version?load_id=x", "");
+    assertThat(sendRequest(read)).contains("\"version\":1,\"age_ms\":");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("\"version\":2");
+
+    assertThat(sendRequest(read)).contains("\"version\":1,");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove&load_id=x", "7\n"))).contains("409");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Content-MD5: U9oM44kiKfAPbZZo5mFErg==",
+    "Content-Digest: sha-256=:kNEWhfpRjmllKAIADrBnr3YXBAnabY3KP212z0kclzU=:"
+  })
+  void verifiesTheDigestOfABody(String header) throws IOException {
+    String request =
+        formatRequest("PUT", "", "2002\n").replaceFirst("\r\n", "\r\n" + header + "\r\n");
+
+    assertThat(sendRequest(request.replace("2002\n", "2003\n"))).contains("400 Bad", "digest");
+    assertThat(sendRequest(request)).contains("\"version\":2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?mode=add", "?mode=replace"})
+  void refusesBytesBeyondContentLength(String target) throws IOException {
+    String request = formatRequest("PUT", target, "30");
+
+    assertThat(sendRequest(request + "03")).contains("400 Bad", "Content-Length");
+    assertThat(sendRequest(request + "\r\n")).contains("\"version\":2");
+  }
+
+  /** Half-closes the connection during a PUT under {@code keyPrefix}, and returns the response. */
+  private String abandonRequest(String request, String keyPrefix) throws Exception {
+    stalledPrefix.set(keyPrefix);
+    try (Socket socket = writeRequest(request)) {
+      while (stalledPrefix.get() != null) {
+        Thread.sleep(1);
+      }
+      socket.shutdownOutput();
+      // The event loop reads the end of the stream before it answers a later request.
+      assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
+      resumePermit.release();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private String sendRequest(String request) throws IOException {
+    try (Socket socket = writeRequest(request)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private Socket writeRequest(String request) throws IOException {
+    var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  private long readVersion() {
+    return new MetadataReader(backend).readPointer("a").pointer().getVersion();
+  }
+}
