@@ -37,10 +37,11 @@ final class RetentionChecker {
         if (history.getContent(version) != null
             && !listedVersions.contains(version)
             && collectedVersions.add(reference)) {
-          checkMissingObject(
+          checkAge(
               "object is missing",
               history.getStartMicros(version + 1),
               listing.endMicros(),
+              segment.hasRealTimeRetention(),
               reference + " at endMicros=" + listing.endMicros());
         }
       }
@@ -49,11 +50,24 @@ final class RetentionChecker {
 
   void checkMissingObject(
       String symptom, long replacementMicros, long observationMicros, Object evidence) {
+    checkAge(symptom, replacementMicros, observationMicros, false, evidence);
+  }
+
+  /** Clock advances count unless {@code isRealTime}, since they then simulate elapsed time. */
+  private void checkAge(
+      String symptom,
+      long replacementMicros,
+      long observationMicros,
+      boolean isRealTime,
+      Object evidence) {
     if (replacementMicros > observationMicros) {
       report.addViolation(Promise.P2, symptom + " for a current version", evidence);
       return;
     }
-    long ageMicros = measureStoreMicros(replacementMicros, observationMicros);
+    long ageMicros =
+        isRealTime
+            ? observationMicros - replacementMicros
+            : measureStoreMicros(replacementMicros, observationMicros);
     minAgeMicros = Math.min(minAgeMicros, ageMicros);
     if (ageMicros < RETENTION_MICROS) {
       report.addViolation(Promise.P10, symptom + " within 10 minutes of the replacement", evidence);

@@ -34,6 +34,11 @@ public record Segment(int index, String name, int chunkRadius) {
         : new Segment(index, "huge-" + index, 4096);
   }
 
+  /** Returns whether a run simulates no time for this segment, which thus sees only clock jumps. */
+  public boolean hasRealTimeRetention() {
+    return index % 4 == 1;
+  }
+
   boolean coversChunk(int key) {
     return (key + chunkRadius) % 32_768 < 2 * chunkRadius;
   }

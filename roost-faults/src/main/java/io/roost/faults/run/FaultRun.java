@@ -153,6 +153,10 @@ public final class FaultRun {
           "retention-clocks",
           Duration.ofSeconds(5),
           () -> testbed.advanceRetentionClocks(5 * (clockSpeed - 1)));
+      load.startLoop(
+          "retention-marks",
+          Duration.ofSeconds(1),
+          new MarkBackdater(testbed.backups)::backdateNewMarks);
     }
     publishes.startPublishing(load, true);
     queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0.01, 0.03));
