@@ -1,0 +1,81 @@
+# The start of a load, and of its repeats
+
+## Problem
+
+On b050df6 a load's start version was the result of a pointer read. A pause, a lost response or a slow link made that read late, and
+each repeat made a new one. Eleven bugs lost acknowledged data in this way, such as [delayed-removal.md](delayed-removal.md) and
+[repeat-on-another-client.md](repeat-on-another-client.md).
+
+A load arrives at time T, and its read ends later. Of the versions that the read shows, those that were acknowledged before T must count
+as earlier, or ordinary use conflicts. Those that were sent after T must not. Versions in between may go either way.
+
+## Proving the order
+
+| Option | Why not, or why |
+| --- | --- |
+| Compare `published_at` with the arrival | Clock skew loses data |
+| Conflict after every slow read | No threshold is shorter than every load, and a cold process is always slow |
+| Require `start_version` | It breaks every `curl -T`, and the client's read of it is just as late |
+| Delay each commit, as Spanner does | It slows every load, and still fails in a longer pause |
+| Record how long before its commit a version was sent | Chosen. A load takes several round trips and a read one, so a version that was acknowledged before T is usually provable. |
+| Let writers poll the catalog | Chosen. It proves every version that is over a second old, however long the read stalls. |
+| Compare monotonic times within one kernel | Chosen. It is exact, also for a command. The clock's id includes the boot time, because clones of a VM share a boot id. |
+
+A send time covers all earlier versions too. Otherwise a slow addition that arrived first would vouch for a later one below it.
+
+**Wrong guess: a command can use the same proof as a writer.** Its JVM and S3 client start more slowly than a load commits, so a version
+of last year would be unprovable. For a process without earlier observations, that version and one that was sent during its start-up
+look alike, except by another machine's clock. So if its first read succeeds, wall clocks decide, and can only make the start earlier than
+it was before. After 3 s of store failures it conflicts instead.
+
+**Wrong guess: such conflicts are rare.** The storage simulation had one in its first seed. The first read is now repeated after 1.5 s and
+3 s without a response. The simulation's processes share the scheduler's monotonic clock, and now say so, which keeps its rule
+that a conflict needs a competing load. `LoadStartTest` covers separate clocks.
+
+An addition falls back on wall clocks too. Its start only decides whether a deletion refuses it, and without a proof an old deletion would refuse unsubscribes.
+
+## Repeats
+
+A load id that the caller chose gets a start record, and a generated one ends in its start version. A request without a load id has neither.
+
+| Option | Why not, or why |
+| --- | --- |
+| Require `load_id` | It is complete, but breaks every plain request |
+| Derive the id from the request | Removing an id, adding it and removing it again would fail or do nothing |
+| A marker until the response has been received | Chosen. Identical requests are ambiguous only after a lost response. |
+
+The sender shows that it has the response by closing the connection after it. **Wrong guess: without that, the marker can stay.** A caller that
+half-closes would then keep its first start version for ever. Such a marker now goes after a minute.
+
+Additions get no marker. After a writer's crash, hundreds of retried unsubscribes would be refused as ambiguous, while a second copy can only add an id back.
+
+## What no design can fix
+
+- The order of a process's first load and another machine's recent version, as above.
+- The time that a plain request spends before the writer's machine, and a first attempt that dies before it reaches the store. Nothing records either.
+- A resend without a load id after a proxy has received the response. It equals a new request in every byte and in its timing.
+
+A caller avoids all three with `start_version` and `load_id`.
+
+A rollback or deletion through a writer still passes the additions that commit while its caller waits. A conflict would starve it beside a
+stream. It discards the additions since its target anyway, and their replay covers these too.
+
+## Measurements
+
+Two writers ran on four cores with a store of 20-80 ms. Each caller alternated between them, and sent its next load at once. For separate
+clocks, `/proc/uptime` was hidden from the processes, so each had its own clock id. No load failed in one run of each set-up: separate
+clocks, separate clocks beside eight busy loops, and one clock beside eight busy loops.
+
+| Loads in each run | Count |
+| --- | ---: |
+| Additions from 16 producers | 192 |
+| Removals directly after their addition | 48 |
+| Consecutive replacements over HTTP | 104 |
+| The same from two alternating Python clients | 80 |
+| A new writer's first request, directly after another writer's load | 5 |
+| A command, directly after that | 5 |
+
+## Cost
+
+A replacement, removal, rollback or deletion reads the pointer once more. Each writer sends one conditional GET a second. Each record has a
+note of about 50 bytes. [load-order.md](../docs/load-order.md) lists the faults in which a load conflicts without a competitor.
