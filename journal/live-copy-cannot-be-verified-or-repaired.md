@@ -17,13 +17,13 @@ Both commands now check the current object's bytes and the whole history, throug
 | The current object is missing or corrupt | Asks for `--object`, and records it as a rollback |
 | A record or its load key is missing or corrupt | Writes it from the other |
 | Both are | Writes a lost record |
-| A record or load key is beyond the pointer, even after a gap | Treats the pointer as damaged, and skips those numbers |
+| A record is beyond the pointer, even after a gap | Treats the pointer as damaged, and skips those numbers |
 
 A lost record may have been a rollback. Unless a later record's links rule that out, it counts as one to version 0, so that
 a replayed addition applies again. `verify` also finds a segment of which the copy has only history keys.
 
-Deleting surplus load keys was rejected: they show which numbers clients have seen, and a delete races with a publisher that
-writes the same key. Selecting the newest object automatically was rejected too, because the missing one may still be restorable.
+The first design also read every load key to find those beyond the pointer. That became too slow once each combined addition had a key,
+and look-ups now ignore such keys anyway. Deleting them would race with a publisher that writes the same key. Selecting the newest object automatically was rejected, because the missing one may still be restorable.
 
 ## Tests
 
@@ -34,4 +34,4 @@ manual, replays every addition and compares the ids. CI runs 15 seeds of each or
 ## Cost
 
 `repair` downloads the current object and reads two keys for each version of the history, 128 at a time. `verify` also lists the history.
-Both hold a segment's load key names in memory. After a restore, an addition may be applied a second time and another repeat may get `conflict`.
+If a record is missing, `repair` reads every load key of the segment. After a restore, an addition may be applied a second time and another repeat may get `conflict`.

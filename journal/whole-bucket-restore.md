@@ -21,4 +21,4 @@ None was built.
 
 The third is a new interface beside the old one, and would leave `@>=N` as it is.
 
-An inconsistent backup does hold evidence. `verify` now reports any record or load key beyond the pointer, and `repair` [skips those numbers](live-copy-cannot-be-verified-or-repaired.md).
+An inconsistent backup does hold evidence. `verify` now reports any record beyond the pointer, and `repair` [skips those numbers](live-copy-cannot-be-verified-or-repaired.md).

@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerDamageException;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -14,15 +15,15 @@ import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class HistoryAudit {
   static final int PARALLELISM = 128;
 
+  private static final int KEYS_PER_BATCH = 4096;
+
   /** A missing or wrong {@code key}, and the record that belongs there. */
   record Fault(String key, String description, VersionRecord expected) {}
 
@@ -53,13 +56,7 @@ final class HistoryAudit {
   private final String segment;
   private final NavigableSet<Long> listedVersions;
 
-  /** By version, the intact load key that holds its record. */
-  private final NavigableMap<Long, String> loadKeys = new ConcurrentSkipListMap<>();
-
-  /** By intact load key, the hash code of its record, which itself can have 192 KiB. */
-  private final Map<String, Integer> recordHashes = new ConcurrentHashMap<>();
-
-  /** Lists the history and reads its load keys. */
+  /** Lists the segment's records. */
   HistoryAudit(
       MetadataReader metadata,
       StorageEnvironment environment,
@@ -70,15 +67,6 @@ final class HistoryAudit {
     this.requestPermits = requestPermits;
     this.segment = segment;
     this.listedVersions = metadata.listArchivedVersions(segment);
-    forEachWithPermit(
-        metadata.listKeys(VersionRecord.getLoadKeyPrefix(segment), Optional::of),
-        key -> {
-          VersionRecord record = readRecord(key).record();
-          if (record != null) {
-            loadKeys.put(record.version(), key);
-            recordHashes.put(key, record.hashCode());
-          }
-        });
   }
 
   /** Returns the names that have a history. It lists at most about one page of each. */
@@ -101,12 +89,9 @@ final class HistoryAudit {
     return segments;
   }
 
-  /** Fails if any record or load key names a version after that of {@code pointer}. */
+  /** Fails if any record names a version after that of {@code pointer}. */
   void checkPointer(Pointer pointer) {
-    long lastVersion =
-        Math.max(
-            listedVersions.isEmpty() ? 0 : listedVersions.getLast(),
-            loadKeys.isEmpty() ? 0 : loadKeys.lastKey());
+    long lastVersion = listedVersions.isEmpty() ? 0 : listedVersions.getLast();
     if (lastVersion > pointer.getVersion()) {
       throw new PointerDamageException(
           segment,
@@ -137,7 +122,7 @@ final class HistoryAudit {
           RecordRead read = readRecord(key);
           VersionRecord record = read.record();
           if (record == null) {
-            record = readCopy(version).orElseGet(() -> VersionRecord.createLost(segment, version));
+            record = VersionRecord.createLost(segment, version);
             faultListener.accept(new Fault(key, read.damage(), record));
           } else if (!record.isReconstructed()) {
             findLoadKeyFault(record).ifPresent(faultListener);
@@ -149,27 +134,82 @@ final class HistoryAudit {
   /** Returns whether there was a fault. A version that has lost both its keys becomes lost. */
   boolean repairFaults(ObjectStore store, Pointer pointer) {
     AtomicBoolean hasWritten = new AtomicBoolean();
-    findFaults(
-        pointer,
-        _ -> {},
+    Map<Long, Fault> lostRecords = new ConcurrentSkipListMap<>();
+    Consumer<Fault> repairer =
         fault -> {
           if (repairFault(store, fault)) {
             hasWritten.set(true);
           }
+        };
+    findFaults(
+        pointer,
+        _ -> {},
+        fault -> {
+          if (fault.expected().isLost()) {
+            lostRecords.put(fault.expected().version(), fault);
+          } else {
+            repairer.accept(fault);
+          }
         });
+    if (!lostRecords.isEmpty()) {
+      forEachCopy(
+          store,
+          copy -> {
+            Fault fault = lostRecords.remove(copy.version());
+            if (fault != null) {
+              repairer.accept(new Fault(fault.key(), fault.description(), copy));
+            }
+          });
+      forEachWithPermit(lostRecords.values(), repairer);
+    }
     return hasWritten.get();
   }
 
-  /** Writes each missing record that a load key holds, whatever the pointer's version. */
-  void restoreCopiedRecords(ObjectStore store) {
+  /**
+   * Writes each missing record that a load key holds, unless all up to {@code lastVersion} were
+   * listed.
+   */
+  void restoreCopiedRecords(ObjectStore store, long lastVersion) {
+    if (listedVersions.size()
+        >= Math.max(lastVersion, listedVersions.isEmpty() ? 0 : listedVersions.getLast())) {
+      return;
+    }
     StoreRetrier retrier = environment.createRetrier();
-    forEachWithPermit(
-        loadKeys.keySet().stream().filter(version -> !listedVersions.contains(version)).toList(),
-        version ->
-            readCopy(version)
-                .ifPresent(record ->
-                    store.tryPut(
-                        record.getKey(), record.encode(), WriteCondition.IF_ABSENT, retrier)));
+    forEachCopy(
+        store,
+        copy -> {
+          if (!listedVersions.contains(copy.version())) {
+            var _ = store.tryPut(copy.getKey(), copy.encode(), WriteCondition.IF_ABSENT, retrier);
+          }
+        });
+  }
+
+  /**
+   * Visits the whole records among the load keys. Every combined addition has a key, so this is
+   * slow.
+   */
+  private void forEachCopy(ObjectStore store, Consumer<VersionRecord> visitor) {
+    List<String> keys = new ArrayList<>();
+    Runnable batchReader =
+        () -> {
+          forEachWithPermit(
+              keys,
+              key ->
+                  Optional.ofNullable(readRecord(key).record())
+                      .filter(copy -> !CombinedLoads.isShortCopy(copy))
+                      .ifPresent(visitor));
+          keys.clear();
+        };
+    store.forEachObject(
+        VersionRecord.getLoadKeyPrefix(segment),
+        environment.createRetrier(),
+        object -> {
+          keys.add(object.key());
+          if (keys.size() == KEYS_PER_BATCH) {
+            batchReader.run();
+          }
+        });
+    batchReader.run();
   }
 
   /** Never replaces an intact record of a version, even if reads are damaged in transit. */
@@ -199,9 +239,6 @@ final class HistoryAudit {
 
   private Optional<Fault> findLoadKeyFault(VersionRecord record) {
     String key = VersionRecord.getLoadKey(segment, record.loadId());
-    if (Integer.valueOf(record.hashCode()).equals(recordHashes.get(key))) {
-      return Optional.empty();
-    }
     RecordRead read = readRecord(key);
     VersionRecord copy = read.record();
     if (copy == null) {
@@ -209,19 +246,14 @@ final class HistoryAudit {
     }
     // A load id that was repeated while its key was missing has won a second version.
     boolean isValid =
-        copy.equals(record)
-            || (copy.version() != record.version()
-                && copy.equals(readRecord(copy.getKey()).record()));
+        copy.version() == record.version()
+            ? copy.equals(record)
+            : Optional.ofNullable(readRecord(copy.getKey()).record())
+                .filter(other -> other.containsLoad(record.loadId()))
+                .isPresent();
     return isValid
         ? Optional.empty()
         : Optional.of(new Fault(key, key + " differs from " + record.getKey(), record));
-  }
-
-  private Optional<VersionRecord> readCopy(long version) {
-    return Optional.ofNullable(loadKeys.get(version))
-        .flatMap(
-            key -> metadata.readObject(key, object -> VersionRecord.decode(key, object.content())))
-        .filter(record -> record.version() == version);
   }
 
   private RecordRead readRecord(String key) {

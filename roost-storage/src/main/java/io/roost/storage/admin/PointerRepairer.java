@@ -238,7 +238,6 @@ public final class PointerRepairer {
       if (findIntactPointer().isPresent()) {
         return; // Another repair finished before that read.
       }
-      audit.restoreCopiedRecords(store);
       String settingsKey = PointerSettings.getKey(segment);
       Optional<PointerSettings> copy =
           readIntact(settingsKey, bytes -> PointerSettings.decode(segment, bytes));
@@ -246,6 +245,10 @@ public final class PointerRepairer {
           copy.filter(stored -> !stored.precedesPointer(damaged))
               .orElseGet(() -> PointerSettings.of(damaged));
       SegmentListing listing = SegmentListing.listSegment(metadata, segment);
+      // Only the versions before a short history have load keys.
+      audit.restoreCopiedRecords(
+          store,
+          Math.max(damaged.getVersion(), listing.getMaxVersion()) - Pointer.MAX_HISTORY_LENGTH);
       long epoch = Math.max(Math.max(settings.epoch(), damaged.epoch()), listing.getMaxEpoch()) + 1;
       RebuiltHistory rebuilt = rebuildHistory(damaged, listing, epoch);
       List<VersionRecord> history = rebuilt.shortHistory();

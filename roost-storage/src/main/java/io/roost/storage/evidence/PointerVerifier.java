@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads pointers, and fails with a {@link PointerDamageException} for one that was deleted or
@@ -30,11 +31,14 @@ import java.util.function.Supplier;
  * <p>A concurrent publish also puts evidence ahead of a pointer that was read earlier. Damage is
  * therefore reported only if a second read, sent after all evidence arrived, returns the same
  * pointer. No write repeats a pointer's content, so it was current throughout.
+ *
+ * <p>A listing can outlast many publishes. A later pointer is therefore compared with the earlier
+ * listing first, and gets one of its own only if it then looks damaged and has stopped changing.
  */
 public final class PointerVerifier {
   /** How much evidence is read. Each scope includes the previous one. */
   public enum Scope {
-    /** The records of the current and the next version; without the former, a listing too. */
+    /** The records of the current and the next version; a listing too if the history ends early. */
     VERSION,
     /** Also the copy of the epoch and the policy, on which every write depends. */
     SETTINGS,
@@ -87,9 +91,10 @@ public final class PointerVerifier {
       StoredPointer first, CompletableFuture<CatalogEntry> announced, Scope scope) {
     String segment = first.pointer().segment();
     StoredPointer stored = first;
+    SegmentListing earlierListing = null;
     while (true) {
       Pointer pointer = stored.pointer();
-      Evidence evidence = readEvidence(pointer, announced, scope);
+      Evidence evidence = readEvidence(pointer, announced, scope, earlierListing);
       Optional<String> contradiction = findContradiction(stored, evidence);
       if (contradiction.isEmpty()) {
         return new VerifiedPointer(
@@ -98,19 +103,26 @@ public final class PointerVerifier {
             evidence.settings().filter(settings -> settings.matchesPointer(pointer)).isPresent());
       }
       StoredPointer latest = metadata.readPointer(segment);
-      if (latest.equals(stored)) {
+      if (latest.equals(stored) && earlierListing == null) {
         throw new PointerDamageException(
             segment,
             (stored.isMissing() ? "it is missing" : "it is at version " + pointer.getVersion())
                 + ", but "
                 + contradiction.get());
       }
+      earlierListing =
+          latest.equals(stored) || evidence.listing().objects().isEmpty()
+              ? null
+              : evidence.listing();
       stored = latest;
     }
   }
 
   private Evidence readEvidence(
-      Pointer pointer, CompletableFuture<CatalogEntry> announced, Scope scope) {
+      Pointer pointer,
+      CompletableFuture<CatalogEntry> announced,
+      Scope scope,
+      @Nullable SegmentListing earlierListing) {
     String segment = pointer.segment();
     CompletableFuture<Optional<VersionRecord>> successor =
         supplyAsync(() -> metadata.findArchivedRecord(segment, pointer.getVersion() + 1), executor);
@@ -125,12 +137,24 @@ public final class PointerVerifier {
       }
     }
     SegmentListing listing =
-        scope == Scope.ALL || !hasCurrentRecord(pointer, records)
-            ? SegmentListing.listSegment(metadata, segment)
+        scope == Scope.ALL || !(hasCurrentRecord(pointer, records) || isRecordPending(pointer))
+            ? Objects.requireNonNullElseGet(
+                earlierListing, () -> SegmentListing.listSegment(metadata, segment))
             : SegmentListing.EMPTY;
     StorageEnvironment.joinFuture(CompletableFuture.allOf(successor, settings, announced));
     successor.join().ifPresent(records::addFirst);
     return new Evidence(records, settings.join(), listing, announced.join());
+  }
+
+  /**
+   * Returns whether the history ends just before the version of {@code pointer}, as it does between
+   * the swap and the record of every publish. No later version is acknowledged until it has both.
+   */
+  private boolean isRecordPending(Pointer pointer) {
+    long previousVersion = pointer.getVersion() - 1;
+    return previousVersion > 0
+        && !pointer.history().getLast().mayHaveUnrecordedSuccessor()
+        && metadata.findArchivedRecord(pointer.segment(), previousVersion).isPresent();
   }
 
   private static boolean hasCurrentRecord(Pointer pointer, List<VersionRecord> records) {

@@ -11,6 +11,7 @@ import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.admin.StoreInspector.HistoryEntry;
 import io.roost.storage.admin.StoreInspector.VersionState;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
@@ -325,6 +326,25 @@ class PointerRepairerTest extends DamageFixture {
     assertThat(new PointerRepairer(lossy, environment).repairPointer("vip", key).outcome())
         .isEqualTo(Outcome.REPUBLISHED);
     assertContent("vip", 1);
+  }
+
+  @Test
+  void doesNotTakeTheKeyOfACombinedLoadForItsVersionsRecord() {
+    publishVersions(12);
+    VersionRecord original = metadata.findArchivedRecord("vip", 2).orElseThrow();
+    Map<String, String> notes =
+        Map.of(CombinedLoads.NOTE, CombinedLoads.formatEntry("event", "+1:00000000"));
+    VersionRecord copy =
+        CombinedLoads.splitRecord(
+                new VersionRecord("vip", 2, original.data(), "load-2", Instant.EPOCH, "", notes))
+            .getFirst();
+    store.put(VersionRecord.getLoadKey("vip", "event"), copy.encode(), WriteCondition.NONE);
+    store.delete(original.getKey());
+    store.delete(VersionRecord.getLoadKey("vip", "load-2"));
+
+    assertRepair(Outcome.RESTORED, 12, 12);
+
+    assertThat(metadata.findArchivedRecord("vip", 2)).contains(VersionRecord.createLost("vip", 2));
   }
 
   @Test

@@ -138,9 +138,9 @@ class StoreInspectorTest extends StorageFixture {
   }
 
   @Test
-  void reportsASegmentOfWhichOnlyALoadKeyRemains() {
+  void reportsASegmentOfWhichOnlyARecordRemains() {
     publishPastShortHistory();
-    listKeys("").stream().filter(key -> !key.contains("/loads/")).forEach(store::delete);
+    listKeys("").stream().filter(key -> !key.endsWith("/versions/2")).forEach(store::delete);
 
     assertThat(findErrors()).singleElement().asString().contains("the history reaches version 2");
   }

@@ -10,6 +10,7 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.Load;
@@ -20,6 +21,7 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -212,6 +214,38 @@ class PointerDamageTest extends DamageFixture {
         .isEmpty();
     new CatalogWriter(publishAfterFirstPointerRead(), environment).rebuildCatalog();
     assertThat(readCatalog()).containsEntry("vip", 8L);
+  }
+
+  @Test
+  void publishesDuringEveryListingDoNotRepeatIt() {
+    publishVersions(1);
+    var listingCount = new AtomicInteger();
+    ObjectStore busy =
+        interceptAll(
+            Operation.LIST,
+            ObjectKey.PREFIX,
+            request -> {
+              assertThat(listingCount.incrementAndGet()).isEqualTo(1);
+              publishVersions(3);
+              return request.get();
+            });
+
+    VerifiedPointer verified =
+        new PointerVerifier(new MetadataReader(busy), Runnable::run)
+            .readPointer("vip", () -> CatalogEntry.createUnknown("vip"), PointerVerifier.Scope.ALL);
+
+    assertThat(verified.getPointer().getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void pointerReadBetweenASwapAndItsRecordListsNoObjects() {
+    publishVersions(3);
+    store.delete(VersionRecord.getKey("vip", 3));
+    ObjectStore withoutListings = interceptAll(Operation.LIST, "", _ -> throwTimeout());
+
+    var verifier = new PointerVerifier(new MetadataReader(withoutListings), Runnable::run);
+
+    assertThat(verifier.readServablePointer("vip").pointer().getVersion()).isEqualTo(3);
   }
 
   /** Stores an object without a pointer, as release f3adcc0 does, and returns its key. */
