@@ -55,6 +55,32 @@ def test_retries_after_the_hint_on_another_reader_with_the_last_seen_version(
     assert retry.parameters["q"] == "a@>=8 OR a-b OR (a@>=9)"
 
 
+@pytest.mark.parametrize(
+    "failure",
+    [create_error(401, "unauthenticated"), create_error(500, "internal"), httpx.Response(404)],
+)
+def test_the_next_call_leaves_a_failing_server(
+    servers: MockServers, failure: httpx.Response
+) -> None:
+    client = servers.create_client(failure, create_count())
+    with pytest.raises(roost.RoostError):
+        client.count("a")
+
+    assert client.count("a").value == 1
+    assert servers.requests[0].server_port != servers.requests[1].server_port
+
+
+def test_an_error_names_the_failures_of_earlier_attempts(servers: MockServers) -> None:
+    outcomes = create_error(503, "store_unavailable"), create_error(500, "internal")
+    with pytest.raises(roost.RoostError, match=r"^internal: .*store_unavailable"):
+        servers.create_client(*outcomes).count("a")
+
+
+def test_an_overlong_expression_is_an_invalid_argument(servers: MockServers) -> None:
+    with pytest.raises(roost.RoostError, match=r"^invalid_argument: .*too long"):
+        servers.create_client().count(" OR ".join(["a" * 128] * 600))
+
+
 def test_get_segment_requires_the_published_version(servers: MockServers) -> None:
     client = servers.create_client(PUBLISHED, create_count())
 

@@ -17,10 +17,18 @@ T = TypeVar("T")
 
 _STORE_ID_HEADER = "Roost-Store-Id"
 _RETRYABLE_STATUSES = (429, 502, 503, 504)
-_UNSENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, FileChangedError)
+_UNSENT_ERRORS = (
+    httpx.ConnectError,
+    httpx.ConnectTimeout,
+    httpx.PoolTimeout,
+    httpx.InvalidURL,
+    FileChangedError,
+)
 # The codes that prove that an attempt published nothing. A balancer may have sent the attempt to
 # several writers, so a code that describes only the last one, such as `overloaded`, is no proof.
 _REFUSAL_CODES = {*ERROR_TYPES, "invalid_argument", "unauthenticated", "version_not_found"}
+# The codes that another server may not return. They are not retried, but later calls leave it.
+_SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "corrupt_data"}
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
 
@@ -93,6 +101,7 @@ class Exchange(Generic[T]):
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._failure_count = 0
+        self._errors_by_code: dict[str, RoostError] = {}
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
         self._parameters: dict[str, Any] = {
@@ -107,7 +116,7 @@ class Exchange(Generic[T]):
             target["q"] = require_versions(call.expression, versions)
 
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
-        """Return the call's result, or raise the last attempt's error."""
+        """Return the call's result, or raise the last error with the others' messages."""
         while True:
             url = self._servers.urls[self._index]
             attempt = self._create_attempt(url, content)
@@ -124,6 +133,8 @@ class Exchange(Generic[T]):
             self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
             if isinstance(outcome, httpx.RequestError):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
+            elif isinstance(outcome, httpx.InvalidURL):
+                outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
             yield self._prepare_retry(outcome)
 
     def _create_attempt(self, url: str, content: Upload | None) -> Attempt:
@@ -159,9 +170,13 @@ class Exchange(Generic[T]):
 
     def _prepare_retry(self, error: Exception) -> float:
         """Select the next server and return the delay in seconds, or raise `error`."""
-        if not isinstance(error, RoostError) or error.retry_after is None:
+        if not isinstance(error, RoostError):
             raise error
-        self._index = self._servers.index = (self._index + 1) % len(self._servers.urls)
+        if error.retry_after is not None or error.code in _SERVER_FAILURE_CODES:
+            self._index = self._servers.index = (self._index + 1) % len(self._servers.urls)
+        if error.retry_after is None:
+            raise self._add_earlier_errors(error)
+        self._errors_by_code[error.code] = error
         self._failure_count += 1
         exponent = min(self._failure_count - len(self._servers.urls), _MAX_BACKOFF_EXPONENT)
         backoff = 0 if exponent < 0 else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
@@ -169,8 +184,14 @@ class Exchange(Generic[T]):
         if self._deadline is None:
             self._deadline = time.monotonic() + self._retry_timeout
         if time.monotonic() + delay >= self._deadline:
-            raise error
+            raise self._add_earlier_errors(error)
         return delay
+
+    def _add_earlier_errors(self, error: RoostError) -> RoostError:
+        for code, earlier in self._errors_by_code.items():
+            if code != error.code:
+                error.message += f"; an earlier attempt failed with {earlier}"
+        return error
 
 
 def _is_refusal(error: Exception) -> bool:
