@@ -5,7 +5,9 @@ import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.store.ObjectStore;
+import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +29,11 @@ public final class ObjectVerifier {
 
   /** Verifies every byte of {@code version}'s object. */
   public void verifyObject(SegmentVersion version) {
+    verifyObject(version, _ -> {});
+  }
+
+  /** As above, and passes each page once to the thread-safe {@code pageConsumer}, in any order. */
+  public void verifyObject(SegmentVersion version, Consumer<MemorySegment> pageConsumer) {
     PageDirectory directory = verifyDirectory(version);
     environment.forEachInParallel(
         IntStream.iterate(
@@ -36,7 +43,7 @@ public final class ObjectVerifier {
             .boxed()
             .toList(),
         MAX_RANGE_COUNT,
-        firstIndex -> verifyRange(version, directory, firstIndex));
+        firstIndex -> verifyRange(version, directory, firstIndex, pageConsumer));
   }
 
   /** Verifies the end of the object with one request, which fails if it is missing or truncated. */
@@ -54,12 +61,16 @@ public final class ObjectVerifier {
   }
 
   /** The first range includes the object's header. */
-  private void verifyRange(SegmentVersion version, PageDirectory directory, int firstIndex) {
+  private void verifyRange(
+      SegmentVersion version,
+      PageDirectory directory,
+      int firstIndex,
+      Consumer<MemorySegment> pageConsumer) {
     int endIndex = Math.min(firstIndex + PAGES_PER_RANGE, directory.getPageCount());
     int offset = firstIndex == 0 ? 0 : directory.getOffset(firstIndex);
     rangePermits.acquireUninterruptibly();
     try {
-      var _ =
+      MemorySegment range =
           loader.loadRange(
               version,
               offset,
@@ -75,8 +86,11 @@ public final class ObjectVerifier {
                       directory.getLength(index),
                       directory.getChecksum(index));
                 }
-                return true;
+                return bytes;
               });
+      for (int index = firstIndex; index < endIndex; index++) {
+        pageConsumer.accept(range.asSlice(directory.getOffset(index) - offset));
+      }
     } finally {
       rangePermits.release();
     }

@@ -2,13 +2,11 @@ package io.roost.writer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.roost.bitmap.IdSet;
 import io.roost.client.QueryResult;
 import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
-import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
@@ -18,7 +16,6 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
-import io.roost.writer.input.InputIds;
 import io.roost.writer.input.InputReader;
 import java.util.Map;
 import java.util.Optional;
@@ -102,8 +99,7 @@ public final class QueryLoad {
       BiFunction<MetadataReader, Expression, Evaluation> evaluator) {
     Expression expression = Expression.parse(query);
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
-    LoadOptions annotated =
-        publisher.startLoad(segment, options.withNote(SegmentLoader.QUERY_NOTE, query));
+    LoadOptions started = publisher.startLoad(segment, options);
     Pointer target = publisher.readPointer(segment);
     Optional<VersionRecord> published =
         Optional.ofNullable(options.loadId())
@@ -113,27 +109,16 @@ public final class QueryLoad {
     SegmentChange change;
     if (published.isPresent()) {
       // A repeated load id has its original result, although the operands may have changed since.
-      VersionRecord original = published.get();
-      change =
-          new SegmentChange.Repeat(
-              original,
-              _ -> {
-                IdSet ids =
-                    new ObjectLoader(store, StorageEnvironment.SYSTEM)
-                        .loadObject(requireNonNull(original.data()));
-                return new InputIds(ids, ids.getCardinality());
-              });
+      change = new SegmentChange.Repeat(published.get());
     } else {
       Evaluation evaluation = evaluator.apply(metadata, expression);
-      change = new SegmentChange.Query(query, evaluation.source());
-      annotated =
-          annotated.withNote(
-              "source_versions",
-              evaluation.versions().entrySet().stream()
-                  .map(entry -> entry.getKey() + "@" + entry.getValue())
-                  .collect(Collectors.joining(" ")));
+      String sourceVersions =
+          evaluation.versions().entrySet().stream()
+              .map(entry -> entry.getKey() + "@" + entry.getValue())
+              .collect(Collectors.joining(" "));
+      change = new SegmentChange.Query(query, sourceVersions, evaluation.source());
     }
-    return new LoadRequest(segment, change, annotated, expectedRowCount);
+    return new LoadRequest(segment, change, started, expectedRowCount);
   }
 
   /** Throws {@code invalid_argument} unless the store has the object that the reader used. */

@@ -11,13 +11,14 @@ public sealed interface SegmentChange {
   /** The new version is the base version plus {@code added}, then minus {@code removed}. */
   record Update(@Nullable IdSource added, @Nullable IdSource removed) implements SegmentChange {}
 
-  /** The new version is the result of {@code expression}, which {@code source} reads. */
-  record Query(String expression, IdSource source) implements SegmentChange {}
-
   /**
-   * The load id has already won with this content.
+   * The new version is the result of {@code expression}, which {@code source} reads.
    *
-   * @param source the ids of {@code original}, which only a preview reads
+   * @param sourceVersions the operands' versions, for the history
    */
-  record Repeat(VersionRecord original, IdSource source) implements SegmentChange {}
+  record Query(String expression, String sourceVersions, IdSource source)
+      implements SegmentChange {}
+
+  /** The load id has already won {@code original} with this query. */
+  record Repeat(VersionRecord original) implements SegmentChange {}
 }

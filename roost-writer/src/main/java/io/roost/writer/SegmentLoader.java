@@ -3,18 +3,19 @@ package io.roost.writer;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.SetDiff;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -30,12 +31,9 @@ public final class SegmentLoader {
 
   private record UpdateInput(IdUpdate update, long rowCount) {}
 
-  /** See {@link Load#publishIds(IdSet, Map)} for {@code derivation}. */
-  private record Content(IdSet ids, long rowCount, Map<String, String> derivation) {
-    Content(InputIds input) {
-      this(input.ids(), input.rowCount(), Map.of());
-    }
-  }
+  /** See {@link Load#publishIds(IdSet, Map, Map)} for the notes. */
+  private record Content(
+      IdSet ids, long rowCount, Map<String, String> derivation, Map<String, String> details) {}
 
   private final Publisher publisher;
   private final LongConsumer progress;
@@ -83,12 +81,10 @@ public final class SegmentLoader {
         checkRowCount(request, repeat.original().getCardinality());
         return load.repeatVersion(repeat.original()::equals);
       }
-      Content content = readContent(request, load, reservation);
+      Content content = readContent(request.change(), observeRead(reservation));
       checkRowCount(request, content.rowCount());
-      if (load.needsBaseForGuards()) {
-        reserveBase(load, reservation);
-      }
-      return load.publishIds(content.ids(), content.derivation());
+      load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
+      return load.publishIds(content.ids(), content.derivation(), content.details());
     }
   }
 
@@ -149,28 +145,86 @@ public final class SegmentLoader {
 
   /**
    * Validates the input, compares it with the base version and applies the guards. Writes nothing.
+   *
+   * @param isInOrder whether to preview {@link #publishInOrder} instead of {@link #publishSegment}
    */
-  public LoadPreview previewSegment(LoadRequest request) {
+  public LoadPreview previewSegment(LoadRequest request, boolean isInOrder) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      // An update is built on the current version, whichever version it started at.
-      LoadOptions options =
-          request.change() instanceof SegmentChange.Update
-              ? request.options().withStartVersion(null)
-              : request.options();
-      Load load = publisher.beginLoad(request.segment(), options.withDryRun());
-      Content content = readContent(request, load, reservation);
-      reserveBase(load, reservation);
-      IdSet ids = content.ids();
+      if (request.change() instanceof SegmentChange.Update change) {
+        return previewUpdate(request, change, isInOrder, reservation);
+      }
+      Load load = publisher.beginLoad(request.segment(), request.options().withDryRun());
+      if (request.change() instanceof SegmentChange.Repeat(VersionRecord original)) {
+        load.checkNotUndone();
+        return previewRepeat(request, original, original.getCardinality());
+      }
+      Content content = readContent(request.change(), observeRead(reservation));
+      load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
+      return load.isRepeated()
+          ? previewRepeat(
+              request, load.previewRepeat(content.ids(), content.derivation()), content.rowCount())
+          : previewIds(request, load, content.ids(), content.rowCount());
+    }
+  }
+
+  private LoadPreview previewUpdate(
+      LoadRequest request,
+      SegmentChange.Update change,
+      boolean isInOrder,
+      ReadListener reservation) {
+    LoadOptions options = request.options().withDryRun();
+    LoadOptions started = publisher.startLoad(request.segment(), options);
+    boolean isAddition = change.removed() == null;
+    PendingUpdate pending =
+        options.baseVersion() == null && (isAddition || isInOrder)
+            ? publisher.beginUpdate(request.segment(), isAddition ? options : started)
+            : null;
+    // A pending update is built on the current version, whichever version it started at.
+    Load load =
+        publisher.beginLoad(
+            request.segment(), pending == null ? started : started.withStartVersion(null));
+    load.checkUpdateBase();
+    UpdateInput input = readUpdate(change, observeRead(reservation));
+    if (load.isRepeated()) {
+      return previewRepeat(request, load.previewRepeat(input.update()), input.rowCount());
+    }
+    if (pending != null) {
+      pending.setChange(input.update());
+      publisher.checkUpdate(pending);
+    }
+    load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
+    return previewIds(request, load, load.applyUpdate(input.update()), input.rowCount());
+  }
+
+  /** A repeat changes nothing. */
+  private static LoadPreview previewRepeat(
+      LoadRequest request, VersionRecord original, long rowCount) {
+    return new LoadPreview(
+        request.segment(),
+        original.version() - 1,
+        rowCount,
+        original.getCardinality(),
+        new SetDiff(0, 0),
+        List.of(),
+        List.of(),
+        findRefusal(() -> checkRowCount(request, rowCount)));
+  }
+
+  private static LoadPreview previewIds(LoadRequest request, Load load, IdSet ids, long rowCount) {
+    try {
       DiffSampler samples = DiffSampler.sampleDiff(load.readBase(), ids);
       return new LoadPreview(
           request.segment(),
           load.getBaseVersion(),
-          content.rowCount(),
+          rowCount,
           ids.getCardinality(),
           load.computeDiff(ids),
           samples.addedIds,
           samples.removedIds,
-          findRefusal(request, load, content));
+          findRefusal(() -> {
+            checkRowCount(request, rowCount);
+            load.checkGuards(ids);
+          }));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -212,34 +266,22 @@ public final class SegmentLoader {
     };
   }
 
-  private Content readContent(LoadRequest request, Load load, ReadListener reservation) {
-    ReadListener listener = observeRead(reservation);
-    return switch (request.change()) {
-      case SegmentChange.Replace(IdSource source) -> new Content(source.readIds(listener));
-      case SegmentChange.Repeat repeat -> new Content(repeat.source().readIds(listener));
-      case SegmentChange.Query(String expression, IdSource source) -> {
-        InputIds result = source.readIds(listener);
-        yield new Content(result.ids(), result.rowCount(), Map.of(QUERY_NOTE, expression));
-      }
-      case SegmentChange.Update update -> {
-        load.checkUpdateBase();
-        UpdateInput input = readUpdate(update, listener);
-        reserveBase(load, reservation);
-        yield new Content(load.applyUpdate(input.update()), input.rowCount(), Map.of());
-      }
-    };
+  private static Content readContent(SegmentChange change, ReadListener listener) {
+    if (change instanceof SegmentChange.Query query) {
+      InputIds result = query.source().readIds(listener);
+      return new Content(
+          result.ids(),
+          result.rowCount(),
+          Map.of(QUERY_NOTE, query.expression()),
+          Map.of("source_versions", query.sourceVersions()));
+    }
+    InputIds input = ((SegmentChange.Replace) change).source().readIds(listener);
+    return new Content(input.ids(), input.rowCount(), Map.of(), Map.of());
   }
 
-  private static void reserveBase(Load load, ReadListener reservation) {
-    SegmentVersion base = load.getBaseData();
-    reservation.addBuffers(base == null ? 0 : base.object().length());
-  }
-
-  private static @Nullable RoostException findRefusal(
-      LoadRequest request, Load load, Content content) {
+  private static @Nullable RoostException findRefusal(Runnable guards) {
     try {
-      checkRowCount(request, content.rowCount());
-      load.checkGuards(content.ids());
+      guards.run();
       return null;
     } catch (RoostException error) {
       if (error.getCode() != ErrorCode.GUARD_REFUSED) {

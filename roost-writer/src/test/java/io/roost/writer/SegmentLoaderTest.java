@@ -94,6 +94,54 @@ class SegmentLoaderTest {
   }
 
   @Test
+  void aPreviewOfAUsedLoadIdHasTheOutcomeOfTheLoad() {
+    publishWithLoadId(replaceWith("5 6"));
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("update");
+
+    LoadPreview preview = previewChange(replaceWith("6 5"), options);
+    assertThat(preview.diff()).isEqualTo(new SetDiff(0, 0));
+    assertThat(preview.cardinality()).isEqualTo(2);
+    for (var change :
+        List.of(replaceWith("5"), new SegmentChange.Update(createSource("5 6"), null))) {
+      assertFails(
+          () -> previewChange(change, options), ErrorCode.INVALID_ARGUMENT, "other content");
+    }
+  }
+
+  @Test
+  void aPreviewOfAnUpdateChecksTheVersionsSinceItsStart() {
+    LoadOptions options = LoadOptions.DEFAULT.withStartVersion(1L);
+    publisher.addIds("a", IdSet.of(7), LoadOptions.DEFAULT);
+
+    assertThat(previewChange(new SegmentChange.Update(null, createSource("1")), options).diff())
+        .isEqualTo(new SetDiff(0, 1));
+    assertFails(
+        () -> previewChange(new SegmentChange.Update(null, createSource("7")), options),
+        ErrorCode.CONFLICT,
+        "addition of id 7");
+
+    publisher.deleteSegment("a", LoadOptions.DEFAULT);
+    publisher.publishSegment("a", IdSet.of(1));
+    assertFails(
+        () -> previewChange(new SegmentChange.Update(createSource("7"), null), options),
+        ErrorCode.SEGMENT_NOT_FOUND,
+        "was deleted");
+  }
+
+  @Test
+  void aQueryOfTheGreatestLengthCanBeFrozen() {
+    String query = "a" + " ".repeat(Expression.MAX_LENGTH - 5) + "OR a";
+
+    VersionRecord record =
+        loader.publishSegment(
+            QueryLoad.createRequest(store, publisher, "b", query, LoadOptions.DEFAULT, null));
+
+    assertThat(record.notes())
+        .containsEntry("query", query)
+        .containsEntry("source_versions", "a@1");
+  }
+
+  @Test
   void aDeletedPointerGivesNoStartVersion() {
     publisher.publishSegment("b", IdSet.of(1));
     store.delete(Pointer.getKey("a"));
@@ -157,7 +205,7 @@ class SegmentLoaderTest {
   void aPreviewReportsTheDiffAndTheRefusalWithoutWriting() {
     publisher.updatePolicy("a", _ -> new SegmentPolicy(0, Duration.ZERO));
 
-    LoadPreview preview = loader.previewSegment(createRequest(replaceWith("2 3 200000")));
+    LoadPreview preview = loader.previewSegment(createRequest(replaceWith("2 3 200000")), false);
 
     assertThat(preview.diff()).isEqualTo(new SetDiff(2, 3));
     assertThat(preview.addedSample()).containsExactly(3L, 200000L);
@@ -256,6 +304,10 @@ class SegmentLoaderTest {
       assertThat(waiting.join(Duration.ofMillis(100))).isFalse();
     }
     assertThat(waiting.join(Duration.ofMinutes(1))).isTrue();
+  }
+
+  private LoadPreview previewChange(SegmentChange change, LoadOptions options) {
+    return loader.previewSegment(new LoadRequest("a", change, options, null), true);
   }
 
   private VersionRecord publishWithLoadId(SegmentChange change) {

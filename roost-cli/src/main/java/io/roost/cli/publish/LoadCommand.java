@@ -20,7 +20,7 @@ abstract class LoadCommand extends AdminCommand {
       progress.printAbove(() -> printVersion(record));
       return;
     }
-    LoadPreview preview = loader.previewSegment(request);
+    LoadPreview preview = loader.previewSegment(request, false);
     Map<String, Object> fields = preview.getFields();
     progress.printAbove(() -> printRow(List.copyOf(fields.keySet()), fields.values().toArray()));
     if (preview.refusal() != null) {

@@ -5,6 +5,7 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.HistoryLinks;
@@ -18,15 +19,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to replace a fixed base version, with the publish guards. Not thread-safe. */
 public final class Load {
   private final PointerTransaction transaction;
   private final ObjectLoader loader;
+  private final ObjectVerifier verifier;
   private final MetadataReader metadata;
   private final HistoryLinks links;
   private final LoadOptions options;
+  private Consumer<SegmentVersion> beforeBaseDownload = _ -> {};
   private @Nullable SegmentObject base;
   private @Nullable Long protectedVersion;
 
@@ -37,6 +41,7 @@ public final class Load {
       LoadLookup lookup) {
     this.transaction = new PointerTransaction(publisher, observed, options, lookup);
     this.loader = new ObjectLoader(publisher.store, publisher.environment);
+    this.verifier = publisher.verifier;
     this.metadata = publisher.metadata;
     this.links = publisher.links;
     this.options = options;
@@ -69,6 +74,7 @@ public final class Load {
   public SegmentObject readBase() {
     if (base == null) {
       SegmentVersion data = getBaseData();
+      Optional.ofNullable(data).ifPresent(beforeBaseDownload);
       try {
         base = data == null ? SegmentObject.encode(IdSet.of()) : loader.loadObject(data);
       } catch (RoostException failure) {
@@ -95,9 +101,9 @@ public final class Load {
         .orElseGet(() -> SetDiff.compute(readBase(), ids));
   }
 
-  /** Returns whether the guards of a replacement call {@link #readBase}. */
-  public boolean needsBaseForGuards() {
-    return !isRepeated() && (getPolicy().maxRemovedShare() < 1 || findProtectedVersion() > 0);
+  /** Sets the callback that may reserve memory before {@link #readBase} downloads the object. */
+  public void setBeforeBaseDownload(Consumer<SegmentVersion> callback) {
+    beforeBaseDownload = callback;
   }
 
   /** Returns the base version's ids with {@code update} applied. */
@@ -152,7 +158,7 @@ public final class Load {
               + getSegment()
               + " has no ids; use --allow-empty to publish an empty set");
     }
-    checkRemovedCount(ids);
+    checkRemovedCount(ids, _ -> computeDiff(ids).removedCount());
     if (update == null) {
       checkAdditionsKept(ids);
     }
@@ -160,7 +166,7 @@ public final class Load {
 
   /** Publishes {@code ids} as the base version's successor. See {@link Publisher} for outcomes. */
   public VersionRecord publishIds(IdSet ids) {
-    return publishIds(ids, Map.of());
+    return publishVersion(ids, Map.of(), record -> transaction.hasContent(record.data(), ids));
   }
 
   /**
@@ -168,15 +174,39 @@ public final class Load {
    *
    * @param derivation notes for the history that describe the computation. They identify a repeat
    *     of the load id, whose ids differ if it reads newer versions.
+   * @param details further notes, in which a repeat may differ
    */
-  public VersionRecord publishIds(IdSet ids, Map<String, String> derivation) {
-    return publishVersion(
-        ids,
-        derivation,
-        record ->
-            derivation.isEmpty()
-                ? transaction.hasContent(record.data(), ids)
-                : record.notes().entrySet().containsAll(derivation.entrySet()));
+  public VersionRecord publishIds(
+      IdSet ids, Map<String, String> derivation, Map<String, String> details) {
+    Map<String, String> notes = new HashMap<>(details);
+    notes.putAll(derivation);
+    return publishVersion(ids, notes, record -> hasSameContent(record, ids, derivation));
+  }
+
+  /**
+   * Returns the version that a {@linkplain #isRepeated repeated} {@link #publishIds} would return.
+   */
+  public VersionRecord previewRepeat(IdSet ids, Map<String, String> derivation) {
+    return transaction.checkRepeat(record -> hasSameContent(record, ids, derivation));
+  }
+
+  /** As above, for {@link #publishUpdate}. */
+  public VersionRecord previewRepeat(IdUpdate update) {
+    return transaction.checkRepeat(
+        record -> update.matchesLoad(record, transaction.getLookup().storedId()));
+  }
+
+  /** Fails with {@code conflict} if this load id has won a version that a rollback has undone. */
+  public void checkNotUndone() {
+    if (!isRepeated()) {
+      transaction.getLookup().checkReplay(null);
+    }
+  }
+
+  private boolean hasSameContent(VersionRecord record, IdSet ids, Map<String, String> derivation) {
+    return derivation.isEmpty()
+        ? transaction.hasContent(record.data(), ids)
+        : record.notes().entrySet().containsAll(derivation.entrySet());
   }
 
   private VersionRecord publishVersion(
@@ -203,9 +233,7 @@ public final class Load {
    * @param hasSameContent tests the original version; false fails with {@code invalid_argument}
    */
   public VersionRecord repeatVersion(Predicate<VersionRecord> hasSameContent) {
-    if (!isRepeated()) {
-      transaction.getLookup().checkReplay(null);
-    }
+    checkNotUndone();
     return transaction.repeatVersion(hasSameContent);
   }
 
@@ -235,10 +263,14 @@ public final class Load {
     }
     transaction.getLookup().checkReplay(null);
     beforeDownload.accept(data);
-    IdSet ids = loader.loadObject(data);
+    SegmentObject ids = loader.loadObject(data);
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
     notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(version));
-    return transaction.publishVersion(ids, notes, () -> checkRemovedCount(ids), isCopy);
+    return transaction.publishVersion(
+        ids,
+        notes,
+        () -> checkRemovedCount(ids, current -> SetDiff.countRemovedIds(verifier, current, ids)),
+        isCopy);
   }
 
   /** Deletes the segment. Its policy treats that as removing every id. */
@@ -255,7 +287,7 @@ public final class Load {
                     + getSegment()
                     + (getBaseVersion() == 0 ? " does not exist" : " is already deleted"));
           }
-          checkRemovedCount(IdSet.of());
+          checkRemovedCount(IdSet.of(), current -> current.object().cardinality());
         },
         VersionRecord::isDeleted);
   }
@@ -303,14 +335,14 @@ public final class Load {
     }
   }
 
-  private void checkRemovedCount(IdSet ids) {
+  private void checkRemovedCount(IdSet ids, ToLongFunction<SegmentVersion> removedIdCounter) {
     SegmentVersion data = getBaseData();
     long baseCount = data == null ? 0 : data.object().cardinality();
     long maxRemovedCount = getPolicy().getMaxRemovedCount(baseCount);
-    if (options.overridePolicy() || maxRemovedCount == baseCount) {
+    if (data == null || options.overridePolicy() || maxRemovedCount == baseCount) {
       return;
     }
-    long removedCount = ids.getCardinality() == 0 ? baseCount : computeDiff(ids).removedCount();
+    long removedCount = ids.getCardinality() == 0 ? baseCount : removedIdCounter.applyAsLong(data);
     if (removedCount > maxRemovedCount) {
       throw new RoostException(
           ErrorCode.GUARD_REFUSED,

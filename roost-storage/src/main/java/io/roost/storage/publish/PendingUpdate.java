@@ -82,12 +82,13 @@ public final class PendingUpdate {
     }
   }
 
-  /** Additions need equal notes. A removal needs the other to be an addition of other ids. */
+  /** Both need equal notes. A removal needs the other to be an addition of other ids. */
   boolean canShareVersion(PendingUpdate other) {
+    if (!options.notes().equals(other.options.notes())) {
+      return false;
+    }
     if (!getChange().hasRemoval()) {
-      return other.getChange().hasRemoval()
-          ? other.canShareVersion(this)
-          : options.notes().equals(other.options.notes());
+      return !other.getChange().hasRemoval() || other.canShareVersion(this);
     }
     SegmentObject added = other.getChange().added();
     return !other.getChange().hasRemoval()

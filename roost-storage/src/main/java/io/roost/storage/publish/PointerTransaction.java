@@ -168,6 +168,15 @@ final class PointerTransaction {
     return finishLoad(() -> record, hasSameContent);
   }
 
+  /** As {@link #repeatVersion}, but writes nothing. */
+  VersionRecord checkRepeat(Predicate<VersionRecord> hasSameContent) {
+    VersionRecord record = requireNonNull(committed, "the load id has not won");
+    if (!hasSameContent.test(record)) {
+      throw lookup.createReuseError(record);
+    }
+    return record;
+  }
+
   private VersionRecord finishLoad(
       Supplier<VersionRecord> commit, Predicate<VersionRecord> hasSameContent) {
     if (isUsed) {
@@ -175,22 +184,20 @@ final class PointerTransaction {
           "load " + lookup.loadId() + " has ended; begin a new load to retry");
     }
     isUsed = true;
-    VersionRecord record;
     try {
-      record = commit.get();
+      VersionRecord record = commit.get();
       if (!Objects.equals(record.data(), upload)) {
         verifyCurrentObject();
       }
       announcePointer();
-    } catch (RuntimeException failure) {
-      throw hasUnresolvedWrite || committed != null
-          ? new OutcomeUnknownException(segment, baseVersion, lookup.loadId(), failure)
-          : failure;
+    } catch (RuntimeException | Error failure) {
+      if (hasUnresolvedWrite || committed != null) {
+        throw new OutcomeUnknownException(
+            segment, baseVersion, lookup.loadId(), RoostException.from(failure));
+      }
+      throw failure;
     }
-    if (!hasSameContent.test(record)) {
-      throw lookup.createReuseError(record);
-    }
-    return record;
+    return checkRepeat(hasSameContent);
   }
 
   /** A record proves that a load committed, but not that the store still has its ids. */
@@ -306,7 +313,7 @@ final class PointerTransaction {
         backoff.sleepOrThrow(failure);
         refreshPointer();
         continue;
-      } catch (RuntimeException failure) {
+      } catch (RuntimeException | Error failure) {
         hasUnresolvedWrite = true;
         throw failure;
       }

@@ -99,6 +99,17 @@ public final class Publisher implements AutoCloseable {
     return getSegment(segment).beginUpdate(options);
   }
 
+  /**
+   * Fails if the current version does not allow {@code update}, whose change is set. Writes
+   * nothing.
+   */
+  public void checkUpdate(PendingUpdate update) {
+    SegmentPublisher segment = getSegment(update.getSegment());
+    if (update.lookup.committed() == null) {
+      update.checkBase(segment.readPointer().getPointer(), segment.rules);
+    }
+  }
+
   /** Returns a batch that holds {@code first}, whose change must be set. */
   public UpdateBatch createBatch(PendingUpdate first) {
     return new UpdateBatch(getSegment(first.getSegment()), first);

@@ -3,12 +3,35 @@ package io.roost.storage.publish;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSet;
+import io.roost.bitmap.Page;
 import io.roost.bitmap.SegmentObject;
+import io.roost.storage.ObjectVerifier;
+import io.roost.storage.SegmentVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The numbers of ids that a new set adds to and removes from its base. */
 public record SetDiff(long addedCount, long removedCount) {
+  /**
+   * Counts the ids of {@code base} that {@code ids} lacks, without holding {@code base} in memory.
+   */
+  static long countRemovedIds(ObjectVerifier verifier, SegmentVersion base, SegmentObject ids) {
+    var sharedCount = new LongAdder();
+    verifier.verifyObject(
+        base,
+        page -> {
+          var counter = new OverlapCounter(ids);
+          long[] words = new long[Chunks.WORD_COUNT];
+          for (int index = 0; index < Page.getChunkCount(page, 0); index++) {
+            Page.decodeWords(page, 0, index, words);
+            counter.writeWords(Page.getKey(page, 0, index), words);
+          }
+          sharedCount.add(counter.sharedCount);
+        });
+    return base.object().cardinality() - sharedCount.sum();
+  }
+
   /** Compares {@code ids} with {@code base} in one pass over {@code ids}. */
   public static SetDiff compute(SegmentObject base, IdSet ids) {
     OverlapCounter counter = new OverlapCounter(base);

@@ -15,10 +15,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  * is repeated.
  */
 public final class UpdateBatch {
-  private static final int MAX_SOURCE_LENGTH = 1024;
-
   /** As many bytes as the source and notes of any load may take in UTF-8. */
   private static final int MAX_NOTE_BYTES = 3 * LoadOptions.MAX_ANNOTATION_LENGTH;
 
@@ -47,11 +47,17 @@ public final class UpdateBatch {
   /** By stored id, the versions that loads of this batch won outside it. */
   private final Map<String, VersionRecord> repeats = new HashMap<>();
 
+  private final Set<String> sources = new HashSet<>();
+
+  /** At least the length of the shared notes and of all sources, with their separators. */
+  private long annotationLength;
+
   private long noteBytes;
   private long idCount;
 
   UpdateBatch(SegmentPublisher publisher, PendingUpdate first) {
     this.publisher = publisher;
+    annotationLength = first.options.notes().toString().length();
     appendUpdate(first);
   }
 
@@ -61,6 +67,9 @@ public final class UpdateBatch {
         update.getSegment().equals(publisher.segment)
             && idCount + update.getChange().getIdCount() <= UpdateIds.MAX_ID_COUNT
             && noteBytes + update.formatEntry().getBytes(UTF_8).length <= MAX_NOTE_BYTES
+            && (sources.contains(update.options.source())
+                || annotationLength + update.options.source().length()
+                    <= LoadOptions.MAX_ANNOTATION_LENGTH)
             && updates.stream().allMatch(update::canShareVersion);
     if (isAccepted) {
       appendUpdate(update);
@@ -88,6 +97,9 @@ public final class UpdateBatch {
   private void appendUpdate(PendingUpdate update) {
     noteBytes += update.formatEntry().getBytes(UTF_8).length;
     idCount += update.getChange().getIdCount();
+    if (sources.add(update.options.source())) {
+      annotationLength += update.options.source().length() + 1;
+    }
     updates.add(update);
   }
 
@@ -184,12 +196,22 @@ public final class UpdateBatch {
               .collect(Collectors.joining()));
     }
     notes.put(VersionKind.UPDATE_NOTE, (owner == null ? change : owner.getChange()).summary());
+    String source =
+        selected.stream()
+            .map(update -> update.options.source())
+            .distinct()
+            .collect(Collectors.joining(" "));
+    LoadOptions options =
+        (owner == null ? selected.getFirst() : owner)
+            .options
+            .withStartVersion(null)
+            .withSource(source);
     // Each update compares the content itself, so a reused load id fails only its own request.
     Load load =
         owner == null
             ? base.createLoad(
-                combineOptions(selected), publisher.lookUpLoad(base.getPointer(), null))
-            : base.createLoad(owner.options.withStartVersion(null), owner.lookup);
+                options.withAllowEmpty(true), publisher.lookUpLoad(base.getPointer(), null))
+            : base.createLoad(options, owner.lookup);
     return load.publishUpdate(change, notes, _ -> true);
   }
 
@@ -203,20 +225,6 @@ public final class UpdateBatch {
       throw new UncheckedIOException(failure);
     }
     return union.build();
-  }
-
-  private static LoadOptions combineOptions(List<PendingUpdate> additions) {
-    LoadOptions options =
-        additions.getFirst().options.withStartVersion(null).withSource("").withAllowEmpty(true);
-    String sources =
-        additions.stream()
-            .map(update -> update.options.source())
-            .distinct()
-            .collect(Collectors.joining(" "));
-    int freeLength = LoadOptions.MAX_ANNOTATION_LENGTH - options.notes().toString().length();
-    return options.withSource(
-        sources.substring(
-            0, Math.clamp(freeLength, 0, Math.min(sources.length(), MAX_SOURCE_LENGTH))));
   }
 
   /** Gives an unknown outcome the update's own load id. */

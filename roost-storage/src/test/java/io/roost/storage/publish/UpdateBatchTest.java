@@ -62,6 +62,43 @@ class UpdateBatchTest extends StorageFixture {
   }
 
   @Test
+  void aCombinedVersionKeepsEverySourceAndNote() {
+    PendingUpdate removal = publisher.beginUpdate("a", LoadOptions.DEFAULT.withSource("support"));
+    removal.setChange(IdUpdate.of(null, IdSet.of(0)));
+    UpdateBatch batch = publisher.createBatch(removal);
+    List<String> sources = new ArrayList<>(List.of("support"));
+    assertThat(batch.tryAdd(beginAddition(LoadOptions.DEFAULT.withNote("ticket", "1")))).isFalse();
+    for (int index = 0; index < 100; index++) {
+      String source = "%01000d".formatted(index);
+      if (batch.tryAdd(beginAddition(LoadOptions.DEFAULT.withSource(source)))) {
+        sources.add(source);
+      }
+    }
+
+    batch.publishUpdates(() -> {});
+
+    assertThat(removal.awaitResult().source().split(" "))
+        .hasSize(66)
+        .containsExactlyElementsOf(sources);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pointers/", "history/a/versions/2"})
+  void anErrorAfterTheSwapWasSentIsAnUnknownOutcome(String prefix) {
+    ObjectStore failing =
+        interceptAll(
+            Operation.PUT,
+            prefix,
+            request -> {
+              var _ = request.get();
+              throw new StackOverflowError("injected");
+            });
+
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> addAll(new Publisher(failing, environment), 1));
+    assertContent("a", 0, 1);
+  }
+
+  @Test
   void aConflictOrAGuardFailsOnlyTheRemoval() {
     var stalled =
         new Publisher(stallFirstPut("pointers/", () -> addAll(publisher, 1)), environment);
@@ -269,6 +306,12 @@ class UpdateBatchTest extends StorageFixture {
         .isEqualTo(ObjectUploader.computeDescriptor(expected));
     assertThat(updated.getCardinality()).isEqualTo(expected.getCardinality());
     assertThat(updated.getDiff()).isEqualTo(SetDiff.compute(updated.getBase(), expected));
+  }
+
+  private PendingUpdate beginAddition(LoadOptions options) {
+    PendingUpdate addition = publisher.beginUpdate("a", options);
+    addition.setChange(IdUpdate.of(IdSet.of(1), null));
+    return addition;
   }
 
   /** Returns the version of each id's addition. */

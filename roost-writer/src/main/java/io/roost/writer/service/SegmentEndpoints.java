@@ -396,7 +396,7 @@ final class SegmentEndpoints {
           load.options(),
           options -> loader.publishInOrder(load.withOptions(options), call.queueEntry()));
     }
-    LoadPreview preview = loader.previewSegment(load);
+    LoadPreview preview = loader.previewSegment(load, true);
     if (preview.refusal() != null) {
       throw preview.refusal();
     }
