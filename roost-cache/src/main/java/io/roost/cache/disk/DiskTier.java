@@ -188,7 +188,8 @@ public final class DiskTier implements AutoCloseable {
   public void close() {
     checkReads.close();
     bulkReads.close();
-    threads.shutdownNow();
+    // Interrupting a thread in a file operation blocks until that system call returns.
+    Thread.ofPlatform().daemon().name("roost-disk-close").start(threads::shutdownNow);
     try {
       var _ = threads.awaitTermination(1, TimeUnit.SECONDS);
     } catch (InterruptedException _) {

@@ -203,14 +203,27 @@ final class ExtentFiles {
   }
 
   private void acquireLock() throws IOException {
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    createPrivateDirectory();
     lockChannel = opener.openFile(lockFile, CREATE, WRITE, NOFOLLOW_LINKS);
     if (lockChannel.tryLock() == null) {
       throw new IOException(lockFile + " is locked by another reader");
     }
     lockFileKey = readLockFileKey();
+  }
+
+  /** Also restricts an existing directory, and fails if another user could undo that. */
+  private void createPrivateDirectory() throws IOException {
+    var permissions = PosixFilePermissions.fromString("rwx------");
+    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(permissions));
+    // Only root can change the mode of another user's directory.
+    if (System.getProperty("user.name").equals("root")
+        && !Files.getAttribute(directory, "unix:uid").equals(0)) {
+      throw new IOException(directory + " belongs to " + Files.getOwner(directory) + ", not root");
+    }
+    Files.setPosixFilePermissions(directory, permissions);
+    if (!Files.getPosixFilePermissions(directory).equals(permissions)) {
+      throw new IOException("the file system of " + directory + " ignores the mode 0700");
+    }
   }
 
   private @Nullable Object readLockFileKey() throws IOException {

@@ -3,14 +3,19 @@ package io.roost.cache.disk;
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.roost.storage.SegmentVersion;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every read in these tests is also compared with the stored object. */
@@ -74,6 +80,30 @@ final class DiskFaultTest {
   }
 
   @Test
+  void restrictsAnExistingDirectoryToItsOwner() throws IOException {
+    Files.createDirectories(disk.extentDirectory);
+    Files.setPosixFilePermissions(
+        disk.extentDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    disk.startTier(8 * MIB);
+
+    assertThat(Files.getPosixFilePermissions(disk.extentDirectory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(disk.countMisses(version)).isZero();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void writesNothingToADirectoryOfAnotherUser() throws IOException {
+    Files.createDirectories(disk.extentDirectory);
+    assumeThatCode(() -> Files.setAttribute(disk.extentDirectory, "unix:uid", 1))
+        .doesNotThrowAnyException();
+    disk.startTier(8 * MIB);
+
+    assertThat(disk.extentDirectory).isEmptyDirectory();
+    assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.DIRECTORY);
+  }
+
+  @Test
   void recreatesADeletedDirectory() throws IOException {
     disk.startTier(8 * MIB);
     for (File file : disk.extentDirectory.toFile().listFiles()) {
@@ -122,6 +152,36 @@ final class DiskFaultTest {
     resumption.complete(null);
     disk.advanceClock(ReadPool.BYPASS_DURATION);
     assertThat(disk.countMisses(version)).isZero();
+  }
+
+  @Test
+  void closesWhileAReadHangs() {
+    disk.startTier(8 * MIB);
+    var resumption = new CompletableFuture<Void>();
+    var hungChannel =
+        new AbstractInterruptibleChannel() {
+          void blockInRead() {
+            begin();
+            disk.advanceClock(DiskTier.CHECK_TIMEOUT.multipliedBy(2));
+            resumption.join();
+          }
+
+          @Override
+          protected void implCloseChannel() {
+            resumption.join();
+          }
+        };
+    disk.opener =
+        (_, _) -> {
+          hungChannel.blockInRead();
+          throw new IOException("Input/output error");
+        };
+    try {
+      assertThat(disk.isServedByDisk(disk.listPageRequests(version).getFirst())).isFalse();
+      assertTimeoutPreemptively(Duration.ofSeconds(30), disk.tier::close);
+    } finally {
+      resumption.complete(null);
+    }
   }
 
   @Test
