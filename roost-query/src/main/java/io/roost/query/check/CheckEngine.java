@@ -110,8 +110,43 @@ public final class CheckEngine {
     return Cancellation.composeStages(
         resolveVersions(client, prepared, requested, ids.length),
         versions ->
-            startCheck(
-                new CheckRequest(client, !mayForward, router, expression, versions, ids), null));
+            probeOrStartCheck(
+                new CheckRequest(client, !mayForward, router, expression, versions, ids)));
+  }
+
+  /** Answers without admission if the cache decides every id, as a {@link Checker} does. */
+  private CompletableFuture<CheckResult> probeOrStartCheck(CheckRequest request) {
+    if (request.getCellCount() > MAX_INLINE_PROBE_COUNT) {
+      return startCheck(request, null);
+    }
+    int[] ids = request.ids();
+    byte[] values = new byte[ids.length * request.versions().getSegmentCount()];
+    boolean[] members = new boolean[ids.length];
+    boolean isDecided = true;
+    for (int i = 0; i < ids.length; i++) {
+      byte result = probeSegments(request.expression(), request.versions(), ids[i], values, i);
+      members[i] = result == Expression.TRUE;
+      isDecided &= result != Expression.UNKNOWN;
+    }
+    if (!isDecided) {
+      return startCheck(request, values);
+    }
+    try {
+      resolver.checkStoreReachable();
+      return CompletableFuture.completedFuture(new CheckResult(request.versions(), members));
+    } catch (RoostException outage) {
+      return CompletableFuture.failedFuture(outage);
+    }
+  }
+
+  /** Fills one row of {@code values} from the cache, and evaluates it. */
+  byte probeSegments(
+      Expression expression, ResolvedVersions versions, int id, byte[] values, int rowIndex) {
+    int offset = rowIndex * versions.getSegmentCount();
+    for (int i = 0; i < versions.getSegmentCount(); i++) {
+      values[offset + i] = cache.probe(versions.getVersion(i), id);
+    }
+    return expression.evaluate(values, offset);
   }
 
   /** Checks one id against every segment of the expression, without short-circuiting. */

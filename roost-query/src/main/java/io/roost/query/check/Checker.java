@@ -74,7 +74,7 @@ public final class Checker {
     PeerRouter router = engine.getRouter(mayForward);
     boolean isDecided = true;
     for (int i = 0; i < idCount; i++) {
-      byte result = probeSegments(expression, versions, ids[i], i);
+      byte result = engine.probeSegments(expression, versions, ids[i], values, i);
       members[i] = result == Expression.TRUE;
       isDecided &= result != UNKNOWN;
     }
@@ -119,7 +119,7 @@ public final class Checker {
       if (versions == null) {
         results[i] = UNKNOWN;
       } else if (!prepared.isSingleOperand()) {
-        results[i] = probeSegments(prepared.getExpression(), versions, ids[i], 0);
+        results[i] = engine.probeSegments(prepared.getExpression(), versions, ids[i], values, 0);
       } else {
         probeVersions[probeCount] = versions.getVersion(0);
         probeIds[probeCount] = ids[i];
@@ -148,15 +148,5 @@ public final class Checker {
     for (int i = 0; i < probeCount; i++) {
       results[probeIndexes[i]] = probeResults[i];
     }
-  }
-
-  /** Fills one row of {@code values} from the cache, and evaluates it. */
-  private byte probeSegments(
-      Expression expression, ResolvedVersions versions, int id, int rowIndex) {
-    int offset = rowIndex * versions.getSegmentCount();
-    for (int i = 0; i < versions.getSegmentCount(); i++) {
-      values[offset + i] = cache.probe(versions.getVersion(i), id);
-    }
-    return expression.evaluate(values, offset);
   }
 }

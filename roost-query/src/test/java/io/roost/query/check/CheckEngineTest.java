@@ -132,6 +132,23 @@ class CheckEngineTest {
   }
 
   @Test
+  void checkThatTheCacheDecidesNeedsNoAdmission() {
+    var prepared = engine.prepare("a EXCLUDING b");
+    int[] ids = {1, 2};
+    waitUntil(() -> checker.check(this, prepared, RequestedVersions.NONE, ids, 2, true) == null);
+    Budget budget = admission.getCheckBudget();
+    waitUntil(() -> budget.getUsedBytes() == 0);
+
+    try (var _ = budget.reserveBytes("other client", budget.getLimitBytes())) {
+      assertThat(engine.check(this, prepared, 1).resultNow().members()).containsExactly(true);
+      assertThat(engine.check(this, prepared, ids).resultNow().members())
+          .containsExactly(true, false);
+      assertThat(engine.explain(this, prepared, RequestedVersions.NONE, 2).resultNow().member())
+          .isFalse();
+    }
+  }
+
+  @Test
   void answersTheLargestBatchOfTheWidestExpressionFromAColdCache() {
     for (int i = 0; i < Expression.MAX_OPERANDS; i++) {
       fixture.publishIds("s" + i, 3 * i);
