@@ -67,7 +67,8 @@ public final class VersionResolver implements AutoCloseable {
       ObjectStore catalogStore, ObjectStore pointerStore, VersionListener listener) {
     this(
         catalogStore,
-        new MetadataReader(pointerStore, StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
+        new MetadataReader(
+            new CompactMetadataStore(pointerStore), StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
         listener,
         TimeSource.SYSTEM,
         Thread::startVirtualThread,
@@ -230,6 +231,23 @@ public final class VersionResolver implements AutoCloseable {
 
   private CompletableFuture<SegmentVersion> resolveConstraint(
       VersionConstraint constraint, Arrival arrival) {
+    SegmentVersion known = state.resolveSegment(constraint, arrival.time);
+    return known != null
+        ? CompletableFuture.completedFuture(known)
+        : resolveFromStore(constraint, arrival)
+            .exceptionallyCompose(failure -> resolveAfterFailure(constraint, failure));
+  }
+
+  /**
+   * Two lost responses use up a read's retries. While polls succeed, one of them has usually
+   * delivered the version, and otherwise one more read is likely to.
+   */
+  private CompletableFuture<SegmentVersion> resolveAfterFailure(
+      VersionConstraint constraint, Throwable failure) {
+    if (RoostException.from(failure).getCode() != ErrorCode.STORE_UNAVAILABLE) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    Arrival arrival = recordArrival();
     SegmentVersion known = state.resolveSegment(constraint, arrival.time);
     return known != null
         ? CompletableFuture.completedFuture(known)

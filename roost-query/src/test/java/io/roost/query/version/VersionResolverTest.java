@@ -39,6 +39,27 @@ class VersionResolverTest {
     publishAndPoll();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void minimumVersionResolvesAfterAFailedRead(boolean isDeliveredByPoll) {
+    var lossy = new ResolverFixture();
+    lossy.publishIds("vip", 1);
+    lossy.resolver.pollCatalog();
+    lossy.publishIds("vip", 1, 2);
+    var resolution = lossy.resolver.resolve(Expression.parse("vip@>=2"), RequestedVersions.NONE);
+    if (isDeliveredByPoll) {
+      lossy.resolver.pollCatalog();
+    }
+
+    lossy.isStoreDown = true;
+    lossy.pendingReads.remove().run();
+    assertThat(resolution.isDone()).isEqualTo(isDeliveredByPoll);
+    lossy.isStoreDown = false;
+    lossy.runPendingReads();
+
+    assertThat(resolution.resultNow().getVersion(0).version()).isEqualTo(2);
+  }
+
   @Test
   void switchesARarelyUsedSegmentAtTheNextPoll() {
     assertThat(resolveVersion("vip")).isEqualTo(1);

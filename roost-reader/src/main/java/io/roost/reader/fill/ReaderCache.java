@@ -9,6 +9,7 @@ import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.LocalCache;
 import io.roost.protocol.RoostException;
+import io.roost.query.version.CompactMetadataStore;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.MetadataReader;
@@ -40,7 +41,7 @@ final class ReaderCache implements LocalCache {
   private final AsyncLoadingCache<SegmentVersion, Boolean> confirmations;
 
   ReaderCache(ObjectStore pointerStore) {
-    metadata = new MetadataReader(pointerStore);
+    metadata = new MetadataReader(new CompactMetadataStore(pointerStore));
     confirmations =
         Caffeine.newBuilder()
             .executor(Thread::startVirtualThread)

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Routes every request through {@link #intercept}, to count, delay, repeat or fail it. */
@@ -53,6 +54,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   @Override
   public Optional<StoredObject> get(String key) {
     return intercept(Operation.GET, key, () -> delegate.get(key));
+  }
+
+  @Override
+  public Optional<StoredObject> get(String key, LongConsumer lengthListener) {
+    return intercept(Operation.GET, key, () -> delegate.get(key, lengthListener));
   }
 
   @Override

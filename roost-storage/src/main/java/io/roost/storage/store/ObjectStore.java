@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The subset of S3 that Roost uses. Implementations are thread-safe and strongly consistent.
@@ -21,6 +22,17 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Reads a whole object onto the heap. Returns empty if {@code key} does not exist. */
   Optional<StoredObject> get(String key);
+
+  /**
+   * As {@link #get(String)}, but first passes the object's length, or {@link Long#MAX_VALUE} if it
+   * is unknown, to {@code lengthListener}. That may block until the request's timeout interrupts
+   * it. The default, for objects that are already in memory, calls it last.
+   */
+  default Optional<StoredObject> get(String key, LongConsumer lengthListener) {
+    Optional<StoredObject> result = get(key);
+    result.ifPresent(object -> lengthListener.accept(object.content().length));
+    return result;
+  }
 
   /** Reads a whole object unless its ETag is still {@code etag}. */
   ConditionalRead getIfChanged(String key, String etag);

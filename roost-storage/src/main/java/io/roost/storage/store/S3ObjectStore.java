@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -70,24 +73,38 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> get(String key) {
-    return readObject(key, null) instanceof StoredObject object
+    return get(key, _ -> {});
+  }
+
+  @Override
+  public Optional<StoredObject> get(String key, LongConsumer lengthListener) {
+    return readObject(key, null, lengthListener) instanceof StoredObject object
         ? Optional.of(object)
         : Optional.empty();
   }
 
   @Override
   public ConditionalRead getIfChanged(String key, String etag) {
-    return readObject(key, etag);
+    return readObject(key, etag, _ -> {});
   }
 
-  private ConditionalRead readObject(String key, @Nullable String knownEtag) {
+  private ConditionalRead readObject(
+      String key, @Nullable String knownEtag, LongConsumer lengthListener) {
     GetObjectRequest request = createGet(key, 0).ifNoneMatch(knownEtag).build();
     try {
       return translateFailures(
           "GET",
           key,
           () -> {
-            var object = client.getObjectAsBytes(request);
+            var object =
+                client.getObject(
+                    request,
+                    (response, body) -> {
+                      lengthListener.accept(
+                          Objects.requireNonNullElse(response.contentLength(), Long.MAX_VALUE));
+                      return ResponseTransformer.<GetObjectResponse>toBytes()
+                          .transform(response, body);
+                    });
             var reply = S3Replies.checkResult(object.response());
             return new StoredObject(object.asByteArrayUnsafe(), reply.eTag(), reply.lastModified());
           });
@@ -97,7 +114,7 @@ final class S3ObjectStore implements ObjectStore {
         // A 304 confirms only the ETag that it names.
         return notModified.get().matchingHeaders("ETag").contains(knownEtag)
             ? new ConditionalRead.Unchanged()
-            : readObject(key, null);
+            : readObject(key, null, lengthListener);
       }
       if (failure.getKind() == Kind.NOT_FOUND) {
         return new ConditionalRead.Missing();

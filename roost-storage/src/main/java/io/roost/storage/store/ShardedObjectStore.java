@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Presents several test store processes as one store, with no proxy in the data path.
@@ -59,6 +60,11 @@ final class ShardedObjectStore implements ObjectStore {
   @Override
   public Optional<StoredObject> get(String key) {
     return getPrimary(key).get(key).map(object -> appendStripes(key, object));
+  }
+
+  @Override
+  public Optional<StoredObject> get(String key, LongConsumer lengthListener) {
+    return getPrimary(key).get(key, lengthListener).map(object -> appendStripes(key, object));
   }
 
   @Override
