@@ -274,6 +274,26 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void textExportThatStallsWithinAChunkHasOneUnsentBuffer() throws Exception {
+    long firstId = 4_000_000_000L;
+    long endId = firstId + 200_000;
+    storage.addSegment("a", RoaringBitmap.bitmapOfRange(firstId, endId));
+    var output = new ByteArrayOutputStream();
+    var writable = new CompletableFuture<Void>();
+
+    var export = exportAll("a", ExportFormat.TEXT, createSink(output, writable));
+    waitUntil(() -> output.size() > 0 && service.getStatistics().activeCount() == 0);
+    int unsentBytes = output.size();
+    writable.complete(null);
+    export.get();
+
+    assertThat(unsentBytes).isLessThanOrEqualTo(64 << 10);
+    assertThat(
+            output.toString(StandardCharsets.US_ASCII).lines().mapToLong(Long::parseLong).toArray())
+        .isEqualTo(LongStream.range(firstId, endId).toArray());
+  }
+
+  @Test
   void exportFailsIfAnyWriteFailed() {
     addDenseSegment("a", 8);
     var writeCount = new AtomicInteger();

@@ -62,6 +62,11 @@ public final class LocalScan {
     cpu.close();
   }
 
+  /** Ends a {@link #releaseCpu}, for a visitor that has more work on its chunk. */
+  public void acquireCpu() throws InterruptedException {
+    cpu.renewLease();
+  }
+
   /** Returns the number of result ids in each of the ascending, disjoint {@code ranges}. */
   public long[] countRanges(List<IdRange> ranges)
       throws InterruptedException, ExecutionException, IOException {

@@ -9,7 +9,7 @@ public interface ExportSink {
    * Copies {@code bytes}, at most 64 KiB, without blocking.
    *
    * @return a future that completes when the sink can take more, and fails if it is closed. The
-   *     export waits for it between chunks, so up to 704 KiB of text may follow before that.
+   *     export waits for it before the next call.
    */
   CompletableFuture<Void> write(ByteBuffer bytes);
 }

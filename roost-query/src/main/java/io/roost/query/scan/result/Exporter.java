@@ -9,6 +9,7 @@ import io.roost.query.scan.execution.LocalScan;
 import io.roost.query.scan.execution.ScanExecutor;
 import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,7 +23,8 @@ import java.util.concurrent.TimeoutException;
  * Streams one result to a sink at the sink's speed.
  *
  * <p>An export is a sequence of scans. One ends early when the sink stalls or other scans wait, and
- * the next resumes at the following chunk, so a slow client holds no thread and no fetch buffer.
+ * the next resumes at the following chunk, so a slow client holds no thread and no fetch buffer. At
+ * most one write is incomplete, so it holds at most 64 KiB of the connection buffers.
  */
 public final class Exporter {
   /** The encoder's buffers and the chunk cardinalities. */
@@ -31,11 +33,17 @@ public final class Exporter {
   /** A scan keeps its resources for this long, even if the sink stalls or other scans wait. */
   private static final long MIN_SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Continues a chunk with at most one write. Returns false if the chunk was complete. */
+  private interface ChunkRemainder {
+    boolean encodeNextPart() throws IOException;
+  }
+
   private final ScanExecutor executor;
   private final ScanQuery query;
   private final IdRange range;
   private final OutputStream output;
   private Future<?> writable = CompletableFuture.allOf();
+  private ChunkRemainder remainder = () -> false;
   private int nextKey;
 
   public Exporter(ScanExecutor executor, ScanQuery query, IdRange range, ExportSink sink) {
@@ -46,14 +54,22 @@ public final class Exporter {
     this.output =
         new OutputStream() {
           @Override
-          public void write(int value) {
+          public void write(int value) throws IOException {
             write(new byte[] {(byte) value}, 0, 1);
           }
 
           @Override
-          public void write(byte[] bytes, int offset, int length) {
-            // A failed write must stay visible, so that a truncated export never succeeds.
-            if (length > 0 && (!writable.isDone() || writable.state() == Future.State.SUCCESS)) {
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            try {
+              // This waits only outside a scan. A failed write must fail the export.
+              writable.get();
+            } catch (ExecutionException failure) {
+              throw RoostException.from(failure);
+            } catch (InterruptedException _) {
+              Thread.currentThread().interrupt();
+              throw new InterruptedIOException("the export was cancelled");
+            }
+            if (length > 0) {
               writable = sink.write(ByteBuffer.wrap(bytes, offset, length));
             }
           }
@@ -62,6 +78,7 @@ public final class Exporter {
 
   public void exportText() throws InterruptedException, ExecutionException, IOException {
     var encoder = new TextEncoder(output);
+    remainder = encoder::encodePendingIds;
     writeChunks(encoder);
     encoder.flushBuffer();
     writable.get();
@@ -75,7 +92,8 @@ public final class Exporter {
     writable.get();
   }
 
-  private void writeChunks(ChunkSink encoder) throws InterruptedException, ExecutionException {
+  private void writeChunks(ChunkSink encoder)
+      throws InterruptedException, ExecutionException, IOException {
     while (nextKey <= range.getLastKey()) {
       writable.get();
       try {
@@ -94,6 +112,9 @@ public final class Exporter {
         }
         Thread.sleep(error.getRetryAfterMillis());
       }
+      while (remainder.encodeNextPart()) {
+        writable.get();
+      }
     }
   }
 
@@ -107,9 +128,14 @@ public final class Exporter {
         chunk -> {
           chunk.writeIds(range, encoder);
           nextKey = chunk.getKey() + 1;
-          boolean preempted =
-              System.nanoTime() - startNanos > MIN_SCAN_NANOS && executor.hasWaiters();
-          return !preempted && awaitWritable(scan);
+          while (!(System.nanoTime() - startNanos > MIN_SCAN_NANOS && executor.hasWaiters())
+              && awaitWritable(scan)) {
+            scan.acquireCpu();
+            if (!remainder.encodeNextPart()) {
+              return true;
+            }
+          }
+          return false;
         });
   }
 

@@ -7,9 +7,15 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
-/** Writes ids as decimal lines. Neighbouring ids share all but their last four digits. */
+/**
+ * Writes ids as decimal lines. Neighbouring ids share all but their last four digits.
+ *
+ * <p>A chunk has up to 704 KiB of text, but each call writes at most one buffer. After each chunk,
+ * call {@link #encodePendingIds} until it returns false.
+ */
 final class TextEncoder implements ChunkSink {
   private static final int SUFFIX_COUNT = 10_000;
 
@@ -25,6 +31,9 @@ final class TextEncoder implements ChunkSink {
 
   private final OutputStream output;
   private final byte[] buffer = new byte[64 << 10];
+  private final long[] pendingWords = new long[Chunks.WORD_COUNT];
+  private int nextWordIndex = Chunks.WORD_COUNT;
+  private int pendingKey;
   private int length;
   private long prefixBaseId;
   private long prefix;
@@ -35,23 +44,44 @@ final class TextEncoder implements ChunkSink {
   }
 
   @Override
-  public void writeWords(int key, long[] words) throws IOException {
-    for (int i = 0; i < Chunks.WORD_COUNT; i++) {
-      long baseId = ((long) key << 16) + (long) i * Long.SIZE;
-      if (prefixLength > 0
-          && baseId - prefixBaseId <= SUFFIX_COUNT - Long.SIZE
-          && length <= buffer.length - Long.SIZE * LINE_CAPACITY) {
-        writeLinesWithPrefix((int) (baseId - prefixBaseId), words[i]);
+  public void writeWords(int key, long[] words) {
+    System.arraycopy(words, 0, pendingWords, 0, Chunks.WORD_COUNT);
+    pendingKey = key;
+    nextWordIndex = 0;
+  }
+
+  /** Encodes up to one buffer of the last chunk. Returns false if nothing was left. */
+  boolean encodePendingIds() throws IOException {
+    if (nextWordIndex == Chunks.WORD_COUNT) {
+      return false;
+    }
+    int maxLength = buffer.length - Long.SIZE * LINE_CAPACITY;
+    if (length > maxLength) {
+      flushBuffer();
+    }
+    for (; nextWordIndex < Chunks.WORD_COUNT && length <= maxLength; nextWordIndex++) {
+      long baseId = ((long) pendingKey << 16) + (long) nextWordIndex * Long.SIZE;
+      if (prefixLength > 0 && baseId - prefixBaseId <= SUFFIX_COUNT - Long.SIZE) {
+        writeLinesWithPrefix((int) (baseId - prefixBaseId), pendingWords[nextWordIndex]);
         continue;
       }
-      for (long word = words[i]; word != 0; word &= word - 1) {
+      for (long word = pendingWords[nextWordIndex]; word != 0; word &= word - 1) {
         writeLine(baseId + Long.numberOfTrailingZeros(word));
       }
     }
+    return true;
   }
 
   @Override
   public void writeValues(int key, char[] values, int count) throws IOException {
+    if (count > buffer.length / LINE_CAPACITY) {
+      Arrays.fill(pendingWords, 0);
+      for (int i = 0; i < count; i++) {
+        pendingWords[values[i] / Long.SIZE] |= 1L << values[i];
+      }
+      writeWords(key, pendingWords);
+      return;
+    }
     for (int i = 0; i < count; i++) {
       writeLine(((long) key << 16) + values[i]);
     }
