@@ -8,6 +8,7 @@ import io.roost.protocol.Member;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.net.Listener;
 import io.roost.server.AccessToken;
+import io.roost.server.DescriptorLimit;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -33,6 +34,9 @@ public record ReaderSettings(
     @Nullable SslContext tlsContext) {
   private static final int CONNECTION_HEAP_BYTES = 1200;
   private static final int TLS_CONNECTION_HEAP_BYTES = 12_000;
+
+  /** For jars, files, connections to the store and to peers, and connections that are refused. */
+  private static final int RESERVED_DESCRIPTOR_COUNT = 2048;
 
   AccessToken createToken() {
     return new AccessToken(peerOptions.tokens());
@@ -75,7 +79,10 @@ public record ReaderSettings(
   Listener.Settings getListenerSettings() {
     int connectionBytes = tlsContext == null ? CONNECTION_HEAP_BYTES : TLS_CONNECTION_HEAP_BYTES;
     return new Listener.Settings(
-        (int) (memory.getConnectionHeapBytes() / connectionBytes),
+        DescriptorLimit.readProcessLimit()
+            .limitConnectionCount(
+                (int) (memory.getConnectionHeapBytes() / connectionBytes),
+                RESERVED_DESCRIPTOR_COUNT),
         memory.networkBytes() / 2 / eventLoopCount,
         tlsContext);
   }

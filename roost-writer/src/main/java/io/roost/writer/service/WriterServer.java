@@ -12,6 +12,7 @@ import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import io.roost.server.DescriptorLimit;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
@@ -23,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 /** The writer service: publishes request bodies and collects garbage. The caller owns the store. */
 public final class WriterServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 2048 + LoadAdmission.MAX_SMALL_ADDITION_COUNT;
+
+  /** For jars, the files of loads and connections to the store. */
+  private static final int RESERVED_DESCRIPTOR_COUNT = 640;
 
   /** {@link ArrivalSorter} orders only the requests of one loop. */
   private static final int EVENT_LOOP_COUNT = 1;
@@ -38,7 +42,10 @@ public final class WriterServer implements AutoCloseable {
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
   private final ArrivalSorter arrivalSorter;
-  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+  private final Semaphore connectionPermits =
+      new Semaphore(
+          DescriptorLimit.readProcessLimit()
+              .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT));
   private final HostPort address;
 
   /** Binds the listen address and starts serving. */
