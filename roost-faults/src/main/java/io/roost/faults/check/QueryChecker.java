@@ -3,25 +3,34 @@ package io.roost.faults.check;
 import io.roost.faults.model.Content;
 import io.roost.faults.model.Operand;
 import io.roost.faults.model.Oracle;
+import io.roost.faults.model.Query;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.QueryEvent;
+import io.roost.faults.trace.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Checks each response against the segments' histories and the injected faults.
  *
  * <p>A reader acts at an unknown instant between a query's start and end. Every rule uses the bound
- * under which a violation is certain, so a slow machine cannot cause a false report, and no limit
- * has a tolerance.
+ * under which a violation is certain, so a slow machine cannot cause a false report. The only
+ * tolerance is {@link #DELIVERY_MICROS}.
  */
 final class QueryChecker {
   static final long FRESHNESS_MICROS = 2_000_000;
 
   /** A query can join a shared fetch whose earlier attempts were damaged before it started. */
   static final long SHARED_FETCH_MICROS = 10_000_000;
+
+  /** The time from a reader's last test of the store until the client has parsed the answer. */
+  private static final long DELIVERY_MICROS = 1_000_000;
+
+  /** A RESP client finds its connection closed with its next query, at least one every 2 s. */
+  private static final long RECONNECT_MICROS = 3_000_000;
 
   private final Report report;
   private final List<SegmentHistory> histories;
@@ -70,7 +79,7 @@ final class QueryChecker {
           report.addViolation(Promise.P7, "version_not_found for existing versions", event);
         }
       }
-      case VERSION_EXPIRED -> checkExpiry(event);
+      case VERSION_EXPIRED -> checkExpiry(event, "version_expired");
       case OVERLOADED, STORE_UNAVAILABLE, READER_UNAVAILABLE -> {
         if (event.response().value() <= 0) {
           missingHintCount++;
@@ -83,7 +92,7 @@ final class QueryChecker {
           report.addViolation(Promise.P2, "corrupt_data although no bytes were damaged", event);
         }
       }
-      case DISCONNECTED -> {}
+      case DISCONNECTED -> checkDisconnection(event);
       case MALFORMED -> report.addViolation(Promise.P4, "malformed response", event);
       default -> report.addViolation(Promise.ERROR_CODES, "unexpected query error", event);
     }
@@ -154,8 +163,36 @@ final class QueryChecker {
             Math.max(maxOutageReceiptMicros, event.endMicros() - outage.startMicros());
         if (elapsedMicros > FRESHNESS_MICROS) {
           report.addViolation(Promise.P8, "answer over 2 s into an outage", List.of(outage, event));
+        } else if (isReceivedLate(event, outage)) {
+          report.addViolation(Promise.P8, "late answer in an outage", List.of(outage, event));
         }
       }
+    }
+  }
+
+  private boolean isReceivedLate(QueryEvent event, Event.Injection outage) {
+    boolean usesOtherReaders =
+        event.query().kind() == Query.Kind.PAGES || event.query().kind() == Query.Kind.SLOW_PAGES;
+    return event.endMicros() - outage.startMicros() > FRESHNESS_MICROS + DELIVERY_MICROS
+        && (outage.readerIndex() == Trace.ANY_READER || !usesOtherReaders)
+        && !overlapsFault(event, Event.Effect.PAUSE, 0)
+        && !(event.protocol() == QueryEvent.Protocol.JAVA_CLIENT
+            && overlapsFault(event, Event.Effect.NETWORK_CUT, 0));
+  }
+
+  private void checkDisconnection(QueryEvent event) {
+    if (Stream.of(Event.Effect.RESTART, Event.Effect.STARTUP, Event.Effect.FLOOD)
+        .anyMatch(effect -> overlapsFault(event, effect, RECONNECT_MICROS))) {
+      return;
+    }
+    Query.Kind kind = event.query().kind();
+    if (kind != Query.Kind.TEXT_EXPORT && kind != Query.Kind.ROARING_EXPORT) {
+      report.addViolation(Promise.P9, "disconnection without a fault", event);
+    } else if (Stream.of(Event.Effect.OUTAGE, Event.Effect.READ_FAILURE, Event.Effect.PAUSE)
+            .noneMatch(effect -> overlapsFault(event, effect, FRESHNESS_MICROS))
+        && !overlapsFault(event, Event.Effect.CORRUPTION, SHARED_FETCH_MICROS)) {
+      // An export reports every error by closing, and only this one needs no fault.
+      checkExpiry(event, "truncated export");
     }
   }
 
@@ -164,7 +201,7 @@ final class QueryChecker {
         && getHistory(operand).isSkipped(operand.version());
   }
 
-  private void checkExpiry(QueryEvent event) {
+  private void checkExpiry(QueryEvent event, String symptom) {
     if (event.query().operands().stream().anyMatch(this::pinsSkippedVersion)) {
       return;
     }
@@ -174,7 +211,7 @@ final class QueryChecker {
       replacementMicros =
           Math.min(replacementMicros, getHistory(operand).getStartMicros(successor));
     }
-    retention.checkMissingObject("version_expired", replacementMicros, event.endMicros(), event);
+    retention.checkMissingObject(symptom, replacementMicros, event.endMicros(), event);
   }
 
   private long findOldestAllowedVersion(QueryEvent event, Operand operand) {

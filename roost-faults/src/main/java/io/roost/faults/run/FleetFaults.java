@@ -54,14 +54,16 @@ final class FleetFaults {
   Map<String, FaultAction> listProcessFaults() {
     Map<String, FaultAction> faults = new LinkedHashMap<>();
     faults.put("planner-kill", duration -> restartReader(findPlanner(), duration));
-    faults.put("planner-pause", this::pausePlanner);
+    faults.put(
+        "planner-pause", testbed.nameFault("reader-pause", Event.Effect.PAUSE, this::pausePlanner));
     return faults;
   }
 
   /** Returns the faults that must run alone. */
   Map<String, FaultAction> listExclusiveFaults() {
     Map<String, FaultAction> faults = new LinkedHashMap<>();
-    faults.put("overload", this::floodReaders);
+    faults.put(
+        "overload", testbed.nameFault("fleet-flood", Event.Effect.FLOOD, this::floodReaders));
     faults.put("start-with-clock-skew", this::restartWithClockSkew);
     faults.put(
         "split-past-removal",

@@ -16,16 +16,21 @@ record ProcessFaults(
       List.of(-2_592_000L, -3600L, -5L, 5L, 3600L, 2_592_000L);
 
   List<FaultAction> listFaults(Event.Effect restartEffect) {
+    boolean isReader = restartEffect == Event.Effect.RESTART;
+    Event.Effect pauseEffect = isReader ? Event.Effect.PAUSE : Event.Effect.NONE;
     return List.of(
         duration ->
             restartService(chooseIndex(), "kill", restartEffect, testbed::killService, duration),
         _ ->
             restartService(
                 chooseIndex(), "drain", restartEffect, testbed::stopService, Duration.ZERO),
-        testbed.nameFault(role + "-pause", duration -> pauseService(duration, false)),
+        testbed.nameFault(role + "-pause", pauseEffect, duration -> pauseService(duration, false)),
         testbed.nameFault(
-            role + "-pause-with-clock-jump", duration -> pauseService(duration, true)),
-        testbed.nameFault(role + "-clock-jump", _ -> shiftClock(chooseService())));
+            role + "-pause-with-clock-jump", pauseEffect, duration -> pauseService(duration, true)),
+        testbed.nameFault(
+            role + "-clock-jump",
+            isReader ? Event.Effect.READ_FAILURE : Event.Effect.NONE,
+            _ -> shiftClock(chooseService())));
   }
 
   private ManagedProcess chooseService() {

@@ -34,16 +34,15 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
     faults.add(
         testbed.nameFault(
             "peers-cut-from-one-reader",
+            Event.Effect.NETWORK_CUT,
             duration -> cutPeers(IntStream.of(chooseReader()), duration)));
     faults.add(
         testbed.nameFault(
             "peers-cut-from-all-readers",
+            Event.Effect.NETWORK_CUT,
             duration -> cutPeers(IntStream.range(0, testbed.readers.size()), duration)));
-    faults.add(
-        testbed.nameFault("query-flood", duration -> floodReader(queries::startFlood, duration)));
-    faults.add(
-        testbed.nameFault(
-            "batch-flood", duration -> floodReader(queries::startBatchFlood, duration)));
+    faults.add(duration -> floodReader("query-flood", queries::startFlood, duration));
+    faults.add(duration -> floodReader("batch-flood", queries::startBatchFlood, duration));
     faults.add(
         duration -> restoreCatalog("catalog-head-restored", CatalogFaults.HEAD_KEY, duration));
     faults.add(duration -> restoreCatalog("catalog-restored", "catalog/", duration));
@@ -67,12 +66,19 @@ record ReaderFaults(Testbed testbed, QueryLoad queries, SplittableRandom random)
         () -> Thread.sleep(duration));
   }
 
-  private void floodReader(ObjIntConsumer<TaskGroup> floodStarter, Duration duration)
-      throws InterruptedException {
-    try (var flood = new TaskGroup()) {
-      floodStarter.accept(flood, chooseReader());
-      Thread.sleep(duration);
-    }
+  private void floodReader(String name, ObjIntConsumer<TaskGroup> floodStarter, Duration duration)
+      throws IOException, InterruptedException {
+    int readerIndex = chooseReader();
+    testbed.recordFault(
+        name,
+        Event.Effect.FLOOD,
+        readerIndex,
+        () -> {
+          try (var flood = new TaskGroup()) {
+            floodStarter.accept(flood, readerIndex);
+            Thread.sleep(duration);
+          }
+        });
   }
 
   /**

@@ -55,7 +55,9 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
     faults.add(
         testbed.nameFault(
             "change-sets-damaged", new ChangeSetFaults(testbed, random)::damageChangeSets));
-    faults.add(testbed.nameFault("store-rate-and-bandwidth-limit", this::limitStore));
+    faults.add(
+        testbed.nameFault(
+            "store-rate-and-bandwidth-limit", Event.Effect.READ_FAILURE, this::limitStore));
     faults.add(
         testbed.nameFault(
             "store-clock-jump", _ -> testbed.shiftStoreClock(random.nextBoolean() ? 5 : -5)));
@@ -94,7 +96,8 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
     FaultRule rule =
         FaultRule.of(fault, random.nextDouble(0.05, 0.5))
             .withDelayMillis(random.nextInt(200, 4000));
-    Event.Effect effect = fault == Fault.CORRUPT_BODY ? Event.Effect.CORRUPTION : Event.Effect.NONE;
+    Event.Effect effect =
+        fault == Fault.CORRUPT_BODY ? Event.Effect.CORRUPTION : Event.Effect.READ_FAILURE;
     applyRule("some-requests-" + formatName(fault), effect, rule, duration);
   }
 

@@ -189,7 +189,11 @@ final class Testbed implements AutoCloseable {
           task.run();
           readers.forEach(ManagedProcess::start);
         });
-    readers.forEach(ManagedProcess::waitUntilReady);
+    recordFault(
+        "cluster-start",
+        Event.Effect.STARTUP,
+        Trace.ANY_READER,
+        () -> readers.forEach(ManagedProcess::waitUntilReady));
   }
 
   private void markTerminated(ManagedProcess service) {
@@ -241,8 +245,12 @@ final class Testbed implements AutoCloseable {
 
   /** Returns an action that records {@code action} as a fault that excuses nothing. */
   FaultAction nameFault(String name, FaultAction action) {
+    return nameFault(name, Event.Effect.NONE, action);
+  }
+
+  FaultAction nameFault(String name, Event.Effect effect, FaultAction action) {
     return duration ->
-        recordFault(name, Event.Effect.NONE, Trace.ANY_READER, () -> action.injectFault(duration));
+        recordFault(name, effect, Trace.ANY_READER, () -> action.injectFault(duration));
   }
 
   @Override

@@ -139,6 +139,16 @@ public sealed interface Event {
     RESTART,
     /** A share of the store's responses was lost or throttled, and checks must still succeed. */
     DEGRADATION,
+    /** Restarted readers were not yet ready. */
+    STARTUP,
+    /** Clients overloaded readers, which may then close connections. */
+    FLOOD,
+    /** A reader was paused, possibly between computing a reply and sending it. */
+    PAUSE,
+    /** Proxies may have held the bytes of Java clients and peers. */
+    NETWORK_CUT,
+    /** Store requests failed or were slow, or a clock jump made a reader's last poll look old. */
+    READ_FAILURE,
     /** An index of load ids was damaged, which excuses nothing. */
     LOAD_INDEX_DAMAGE
   }

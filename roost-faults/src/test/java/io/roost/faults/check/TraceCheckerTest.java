@@ -148,6 +148,49 @@ class TraceCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 23000,",
+    "NONE, 23001, P8",
+    "PAUSE, 23001,",
+    "NETWORK_CUT, 23001, P8",
+    "FLOOD, 23001, P8"
+  })
+  void checksTheReceiptOfAnAnswerInAnOutage(
+      Event.Effect otherEffect, long endMillis, Promise expected) throws IOException {
+    writeFault(Event.Effect.OUTAGE, 0);
+    writeFault(otherEffect, 0);
+    Query query = createQuery(Operand.Constraint.NONE, 0);
+    long answer = Oracle.computeAnswer(query, List.of(new SeededContent(SEGMENT, 2)));
+    writer.writeQuery(
+        new QueryEvent(
+            QueryEvent.Protocol.HTTP,
+            0,
+            19_000_000,
+            endMillis * 1000,
+            query,
+            Response.ofSuccess(List.of(2L), answer)));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RESTART, 0, 33000, false,", "RESTART, 0, 33001, false, P9", "RESTART, 1, 25000, false, P9",
+    "FLOOD, 0, 25000, false,", "OUTAGE, 0, 25000, false, P9", "PAUSE, 0, 25000, false, P9",
+    "OUTAGE, 0, 25000, true,", "OUTAGE, 1, 25000, true, P2", "NONE, 0, 25000, true, P2"
+  })
+  void acceptsADisconnectionOnlyWithAFault(
+      Event.Effect effect, int readerIndex, long startMillis, boolean isExport, Promise expected)
+      throws IOException {
+    writeFault(effect, readerIndex);
+    Query batch = createQuery(Operand.Constraint.NONE, 0);
+    writeQuery(
+        startMillis,
+        isExport ? Query.createExport(Formula.SINGLE, batch.operands()) : batch,
+        Response.ofError(Outcome.DISCONNECTED, 0, ""));
+    assertViolation(expected);
+  }
+
   @Test
   void rejectsTwoWinners() throws IOException {
     writeAttempt("competing", 2, 9000, Outcome.SUCCESS);
@@ -203,7 +246,7 @@ class TraceCheckerTest {
     "MINIMUM, 2, SUCCESS, P4",
     "SEEN_BY_CLIENT, 2, SUCCESS, P4",
     "PINNED, 1, VERSION_NOT_FOUND, P4",
-    "PINNED, 1, DISCONNECTED,",
+    "PINNED, 1, DISCONNECTED, P10",
     "PINNED, 2, SUCCESS,",
     "PINNED, 2, INVALID_ARGUMENT, ERROR_CODES"
   })
