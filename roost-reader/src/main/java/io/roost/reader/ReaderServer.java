@@ -73,6 +73,7 @@ public final class ReaderServer implements AutoCloseable {
   private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
   private final ReaderServices services;
   private final HttpApi httpApi;
+  private final Listener listener;
 
   /** Starts a reader without a disk cache. */
   public ReaderServer(ReaderSettings settings, StoreOpener stores) {
@@ -89,7 +90,7 @@ public final class ReaderServer implements AutoCloseable {
       closeActions.push(
           () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
       eventLoops.forEach(eventLoop -> eventLoop.execute(TimeSlice::requestShortSlice));
-      var listener = new Listener(address, eventLoops, settings.getListenerSettings());
+      listener = new Listener(address, eventLoops, settings.getListenerSettings());
       closeActions.push(listener::close);
       services = startServices(settings, diskSettings, stores, eventLoops, listener);
       httpApi = new HttpApi(services);
@@ -222,7 +223,7 @@ public final class ReaderServer implements AutoCloseable {
         resolver,
         cache,
         checks,
-        new ScanRunner(resolver, scans, admission.getScanBudgets().pending()),
+        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher),
         admission,
         fills,
         fleet,
@@ -323,7 +324,8 @@ public final class ReaderServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     boolean isBusy = true;
     while (isBusy && System.nanoTime() - deadlineNanos < 0) {
-      isBusy = services.admission().getRootBudget().getUsedBytes() > 0;
+      isBusy =
+          listener.hasBusyConnections() || services.admission().getRootBudget().getUsedBytes() > 0;
       // Sleeping after the last test gives the final replies time to be written.
       Thread.sleep(MAINTENANCE_INTERVAL_MILLIS);
     }

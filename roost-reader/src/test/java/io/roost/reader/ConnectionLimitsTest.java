@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.Executors;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ConnectionLimitsTest {
@@ -92,6 +95,50 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void refusesEveryConnectionOfABurstFarOverTheLimit() throws Exception {
+    HostPort address = startListener(new Listener.Settings(0, 1 << 20, null));
+    var sockets = new ArrayList<TextSocket>();
+    try {
+      // Each group fits in the smallest accept queue, and is accepted with its requests complete.
+      for (int group = 0; group < 6; group++) {
+        eventLoops
+            .submit(() -> {
+              for (int index = 0; index < 100; index++) {
+                sockets.add(new TextSocket(address));
+                sockets.getLast().sendText("text\n");
+              }
+              return null;
+            })
+            .get();
+        for (TextSocket socket : sockets.subList(100 * group, sockets.size())) {
+          assertThat(socket.readRemainingLines()).isEqualTo("OVERLOADED 1000");
+        }
+      }
+    } finally {
+      for (TextSocket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/healthz, 200", "/v1/contains?q=even&id=2, 429"})
+  void answersOnlyTheLivenessProbeOverTheLimit(String target, int expectedStatus) throws Exception {
+    try (var fleet = new ReaderFleet();
+        var listener = createListener(new Listener.Settings(0, 1 << 20, null));
+        var socket = new TextSocket(new HostPort("127.0.0.1", listener.getPort()))) {
+      ReaderServer reader = fleet.startReader();
+      socket.sendText("GET " + target + " HTTP/1.1\r\n\r\nGET /v1/segments HTTP/1.1\r\n\r\n");
+      listener.startAccepting(
+          () -> new ProtocolSelector(reader.getServices(), reader.getHttpApi()), () -> {});
+
+      assertThat(socket.readRemainingLines())
+          .startsWith("HTTP/1.1 " + expectedStatus)
+          .containsOnlyOnce("HTTP/1.1");
+    }
+  }
+
+  @Test
   void replacesPartialReplyWithRefusalWhenAllocationFails() throws Exception {
     try (var socket = new TextSocket(startListener(new Listener.Settings(1, 1 << 20, null)))) {
       socket.sendText("!");
@@ -136,9 +183,12 @@ class ConnectionLimitsTest {
         new Listener.Settings(2, TLS_BUDGET_BYTES, certificate.createServerContext()));
   }
 
+  private Listener createListener(Listener.Settings settings) {
+    return new Listener(new HostPort("127.0.0.1", 0).toSocketAddress(), eventLoops, settings);
+  }
+
   private HostPort startListener(Listener.Settings settings) {
-    var listener =
-        new Listener(new HostPort("127.0.0.1", 0).toSocketAddress(), eventLoops, settings);
+    var listener = createListener(settings);
     listener.startAccepting(() -> (connection, _) -> new EchoSession(connection), () -> {});
     return new HostPort("127.0.0.1", listener.getPort());
   }

@@ -43,6 +43,25 @@ class ScanRetentionTest {
     }
   }
 
+  @Test
+  void collectedVersionIsNotAnsweredFromItsRecordOrTheCache() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer reader = fleet.startReader();
+      var api = new DocumentedApi(reader, "");
+      api.getJson("/v1/contains?q=opted-out&id=6", 200);
+      fleet.publish("opted-out", 1, 6, 12, -1);
+      api.getJson("/v1/count?q=opted-out@2", 200);
+      fleet.collectGarbageAfter(Duration.ZERO);
+      assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(16))).isPositive();
+
+      api.getJson("/v1/count?q=opted-out@1", 410);
+      api.getJson("/v1/members?q=opted-out@1", 410);
+      fleet.publish("opted-out", 1, 2, 6, 12, -1);
+      api.getJson("/v1/count?q=opted-out@3", 200);
+      assertThat(api.getJson("/v1/count?q=opted-out@2", 200).get("count").asInt()).isEqualTo(4);
+    }
+  }
+
   private static long countExpectedIds(ResultIterator ids) {
     long matchCount = 0;
     while (ids.hasNext() && ids.nextLong() == ID_STRIDE * matchCount) {

@@ -42,17 +42,20 @@ final class ReaderConnection {
   /** The id of HELLO, of pings, and of the error that a reader sends before it closes. */
   private static final int CONTROL_REQUEST_ID = 0;
 
+  private static final int MAX_IDLE_CAPACITY = 256;
+
   /** Odd, so ids repeat only after 2^32 calls. Consecutive ids would cluster in the hash map. */
   private static final int REQUEST_ID_STEP = 0x9E3779B9;
 
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
 
-  private final IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
+  private IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
+  private int peakCallCount;
 
   // The unacknowledged checks in the order of sending: first the overdue ones, then the rest.
-  private final Queue<Call<?>> overdueChecks = new ArrayDeque<>(0);
-  private final Queue<Call<?>> recentChecks = new ArrayDeque<>(2);
+  private Queue<Call<?>> overdueChecks = new ArrayDeque<>(0);
+  private Queue<Call<?>> recentChecks = new ArrayDeque<>(2);
 
   private @Nullable FrameSocket socket;
   private int lastRequestId;
@@ -118,6 +121,7 @@ final class ReaderConnection {
     } while (lastRequestId == CONTROL_REQUEST_ID || pendingCalls.containsKey(lastRequestId));
     call.requestId = lastRequestId;
     pendingCalls.put(lastRequestId, call);
+    peakCallCount = Math.max(peakCallCount, pendingCalls.size());
     if (Frames.requestsAcknowledgement(call.request)) {
       call.sentNanos = nowNanos;
       call.isUnacknowledged = true;
@@ -263,10 +267,23 @@ final class ReaderConnection {
       checkReadIdleTimeout(nowNanos);
     }
     isMonitored = !pendingCalls.isEmpty();
+    if (peakCallCount > MAX_IDLE_CAPACITY && pendingCalls.size() <= peakCallCount / 16) {
+      shrinkCollections();
+    }
     if (!isMonitored && endpoint.isRetired()) {
       close();
     }
     return isMonitored;
+  }
+
+  /** Releases the capacity that a burst of calls has left. */
+  private void shrinkCollections() {
+    var calls = new IntObjectHashMap<Call<?>>();
+    calls.putAll(pendingCalls);
+    pendingCalls = calls;
+    overdueChecks = new ArrayDeque<>(overdueChecks);
+    recentChecks = new ArrayDeque<>(recentChecks);
+    peakCallCount = calls.size();
   }
 
   /** Returns the time until {@link #checkTimeouts} has work, given that a call is pending. */

@@ -32,6 +32,12 @@ public final class RequestedVersions {
     return new RequestedVersions(versions, true);
   }
 
+  /** Returns whether this or {@code expression} names an exact version of one segment. */
+  public boolean isPinned(Expression expression, int segmentIndex) {
+    return expression.getPinnedVersion(segmentIndex) != 0
+        || (isExact && getVersion(segmentIndex) != 0);
+  }
+
   boolean isExact() {
     return isExact;
   }

@@ -28,7 +28,7 @@ public final class FillSession {
   private final PeerFills fills;
   private final Connection connection;
   private final ReplyWriter replies;
-  private final Queue<ReadyRequest> readyRequests = new ArrayDeque<>();
+  private Queue<ReadyRequest> readyRequests = new ArrayDeque<>(0);
   private boolean isSending;
   private int pendingCount;
 
@@ -66,7 +66,10 @@ public final class FillSession {
   private void startNextReply() {
     ReadyRequest next = connection.getChannel().isActive() ? readyRequests.poll() : null;
     isSending = next != null;
-    if (next != null) {
+    if (next == null) {
+      // A deque never shrinks, and no budget covers an idle connection.
+      readyRequests = new ArrayDeque<>(0);
+    } else {
       fills.worker.execute(() -> {
         var _ =
             fills.server.runWithDiskBytes(

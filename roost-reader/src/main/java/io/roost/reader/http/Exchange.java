@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.version.VersionResolver;
 import io.roost.reader.net.Connection;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,16 +43,17 @@ import tools.jackson.core.JsonGenerator;
  * #writeChunk} may be called off the event loop.
  */
 final class Exchange {
-  /**
-   * A stream holds scan memory, so a client that accepts no chunk for this long is disconnected.
-   */
-  private static final int WRITE_TIMEOUT_SECONDS = 60;
+  /** A stream that has begun sends nothing during a store outage, and fails after this long. */
+  private static final int OUTAGE_TIMEOUT_MILLIS = 10_000;
+
+  private static final int OUTAGE_POLL_MILLIS = 100;
 
   /** Keeps a client that ignores retry hints from occupying the event loop with its retries. */
   private static final int REFUSAL_DELAY_MILLIS = 100;
 
   private final Connection connection;
   private final RequestMetrics metrics;
+  private final VersionResolver resolver;
   private final HttpVersion version;
   private final boolean isKeepAlive;
   private final boolean isHead;
@@ -65,6 +66,7 @@ final class Exchange {
   Exchange(Connection connection, ReaderServices services, HttpRequest request, Runnable onEnd) {
     this.connection = connection;
     this.metrics = services.requestMetrics();
+    this.resolver = services.resolver();
     this.version = request.protocolVersion();
     this.isKeepAlive = HttpUtil.isKeepAlive(request) && !services.monitor().isDraining();
     this.isHead = request.method().equals(HttpMethod.HEAD);
@@ -136,26 +138,42 @@ final class Exchange {
     return head;
   }
 
-  /** Sends a copy of {@code bytes}. The future completes when the socket has accepted it. */
+  /**
+   * Sends a copy of {@code bytes}. The future completes when the socket has accepted it, and the
+   * next call must wait for that.
+   */
   CompletableFuture<Void> writeChunk(HttpResponse head, ByteBuffer bytes) {
-    Channel channel = connection.getChannel();
-    ByteBuf chunk = channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);
+    ByteBuf chunk = connection.getChannel().alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);
     var written = new CompletableFuture<Void>();
+    submitChunk(head, chunk, written, 0);
+    return written;
+  }
 
+  private void submitChunk(
+      HttpResponse head, ByteBuf chunk, CompletableFuture<Void> written, int waitedMillis) {
+    Channel channel = connection.getChannel();
     connection.execute(
         () -> {
+          try {
+            resolver.checkStoreReachable();
+          } catch (RoostException outage) {
+            if (isStreaming && waitedMillis < OUTAGE_TIMEOUT_MILLIS) {
+              Runnable retry =
+                  () -> submitChunk(head, chunk, written, waitedMillis + OUTAGE_POLL_MILLIS);
+              var _ =
+                  channel.eventLoop().schedule(retry, OUTAGE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+            } else {
+              chunk.release();
+              written.completeExceptionally(outage);
+            }
+            return;
+          }
           startStream(head);
-          Future<?> timeout =
-              channel
-                  .eventLoop()
-                  .schedule(
-                      () -> channel.close().isDone(), WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
           connection.write(new DefaultHttpContent(chunk));
           var _ =
               channel
                   .write(Unpooled.EMPTY_BUFFER)
                   .addListener(outcome -> {
-                    timeout.cancel(false);
                     var _ = outcome.isSuccess() ? written.complete(null) : written.cancel(false);
                   });
         },
@@ -163,14 +181,13 @@ final class Exchange {
           chunk.release();
           written.cancel(false);
         });
-    return written;
   }
 
   /** Sends each of {@code chunks} once the previous one has been accepted, and ends the stream. */
   void sendChunks(HttpResponse head, Iterator<ByteBuffer> chunks) {
     if (chunks.hasNext()) {
       connection.whenComplete(
-          writeChunk(head, chunks.next()), _ -> sendChunks(head, chunks), _ -> {});
+          writeChunk(head, chunks.next()), _ -> sendChunks(head, chunks), this::sendError);
     } else {
       endStream(head);
     }

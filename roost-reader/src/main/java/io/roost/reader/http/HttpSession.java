@@ -14,6 +14,8 @@ import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.server.HttpResponses;
+import io.roost.server.QueryParameters;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. It serves one request at a time, so responses are in order. */
@@ -32,13 +34,30 @@ final class HttpSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
+    decodeRequests(input, this::sendContinue);
+  }
+
+  /** Answers one liveness probe, because its failure would get a working reader restarted. */
+  @Override
+  public void decodeOverLimit(ByteBuf input, RoostException refusal) {
+    decodeRequests(
+        input,
+        head -> {
+          if (!new QueryParameters(head.uri()).getPath().equals("/healthz")) {
+            throw refusal;
+          }
+          HttpUtil.setKeepAlive(head, false);
+        });
+  }
+
+  private void decodeRequests(ByteBuf input, Consumer<HttpRequest> headListener) {
     while (!isBlocked() && input.isReadable() && connection.isWritable()) {
       if (decoder == null) {
         decoder = frontEnd.borrowDecoder();
       }
       ReceivedRequest request =
           decoder.decodeRequest(
-              connection.getChannel().pipeline().lastContext(), input, this::sendContinue);
+              connection.getChannel().pipeline().lastContext(), input, headListener);
       if (request == null) {
         return;
       }

@@ -1,5 +1,7 @@
 package io.roost.reader.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -35,17 +37,26 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private static final int LARGE_REQUEST_BYTES = 8 << 10;
   private static final int LINGER_MILLIS = 2000;
 
+  /** See {@link Session#handleWriteStall}. */
+  private static final int WRITE_STALL_SECONDS = 10;
+
+  /** Unsent replies hold memory, so a client that accepts none for this long is disconnected. */
+  private static final int WRITE_TIMEOUT_SECONDS = 60;
+
   private final SocketChannel channel;
   private final @Nullable TlsHandler tls;
   private final EventLoopState shared;
 
+  private final boolean isOverLimit;
   private @Nullable RoostException refusal;
+  private @Nullable WriteStallTimer stallTimer;
 
   private @Nullable Session session;
   private @Nullable ByteBuf input;
   private @Nullable ByteBuf output;
   private int outputCapacity = MIN_OUTPUT_CAPACITY;
   private boolean isCharged;
+  private boolean isBusy;
   private boolean isProcessingScheduled;
   private boolean isClosing;
   private boolean hasWritten;
@@ -61,6 +72,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     this.tls = tls;
     this.shared = shared;
     this.refusal = refusal;
+    this.isOverLimit = refusal != null;
   }
 
   public Channel getChannel() {
@@ -168,7 +180,20 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     }
   }
 
-  void closeAfter(long delayMillis) {
+  /** Closes a connection over the limit, after refusing the request that it may have begun. */
+  void refuseAfter(long delayMillis) {
+    Runnable task =
+        () -> {
+          try {
+            failSession(requireNonNull(refusal));
+          } finally {
+            var _ = channel.close();
+          }
+        };
+    var _ = channel.eventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void closeAfter(long delayMillis) {
     var _ =
         channel
             .eventLoop()
@@ -381,10 +406,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private void decodeInput() {
-    if (input != null && input.isReadable() && isWritable()) {
+    if (input != null && input.isReadable() && (isWritable() || isRefusingBacklog())) {
       decode(input);
     }
     retainUndecodedInput();
+  }
+
+  private boolean isRefusingBacklog() {
+    return !isClosing && session != null && session.isRefusingBacklog();
   }
 
   private void finishEvent() {
@@ -405,20 +434,54 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     if (hasWritten) {
       hasWritten = false;
       channel.flush();
-      ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-      if (unsent != null && !unsent.isEmpty()) {
-        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> scheduleProcessing());
+      if (hasUnsentReplies()) {
+        var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> handleRepliesSent());
       }
     }
+    updateStallTimer();
     boolean hasBacklog =
-        input != null && (wasOutputFull || (session != null && session.isBlocked()));
+        input != null
+            && !isRefusingBacklog()
+            && (wasOutputFull || (session != null && session.isBlocked()));
     if (channel.config().isAutoRead() == hasBacklog) {
       channel.config().setAutoRead(!hasBacklog);
     }
-    if (input != null && wasOutputFull && isWritable()) {
+    if ((input != null || isRefusingBacklog()) && wasOutputFull && isWritable()) {
       scheduleProcessing();
     }
     return madeProgress;
+  }
+
+  private boolean hasUnsentReplies() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent != null && !unsent.isEmpty();
+  }
+
+  private void handleRepliesSent() {
+    if (stallTimer != null) {
+      stallTimer.recordProgress();
+    }
+    scheduleProcessing();
+  }
+
+  private void updateStallTimer() {
+    if (stallTimer == null && hasUnsentReplies()) {
+      stallTimer = new WriteStallTimer(channel, this::checkWriteStall);
+    } else if (stallTimer != null && !hasUnsentReplies()) {
+      stallTimer.cancelTicks();
+      stallTimer = null;
+    }
+  }
+
+  private void checkWriteStall(long stallSeconds) {
+    if (!hasUnsentReplies()) {
+      resumeProcessing();
+    } else if (stallSeconds >= WRITE_TIMEOUT_SECONDS) {
+      var _ = channel.close();
+    } else if (stallSeconds >= WRITE_STALL_SECONDS && input != null && session != null) {
+      session.handleWriteStall();
+      resumeProcessing();
+    }
   }
 
   private Session getSession(ByteBuf bytes) {
@@ -430,12 +493,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
 
   private void decode(ByteBuf bytes) {
     Session current = getSession(bytes);
-    if (refusal != null) {
-      failSession(refusal);
-      return;
-    }
     try {
-      current.decode(bytes);
+      if (refusal == null) {
+        current.decode(bytes);
+      } else if (isOverLimit) {
+        current.decodeOverLimit(bytes, refusal);
+      } else {
+        failSession(refusal);
+      }
     } catch (RoostException error) {
       failSession(error);
     }
@@ -500,6 +565,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private void updateCharge(long byteCount, boolean madeProgress) {
+    if (isBusy != (byteCount > 0 || (session != null && session.isBlocked()))) {
+      isBusy = !isBusy;
+      shared.busyConnectionCount().addAndGet(isBusy ? 1 : -1);
+    }
     if (byteCount > 0 || isCharged) {
       isCharged = byteCount > 0;
       shared.budget().setCharge(this, byteCount, madeProgress);

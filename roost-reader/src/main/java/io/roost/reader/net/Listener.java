@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +20,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -25,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts connections on one port and bounds their number. */
 public final class Listener implements AutoCloseable {
-  /** This many connections over the limit live long enough to get a refusal with a retry hint. */
+  /**
+   * This many connections over the limit are refused at a time. Others wait in the accept queue.
+   */
   private static final int MAX_REFUSED_CONNECTIONS = 256;
 
   private static final int REFUSED_CONNECTION_MILLIS = 1000;
@@ -48,6 +53,7 @@ public final class Listener implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> eventLoopStates = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Set<Channel> refusedChannels = ConcurrentHashMap.newKeySet();
   private final Channel serverChannel;
 
   /** Binds {@code address}. Connections wait in the backlog until {@link #startAccepting}. */
@@ -72,6 +78,14 @@ public final class Listener implements AutoCloseable {
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(
                     Connection.MAX_UNSENT_BYTES / 2, Connection.MAX_UNSENT_BYTES))
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object accepted) {
+                    countConnection(context.channel(), (Channel) accepted);
+                    context.fireChannelRead(accepted);
+                  }
+                })
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -106,7 +120,8 @@ public final class Listener implements AutoCloseable {
               new BacklogShedder(eventLoop, System::nanoTime, onSaturation),
               new FlushBatch(eventLoop),
               new FailureLog(),
-              sessionFactories.get()));
+              sessionFactories.get(),
+              new AtomicInteger()));
     }
     serverChannel.config().setAutoRead(true);
   }
@@ -116,7 +131,13 @@ public final class Listener implements AutoCloseable {
   }
 
   public int getConnectionCount() {
-    return connectionCount.get();
+    return connectionCount.get() + refusedChannels.size();
+  }
+
+  /** Returns whether a connection has a partial or unanswered request, or an unsent reply. */
+  public boolean hasBusyConnections() {
+    return eventLoopStates.values().stream()
+        .anyMatch(state -> state.busyConnectionCount().get() > 0);
   }
 
   /** Stops accepting. Open connections close with their event loops. */
@@ -125,20 +146,44 @@ public final class Listener implements AutoCloseable {
     serverChannel.close().awaitUninterruptibly();
   }
 
-  private void initializeConnection(SocketChannel channel) {
-    int excessCount = connectionCount.incrementAndGet() - settings.maxConnections();
-    var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (excessCount > MAX_REFUSED_CONNECTIONS) {
-      var _ = channel.close();
-      return;
+  /** Runs on the event loop of {@code server}, which alone changes the counts. */
+  private void countConnection(Channel server, Channel accepted) {
+    if (connectionCount.get() < settings.maxConnections()) {
+      connectionCount.incrementAndGet();
+    } else {
+      refusedChannels.add(accepted);
+      updateAccepting(server);
     }
+    Runnable release =
+        () -> {
+          if (refusedChannels.remove(accepted)) {
+            updateAccepting(server);
+          } else {
+            connectionCount.decrementAndGet();
+          }
+        };
+    var _ =
+        accepted
+            .closeFuture()
+            .addListener(_ -> {
+              if (server.isOpen()) {
+                server.eventLoop().execute(release);
+              }
+            });
+  }
+
+  private void updateAccepting(Channel server) {
+    server.config().setAutoRead(refusedChannels.size() < MAX_REFUSED_CONNECTIONS);
+  }
+
+  private void initializeConnection(SocketChannel channel) {
     TlsHandler tls = null;
     if (settings.tlsContext() != null) {
       tls = new TlsHandler(settings.tlsContext().newEngine(channel.alloc()));
       channel.pipeline().addLast(tls);
     }
     RoostException refusal =
-        excessCount <= 0
+        !refusedChannels.contains(channel)
             ? null
             : new RoostException(
                 ErrorCode.OVERLOADED,
@@ -154,7 +199,7 @@ public final class Listener implements AutoCloseable {
       // The handshake has its own timeout, and no refusal can be sent before it ends.
       var _ =
           (tls == null ? channel.newSucceededFuture() : tls.handshakeFuture())
-              .addListener(_ -> connection.closeAfter(REFUSED_CONNECTION_MILLIS));
+              .addListener(_ -> connection.refuseAfter(REFUSED_CONNECTION_MILLIS));
     }
   }
 }

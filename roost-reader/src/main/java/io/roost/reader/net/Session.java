@@ -30,6 +30,19 @@ public interface Session {
     return false;
   }
 
+  /** Replaces {@link #decode} on a connection over the limit, and throws {@code refusal}. */
+  default void decodeOverLimit(ByteBuf input, RoostException refusal) {
+    throw refusal;
+  }
+
+  /** Reports that requests wait behind replies which the client has long stopped accepting. */
+  default void handleWriteStall() {}
+
+  /** Returns whether {@link #decode} consumes requests even if the connection is not writable. */
+  default boolean isRefusingBacklog() {
+    return false;
+  }
+
   /** Returns whether the next input belongs to a request that is already refused. */
   default boolean isSkippingRequest() {
     return false;

@@ -3,6 +3,7 @@ package io.roost.reader.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
@@ -14,6 +15,8 @@ final class RespSession implements Session {
   private static final int MAX_QUEUED_BYTES = 64 << 10;
   private static final byte[] GETBIT = "getbit".getBytes(UTF_8);
   private static final byte[] SISMEMBER = "sismember".getBytes(UTF_8);
+  private static final String BACKLOG_MESSAGE =
+      "Too many replies are unread: send shorter pipelines";
 
   private final RespFrontEnd frontEnd;
   private final Connection connection;
@@ -24,6 +27,11 @@ final class RespSession implements Session {
   private boolean hasQueuedScan;
 
   private @Nullable SkippedCommand skippedCommand;
+
+  private boolean isRefusingBacklog;
+
+  /** The commands after those in {@code replies} whose refusals are not yet written. */
+  private long refusedCommandCount;
 
   RespSession(RespFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
@@ -49,6 +57,13 @@ final class RespSession implements Session {
           return;
         }
         skippedCommand = null;
+      }
+      if (isRefusingBacklog) {
+        while (position < length && command.parse(bytes, position, length)) {
+          position = command.getEnd();
+          refusedCommandCount++;
+        }
+        return;
       }
       do {
         int checksEnd =
@@ -95,6 +110,27 @@ final class RespSession implements Session {
   @Override
   public void writeDeferredReplies() {
     frontEnd.pipeline.answerChecks();
+    if (isRefusingBacklog && replies.getSize() == 0 && connection.isWritable()) {
+      var refusal = new RoostException(ErrorCode.OVERLOADED, BACKLOG_MESSAGE);
+      for (; refusedCommandCount > 0 && connection.isWritable(); refusedCommandCount--) {
+        replies.addError(refusal);
+      }
+      isRefusingBacklog = refusedCommandCount > 0;
+    }
+  }
+
+  /**
+   * Some clients send a whole pipeline before they read, so back pressure deadlocks with them. A
+   * count of refused commands takes no memory, and lets them finish sending.
+   */
+  @Override
+  public void handleWriteStall() {
+    isRefusingBacklog |= !connection.isWritable();
+  }
+
+  @Override
+  public boolean isRefusingBacklog() {
+    return isRefusingBacklog;
   }
 
   /** Returns false if the command must be offered again after the queued replies are written. */
@@ -138,6 +174,7 @@ final class RespSession implements Session {
   public boolean isBlocked() {
     int size = replies.getSize();
     return size > 0
+        && !isRefusingBacklog
         && (hasQueuedScan
             || size >= MAX_QUEUED_REPLIES
             || replies.getRetainedBytes() >= MAX_QUEUED_BYTES);

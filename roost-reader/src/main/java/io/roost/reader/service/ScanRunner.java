@@ -1,5 +1,6 @@
 package io.roost.reader.service;
 
+import io.roost.cache.load.RangeFetcher;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
@@ -12,6 +13,7 @@ import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Admits a scan, resolves its versions once, starts it, and passes cancellation on to it. */
 public final class ScanRunner {
@@ -24,11 +26,14 @@ public final class ScanRunner {
   private final VersionResolver resolver;
   private final ScanService scans;
   private final Budget pendingScans;
+  private final RetentionProbe retention;
 
-  public ScanRunner(VersionResolver resolver, ScanService scans, Budget pendingScans) {
+  public ScanRunner(
+      VersionResolver resolver, ScanService scans, Budget pendingScans, RangeFetcher fetcher) {
     this.resolver = resolver;
     this.scans = scans;
     this.pendingScans = pendingScans;
+    this.retention = new RetentionProbe(resolver, fetcher);
   }
 
   /** Counts the members of {@code expression} in {@code range}, on the current versions. */
@@ -43,6 +48,27 @@ public final class ScanRunner {
 
   /** Runs {@code scan}. Cancelling the returned future stops it. */
   public <T> CompletableFuture<Result<T>> runScan(
+      Object client,
+      Expression expression,
+      RequestedVersions requested,
+      BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan) {
+    int[] pinnedIndexes =
+        IntStream.range(0, expression.getSegmentCount())
+            .filter(index -> requested.isPinned(expression, index))
+            .toArray();
+    return runPart(
+        client,
+        expression,
+        requested,
+        (service, query) ->
+            Cancellation.composeStages(
+                retention.checkVersions(
+                    IntStream.of(pinnedIndexes).mapToObj(query.versions()::get).toList()),
+                _ -> scan.apply(service, query)));
+  }
+
+  /** As {@link #runScan}, for a part whose coordinator has confirmed that its versions exist. */
+  public <T> CompletableFuture<Result<T>> runPart(
       Object client,
       Expression expression,
       RequestedVersions requested,

@@ -14,6 +14,7 @@ import io.roost.query.check.Checker;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.RequestedVersions;
 import io.roost.reader.fill.FillSession;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
@@ -23,11 +24,8 @@ import io.roost.reader.service.ScanRunner;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,7 @@ final class NativeSession implements Session {
   private final Connection connection;
   private final ReaderServices services;
   private final ReplyWriter replies;
-  private final Map<Integer, Future<?>> workByRequestId = new HashMap<>();
+  private final PendingWork pendingWork = new PendingWork();
   private AccessToken.@Nullable Grant grant;
   private @Nullable FillSession fillSession;
   private long decodeStartNanos;
@@ -158,7 +156,7 @@ final class NativeSession implements Session {
       case PAGE -> readPage(frame, prepareQuery(input));
       case SPLIT -> splitRange(frame, prepareQuery(input));
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
-      case CANCEL -> cancelRequest(requestId);
+      case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
           replies.writeAssignment(
               connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
@@ -254,11 +252,22 @@ final class NativeSession implements Session {
     int requestId = frame.getRequestId();
     ReplyWriter writer = selectWriter(frame);
     List<IdRange> ranges = frame.getRanges();
-    boolean mayForward = frame.isForwardingAllowed();
-    startScan(
+    RequestedVersions versions = frontEnd.readVersions(prepared);
+    ScanRunner runner = services.scans();
+    replyLater(
         requestId,
-        prepared,
-        (scans, query) -> scans.countRanges(query, ranges, mayForward),
+        Operation.SCAN,
+        frame.isForwardingAllowed()
+            ? runner.runScan(
+                this,
+                prepared.getExpression(),
+                versions,
+                (scans, query) -> scans.countRanges(query, ranges, true))
+            : runner.runPart(
+                this,
+                prepared.getExpression(),
+                versions,
+                (scans, query) -> scans.countRanges(query, ranges, false)),
         (output, result) ->
             writer.writeCount(output, requestId, result.versions(), result.value()));
   }
@@ -302,13 +311,6 @@ final class NativeSession implements Session {
     replyLater(requestId, Operation.SCAN, work, replyWriter);
   }
 
-  private void cancelRequest(int requestId) {
-    Future<?> work = workByRequestId.get(requestId);
-    if (work != null) {
-      work.cancel(false);
-    }
-  }
-
   private <T> void replyLater(
       int requestId,
       Operation operation,
@@ -320,7 +322,7 @@ final class NativeSession implements Session {
           ErrorCode.OVERLOADED,
           "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
-    workByRequestId.put(requestId, work);
+    pendingWork.addRequest(requestId, work);
     registerReply(requestId, operation, work, replyWriter, 1);
   }
 
@@ -337,13 +339,13 @@ final class NativeSession implements Session {
     connection.whenComplete(
         work,
         result -> {
-          workByRequestId.remove(requestId, work);
+          pendingWork.removeRequest(requestId, work);
           releasePendingReplies(permitCount);
           services.requestMetrics().recordLatency(operation, startNanos, 1);
           replyWriter.accept(connection.getOutput(), result);
         },
         error -> {
-          workByRequestId.remove(requestId, work);
+          pendingWork.removeRequest(requestId, work);
           releasePendingReplies(permitCount);
           if (!work.isCancelled()) {
             writeError(requestId, error);
@@ -384,6 +386,6 @@ final class NativeSession implements Session {
   @Override
   public void close() {
     releasePendingReplies(pendingReplyCount);
-    workByRequestId.values().forEach(work -> work.cancel(false));
+    pendingWork.cancelAllRequests();
   }
 }

@@ -1,0 +1,15 @@
+# A scan of a collected version was answered
+
+**Found by** an independent model tester. A count or page of a collected version returned its exact result instead of
+`version_expired`.
+
+**Cause.** Only a store read noticed the missing object. The count of a whole segment comes from its history record, and
+other scans can use cached pages.
+
+**Fix.** Before a scan of a pinned version that is not the latest, `RetentionProbe` reads one byte of its object. A
+success is valid for 2 s. Forwarded parts rely on their coordinator. Checks are unchanged: cached pages still answer
+them, exactly, because a store read would delay every check that a peer forwards during a version switch.
+
+**Test.** `ScanRetentionTest.collectedVersionIsNotAnsweredFromItsRecordOrTheCache`.
+
+**Cost.** One store round trip per reader and replaced version every 2 s while it is scanned.

@@ -1,0 +1,96 @@
+package io.roost.reader;
+
+import static io.roost.devstore.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.storage.store.StoreException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Clients that are slow to send a request or to read its reply. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowClientTest {
+  @AutoClose private final ReaderFleet fleet = new ReaderFleet();
+
+  @Test
+  void exportProducesNoDataDuringAStoreOutage() throws Exception {
+    int idCount = 8_000_000;
+    fleet.publish("dense", IntStream.range(0, idCount).toArray());
+    ReaderServer reader = fleet.startReader();
+    try (var socket = new TextSocket(reader.getAddress())) {
+      // Caches the only page, so that the export needs no store read.
+      assertThat(socket.executeCommand("SISMEMBER", "dense", "7999999")).isEqualTo(":1");
+    }
+    try (var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText("GET /v1/export?q=dense HTTP/1.1\r\n\r\n");
+      assertThat(socket.readLine()).isEqualTo("HTTP/1.1 200 OK");
+      fleet.storeHook =
+          _ -> {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+          };
+      waitUntil(() -> !reader.isReady());
+
+      int lineCount = 0;
+      while (socket.readLine() != null) {
+        lineCount++;
+      }
+      assertThat(lineCount).as("the lines in the socket buffers").isLessThan(idCount / 2);
+    }
+  }
+
+  @Test
+  void pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand() throws Exception {
+    String padding = "x".repeat(10_000);
+    int commandCount = 5000;
+    try (var socket = new TextSocket(fleet.startReader().getAddress())) {
+      for (int index = 0; index < commandCount; index++) {
+        socket.sendText(TextSocket.encodeCommand("ECHO", index + padding));
+      }
+
+      int refusalCount = 0;
+      for (int index = 0; index < commandCount; index++) {
+        String header = socket.readLine();
+        if (header.startsWith("$")) {
+          assertThat(socket.readLine()).isEqualTo(index + padding);
+        } else {
+          assertThat(header).matches("-TRYAGAIN overloaded retry_after_ms=.*shorter pipelines");
+          refusalCount++;
+        }
+      }
+      assertThat(refusalCount).isStrictlyBetween(0, commandCount);
+      assertThat(socket.executeCommand("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void drainWaitsForARequestWhoseBodyIsStillArriving() throws Exception {
+    ReaderServer reader = fleet.startReader();
+    String body = "{\"q\": \"even\", \"ids\": [2]}";
+    try (var executor = Executors.newSingleThreadExecutor();
+        var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText(
+          "POST /v1/contains HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+              .formatted(body.length()));
+      assertThat(socket.readLine()).contains("100 Continue");
+      Future<?> shutdown =
+          executor.submit(() -> {
+            reader.drain();
+            reader.close();
+            return null;
+          });
+      assertThatThrownBy(() -> shutdown.get(3, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+
+      socket.sendText(body);
+      assertThat(socket.readRemainingLines()).containsAnyOf("\"members\":[true]", "retry_after_ms");
+      shutdown.get();
+    }
+  }
+}
