@@ -85,6 +85,8 @@ So the second version also meets the targets on a quieter machine. The third nee
 
 ### Parquet through Hardwood's internal API
 
+This describes Hardwood 1.0.1. [parquet-32-bit-dictionary-index.md](parquet-32-bit-dictionary-index.md) has the later design.
+
 Hardwood's `ColumnReader` passes each page between threads and copies it into batches; its virtual threads' carriers
 used about 2.4 s more CPU than in a text load. `ParquetReader` now calls `SequentialFetchPlan` and `PageDecoder`, which
 are public classes in an `internal` package. An upgrade may break the build, and needs `.ci/checks/input-files`.

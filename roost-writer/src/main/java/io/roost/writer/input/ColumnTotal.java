@@ -21,12 +21,14 @@ final class ColumnTotal {
     return rowCount;
   }
 
-  /**
-   * Returns whether {@code id} is the sum or number of the earlier ids, but not the next in a
-   * sequence.
-   */
+  /** Returns whether {@code id} is the sum or number of the earlier ids. */
   boolean isTotal(long id) {
-    return (id == sum || id == rowCount) && rowCount > 1 && id != previousId + 1;
+    return id == sum || id == rowCount;
+  }
+
+  /** Returns whether consecutive ids, such as 0, 1, 2, could have reached {@code id}. */
+  boolean canBeInSequence(long id) {
+    return rowCount <= 1 || id == previousId + 1;
   }
 
   static boolean hasLabel(List<String> fields) {

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
+import io.roost.storage.store.StoreException;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,21 +36,34 @@ final class ExportListing {
   /** Hadoop's committers truncate the list in {@code _SUCCESS} to this many names. */
   private static final int MAX_SUCCESS_NAME_COUNT = 100;
 
-  /** A part that is this much newer than {@code _SUCCESS} belongs to a later job. */
-  private static final Duration MAX_TIMESTAMP_SKEW = Duration.ofSeconds(2);
-
   /**
    * A list of one job's parts. Only file names are compared, since the export may have been copied.
    *
    * @param lengths the lengths in bytes by location, as far as the manifest gives them
+   * @param isTruncated whether the export may have further parts
    */
-  private record Manifest(String name, Collection<String> locations, Map<String, Long> lengths) {
+  private record Manifest(
+      String name, Collection<String> locations, Map<String, Long> lengths, boolean isTruncated) {
     Manifest(String name, Collection<String> locations) {
-      this(name, locations, Map.of());
+      this(
+          name,
+          locations,
+          Map.of(),
+          name.equals("_SUCCESS") && locations.size() == MAX_SUCCESS_NAME_COUNT);
     }
 
-    boolean isTruncated() {
-      return name.equals("_SUCCESS") && locations.size() == MAX_SUCCESS_NAME_COUNT;
+    /**
+     * Only Redshift lists every part: {@code _SUCCESS} omits earlier jobs, and {@code _metadata}
+     * empty parts.
+     */
+    Manifest selectPartition(String partition) {
+      Set<String> selected =
+          locations.stream()
+              .filter(location -> ("/" + location).contains("/" + partition))
+              .collect(Collectors.toSet());
+      Map<String, Long> selectedLengths = new HashMap<>(lengths);
+      selectedLengths.keySet().retainAll(selected);
+      return new Manifest(name, selected, selectedLengths, !name.equals("manifest"));
     }
   }
 
@@ -85,11 +97,44 @@ final class ExportListing {
   }
 
   /** Returns the parts in name order. Each manifest must list all those of its directory. */
-  List<InputPart> selectParts() {
+  List<SeekablePart> selectParts() {
     readManifests(_ -> true)
         .forEach((directory, manifests) ->
             manifests.forEach(manifest -> checkManifests(directory, List.of(manifest))));
-    return partPaths.stream().<InputPart>map(opener).toList();
+    return partPaths.stream().map(opener).toList();
+  }
+
+  /**
+   * If the root is a partition, checks it against each manifest above it that lists one of its
+   * parts.
+   *
+   * @param path the absolute path or URL of the root, without a trailing slash
+   */
+  void checkAncestorManifests(String path, PathProbe probe) {
+    for (String child = path; getFileName(child).contains("="); ) {
+      String directory = getDirectory(child);
+      for (String name : List.of("_SUCCESS", "_metadata", "manifest")) {
+        probe
+            .findFile(directory + name)
+            .map(file -> readAncestorManifest(directory, name, file))
+            .map(manifest -> manifest.selectPartition(path.substring(directory.length()) + "/"))
+            .filter(manifest -> !manifest.locations().isEmpty())
+            .ifPresent(manifest -> checkManifests("", List.of(manifest)));
+      }
+      child = directory.substring(0, directory.length() - 1);
+    }
+  }
+
+  private static @Nullable Manifest readAncestorManifest(
+      String directory, String name, SeekablePart file) {
+    try {
+      return new ExportListing(directory, List.of(name), _ -> file).readManifest(name);
+    } catch (StoreException failure) {
+      if (failure.getKind() == StoreException.Kind.REJECTED) {
+        return null; // The credentials may list the bucket, but read only the input.
+      }
+      throw failure;
+    }
   }
 
   /** Checks only the root, whose files may come from several jobs, and returns all parts' paths. */
@@ -138,7 +183,8 @@ final class ExportListing {
     int end = 0;
     for (String name : path.split("/", -1)) {
       end += name.length() + 1;
-      if (!isDataName(name)) {
+      // A key may have consecutive slashes. Only an empty last name marks a directory.
+      if (name.isEmpty() ? end > path.length() : !isDataName(name)) {
         paths.add(path.substring(0, Math.min(end, path.length())));
         return;
       }
@@ -147,14 +193,11 @@ final class ExportListing {
     partPaths.add(path);
   }
 
-  /** A speculative task can leave a staging directory behind after its job has finished. */
   private boolean hasFinished(String directory) {
-    if (!paths.contains(directory + "_SUCCESS")) {
-      return false;
-    }
-    Instant limit = opener.apply(directory + "_SUCCESS").getLastModified().plus(MAX_TIMESTAMP_SKEW);
-    return listParts(directory).stream()
-        .noneMatch(path -> opener.apply(path).getLastModified().isAfter(limit));
+    return paths.contains(directory + "_SUCCESS")
+        && DirectoryMarker.coversParts(
+            opener.apply(directory + "_SUCCESS"),
+            listParts(directory).stream().map(opener).toList());
   }
 
   /** Databricks leaves the parts of replaced and failed transactions in place until a vacuum. */
@@ -218,7 +261,7 @@ final class ExportListing {
             .ifPresent(length -> lengths.put(entry.path("url").stringValue(""), length));
       }
       return entries.isArray()
-          ? new Manifest(name, entries.findValuesAsString("url"), lengths)
+          ? new Manifest(name, entries.findValuesAsString("url"), lengths, false)
           : null;
     }
     if (isDataName(name) && name.endsWith("-manifest.csv")) {
@@ -232,7 +275,7 @@ final class ExportListing {
 
   /** A summary may hold only the schema, and omits the parts that have no rows. */
   private @Nullable Manifest readParquetSummary(String path) {
-    Set<String> locations = new HashSet<>(readFile(path, ParquetSummary::readPaths));
+    Set<String> locations = new HashSet<>(readFile(path, ParquetFile::readSummaryPaths));
     if (locations.isEmpty()) {
       return null;
     }
@@ -241,7 +284,7 @@ final class ExportListing {
       String location = part.substring(directory.length());
       if (!locations.contains(location)
           && part.endsWith(".parquet")
-          && readFile(part, ParquetReader::readRowCount) == 0) {
+          && readFile(part, ParquetFile::readRowCount) == 0) {
         locations.add(location);
       }
     }

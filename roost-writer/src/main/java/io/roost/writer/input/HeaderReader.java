@@ -6,6 +6,7 @@ import io.roost.writer.input.RowBuffer.Row;
 import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -158,6 +159,9 @@ final class HeaderReader {
       throw rows.createError(
           0, Fields.describeInvalidLine(value) + "; if the line is a title, pass --skip-lines N");
     }
+    if (!isHeader && !delimiters.isEmpty()) {
+      checkEscapedDelimiters(row, delimiters.charAt(0), columnIndex);
+    }
     boolean isConfirmed = declaredHeader != null || Fields.isIdName(value);
     OtherColumns unselected =
         Columns.isIdBesideIndex(fields)
@@ -188,6 +192,35 @@ final class HeaderReader {
     return layout;
   }
 
+  /**
+   * Without a header, {@code row} fixes the number of fields, which then rules out the conventions
+   * that split it differently. Throws if one of those has another id in the id column.
+   */
+  private void checkEscapedDelimiters(Row row, char delimiter, int columnIndex) throws IOException {
+    for (Quoting quoting : options.listQuotings()) {
+      Row other =
+          quoting.hasEscapes() && rows.hasBackslash(row.end())
+              ? rows.peekRow(0, delimiter, quoting, columnIndex + 1)
+              : null;
+      if (other != null) {
+        List<String> fields = other.fields();
+        // Equal ids in shifted columns would differ in a later row.
+        if (fields.size() > columnIndex
+            && Fields.isId(fields.get(columnIndex))
+            && !fields.equals(row.fields().subList(0, columnIndex + 1))) {
+          throw rows.createError(
+              0,
+              "the id could be %s or %s; %s"
+                  .formatted(
+                      Arguments.quoteValue(row.fields().get(columnIndex)),
+                      Arguments.quoteValue(fields.get(columnIndex)),
+                      TableReader.QUOTING_HINT));
+        }
+        return;
+      }
+    }
+  }
+
   private int selectColumn(Row row) {
     List<String> fields = row.fields();
     if (column == null && row.countValues() == 1) {
@@ -207,8 +240,11 @@ final class HeaderReader {
       }
       return (int) number - 1;
     }
-    // A part with one column needs no header, even if the column is named.
-    return fields.size() == 1 && !Fields.isColumnName(fields.getFirst())
+    // A part with one column needs no header, even if the column is named. A declared header must
+    // have that name.
+    return fields.size() == 1
+            && !Fields.isColumnName(fields.getFirst())
+            && !Objects.equals(options.hasHeader(), true)
         ? 0
         : findColumn(0, fields);
   }
@@ -224,7 +260,7 @@ final class HeaderReader {
   /** Decides whether {@code row}, with {@code value} in the id column, is a header, or throws. */
   private boolean inferHeader(Row row, String value) throws IOException {
     boolean isPlainText = format == InputFormat.TEXT && row.fields().size() == 1;
-    if (!isPlainText && hasDefaultPandasNames(row.fields())) {
+    if (!isPlainText && hasDefaultPandasNames(row.fields(), value)) {
       throw rows.createError(
           0,
           "%s could be data or pandas' default header; pass --no-header or --header%s"
@@ -338,9 +374,19 @@ final class HeaderReader {
     return header.fields().stream().map(field -> field.replace("\"\"", "\"")).toList();
   }
 
-  /** pandas numbers unnamed columns from 0, after an empty name for its index. */
-  private static boolean hasDefaultPandasNames(List<String> fields) {
-    List<String> names = fields.stream().filter(name -> !Columns.isIndexName(name)).toList();
+  /**
+   * pandas numbers unnamed columns from 0. Its index, and columns that were added later, may stand
+   * beside them with any name.
+   */
+  private static boolean hasDefaultPandasNames(List<String> fields, String idField) {
+    if (idField.equals("0")) {
+      return true;
+    }
+    List<String> names =
+        fields.stream()
+            .filter(name ->
+                !Columns.isIndexName(name) && !(Fields.isId(idField) && Fields.isColumnName(name)))
+            .toList();
     return !names.isEmpty()
         && names.equals(IntStream.range(0, names.size()).mapToObj(Integer::toString).toList());
   }

@@ -3,15 +3,16 @@ package io.roost.writer.input;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSetBuilder;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Receives the ids of all parts of one read. Thread-safe. */
 final class IdCollector implements ChunkSink {
   static final int MAX_DECODER_BYTES = 192 << 20;
+  static final int MAX_FOOTER_BYTES = 64 << 20;
 
-  /** The memory left for the Parquet decoders of all parts. */
-  final Semaphore decoderBytes = new Semaphore(MAX_DECODER_BYTES, true);
+  // A part acquires its leases in this order.
+  final BufferLimit parquetFooters;
+  final BufferLimit parquetDecoders;
 
   private final IdSetBuilder builder = new IdSetBuilder();
   private final AtomicLong rowCount = new AtomicLong();
@@ -19,10 +20,8 @@ final class IdCollector implements ChunkSink {
 
   IdCollector(ReadListener listener) {
     this.listener = listener;
-  }
-
-  void reserveBuffers(long byteCount) {
-    listener.addBuffers(byteCount);
+    parquetFooters = new BufferLimit(MAX_FOOTER_BYTES, listener);
+    parquetDecoders = new BufferLimit(MAX_DECODER_BYTES, listener);
   }
 
   void addIds(int[] ids, int count) {

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.roost.protocol.Arguments;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
-import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreLocation;
-import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +25,7 @@ public final class InputResolver implements AutoCloseable {
   private final StoreLocation location;
   private final Map<String, ObjectStore> storesByBucket = new HashMap<>();
   private final List<InputStream> pipes = new ArrayList<>();
+  private final PathProbe localProbe = new PathProbe.Local();
   private boolean isStandardInputUsed;
 
   /**
@@ -58,7 +57,7 @@ public final class InputResolver implements AutoCloseable {
     try {
       Path path = Path.of(argument);
       if (!FilePart.of(path).attributes().isOther()) {
-        return resolvePath(path);
+        return resolvePath(path, localProbe);
       }
       pipes.add(new FileInputStream(argument));
       return Input.ofStream(argument, pipes.getLast());
@@ -69,17 +68,32 @@ public final class InputResolver implements AutoCloseable {
 
   /** Resolves a regular file, or a directory with all parts below it. */
   public static Input resolvePath(Path root) {
-    var input =
-        new Input(
-            root.toString(),
-            Files.isDirectory(root) ? listDirectory(root).selectParts() : List.of(openFile(root)));
+    return resolvePath(root, new PathProbe.Local());
+  }
+
+  private static Input resolvePath(Path root, PathProbe probe) {
     try {
-      DirectoryMarker.checkAncestors(
-          input.parts(), root.toRealPath().toString(), 1, InputResolver::probePath);
+      String path = root.toRealPath().toString();
+      return new Input(
+          root.toString(),
+          Files.isDirectory(root)
+              ? selectParts(listDirectory(root), path, probe)
+              : selectFile(openFile(root), path, probe));
     } catch (IOException failure) {
       throw InputErrors.describeFailure(root.toString(), failure);
     }
-    return input;
+  }
+
+  private static List<InputPart> selectParts(ExportListing listing, String path, PathProbe probe) {
+    List<SeekablePart> parts = listing.selectParts();
+    DirectoryMarker.checkAncestors(parts, path, probe);
+    listing.checkAncestorManifests(path, probe);
+    return List.copyOf(parts);
+  }
+
+  private static List<InputPart> selectFile(SeekablePart file, String path, PathProbe probe) {
+    DirectoryMarker.checkAncestors(List.of(file), path, probe);
+    return List.of(file);
   }
 
   /**
@@ -139,25 +153,6 @@ public final class InputResolver implements AutoCloseable {
     }
   }
 
-  private static List<String> probePath(String path) {
-    var file = new File(path);
-    String[] names = file.list();
-    return names != null ? List.of(names) : file.isFile() ? List.of(file.getName()) : List.of();
-  }
-
-  private static List<String> probePrefix(ObjectStore store, String prefix) {
-    try {
-      return ObjectPart.RETRIER.call(() -> store.listPage(prefix, "")).objects().stream()
-          .map(object -> object.key().substring(prefix.length()))
-          .toList();
-    } catch (StoreException failure) {
-      if (failure.getKind() == StoreException.Kind.REJECTED) {
-        return List.of(); // The credentials may cover only the input's own prefix.
-      }
-      throw failure;
-    }
-  }
-
   private Input resolveUrl(String url) {
     String bucket = StoreLocation.parse(url, null).bucket();
     ObjectStore store =
@@ -170,17 +165,8 @@ public final class InputResolver implements AutoCloseable {
 
   /** Returns the object {@code key}, or else the objects below the directory {@code key}. */
   static List<InputPart> listObjects(ObjectStore store, String bucket, String key) {
-    String root = "s3://" + bucket + "/";
-    List<InputPart> parts = selectObjects(store, bucket, key);
-    DirectoryMarker.checkAncestors(
-        parts,
-        root + key.replaceFirst("/$", ""),
-        root.length(),
-        url -> probePrefix(store, url.substring(root.length())));
-    return parts;
-  }
-
-  private static List<InputPart> selectObjects(ObjectStore store, String bucket, String key) {
+    String url = ("s3://" + bucket + "/" + key).replaceFirst("/$", "");
+    var probe = new PathProbe.Bucket(store, bucket);
     boolean isPrefix = key.isEmpty() || key.endsWith("/");
     String prefix = isPrefix ? key : key + "/";
     Map<String, ObjectSummary> objects = new HashMap<>();
@@ -191,7 +177,7 @@ public final class InputResolver implements AutoCloseable {
     Optional<ObjectSummary> exact = isPrefix ? Optional.empty() : ObjectPart.findObject(store, key);
     // Some programs mark a directory with an empty object of the same name.
     if (exact.isPresent() && (exact.get().length() > 0 || objects.isEmpty())) {
-      return List.of(new ObjectPart(store, bucket, exact.get()));
+      return selectFile(new ObjectPart(store, bucket, exact.get()), url, probe);
     }
     if (objects.isEmpty()) {
       throw Arguments.createError(
@@ -204,11 +190,12 @@ public final class InputResolver implements AutoCloseable {
                       ? "; wildcards are not expanded, so pass the prefix or each object"
                       : ""));
     }
-    return new ExportListing(
+    var listing =
+        new ExportListing(
             "s3://" + bucket + "/" + prefix,
             objects.keySet(),
-            path -> new ObjectPart(store, bucket, requireNonNull(objects.get(path))))
-        .selectParts();
+            path -> new ObjectPart(store, bucket, requireNonNull(objects.get(path))));
+    return selectParts(listing, url, probe);
   }
 
   @Override

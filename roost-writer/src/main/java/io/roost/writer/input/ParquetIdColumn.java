@@ -2,7 +2,6 @@ package io.roost.writer.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
@@ -77,69 +76,54 @@ final class ParquetIdColumn {
    * Converts {@code count} values with vectorizable loops. If it returns false, they need {@link
    * #convertValue}.
    */
-  boolean copyValidIntegers(Page page, int start, int[] ids, int offset, int count) {
-    if (encoding == Encoding.SCALED_DECIMAL) {
-      return false;
-    }
+  boolean copyValidIntegers(ParquetBatch batch, int[] ids, int offset, int count) {
     long combinedBits = 0;
-    switch (page) {
-      case Page.IntPage integers -> {
-        System.arraycopy(integers.values(), start, ids, offset, count);
+    switch (encoding) {
+      case INT32, UINT32 -> {
+        System.arraycopy(batch.getInts(), 0, ids, offset, count);
         for (int index = 0; encoding == Encoding.INT32 && index < count; index++) {
           combinedBits |= ids[offset + index];
         }
       }
-      case Page.LongPage longs -> {
-        long[] values = longs.values();
+      case INT64, UINT64 -> {
+        long[] values = batch.getLongs();
         for (int index = 0; index < count; index++) {
-          combinedBits |= values[start + index];
-          ids[offset + index] = (int) values[start + index];
+          combinedBits |= values[index];
+          ids[offset + index] = (int) values[index];
         }
       }
       default -> {
         return false;
       }
     }
-    return combinedBits >>> Integer.SIZE == 0 && !hasNulls(page, start, start + count);
-  }
-
-  /** The decoder returns 0 for a null, so only its definition level reveals it. */
-  private static boolean hasNulls(Page page, int start, int end) {
-    int[] levels = page.definitionLevels();
-    int maxLevel = page.maxDefinitionLevel();
-    int differingBits = 0;
-    for (int index = start; levels != null && index < end; index++) {
-      differingBits |= levels[index] ^ maxLevel;
-    }
-    return differingBits != 0;
+    // Only the validity reveals a null.
+    return combinedBits >>> Integer.SIZE == 0 && !batch.canHaveNulls();
   }
 
   /** Throws {@code invalid_argument} unless the value at {@code index} is an id. */
-  int convertValue(Page page, int index) {
-    if (page.isNull(index)) {
+  int convertValue(ParquetBatch batch, int index) {
+    if (batch.isNull(index)) {
       throw Arguments.createError("the id is null");
     }
     return switch (encoding) {
-      case INT32 -> Ids.checkId("the id", ((Page.IntPage) page).get(index));
-      case UINT32 -> ((Page.IntPage) page).get(index);
-      case INT64 -> Ids.checkId("the id", ((Page.LongPage) page).get(index));
-      case UINT64 -> Fields.parseId(Long.toUnsignedString(((Page.LongPage) page).get(index)));
-      case BIG_ENDIAN -> convertDecimal(((Page.ByteArrayPage) page).get(index));
-      case SCALED_DECIMAL -> convertScaledDecimal(page, index);
-      case FLOAT -> convertFloat(((Page.FloatPage) page).get(index));
-      case DOUBLE -> convertDouble(((Page.DoublePage) page).get(index));
-      case STRING ->
-          Fields.parseId(
-              Fields.trimSpaces(new String(((Page.ByteArrayPage) page).get(index), UTF_8)));
+      case INT32 -> Ids.checkId("the id", batch.getInts()[index]);
+      case UINT32 -> batch.getInts()[index];
+      case INT64 -> Ids.checkId("the id", batch.getLongs()[index]);
+      case UINT64 -> Fields.parseId(Long.toUnsignedString(batch.getLongs()[index]));
+      case BIG_ENDIAN -> convertDecimal(batch.getBinary(index));
+      case SCALED_DECIMAL -> convertScaledDecimal(batch, index);
+      case FLOAT -> convertFloat(batch.getFloats()[index]);
+      case DOUBLE -> convertDouble(batch.getDoubles()[index]);
+      case STRING -> Fields.parseId(Fields.trimSpaces(new String(batch.getBinary(index), UTF_8)));
     };
   }
 
-  private int convertScaledDecimal(Page page, int index) {
+  private int convertScaledDecimal(ParquetBatch batch, int index) {
     BigDecimal number =
-        switch (page) {
-          case Page.IntPage integers -> BigDecimal.valueOf(integers.get(index), scale);
-          case Page.LongPage longs -> BigDecimal.valueOf(longs.get(index), scale);
-          default -> new BigDecimal(new BigInteger(((Page.ByteArrayPage) page).get(index)), scale);
+        switch (schema.type()) {
+          case INT32 -> BigDecimal.valueOf(batch.getInts()[index], scale);
+          case INT64 -> BigDecimal.valueOf(batch.getLongs()[index], scale);
+          default -> new BigDecimal(new BigInteger(batch.getBinary(index)), scale);
         };
     long id = Fields.findId(number);
     if (id == Fields.NO_ID) {

@@ -1,79 +1,54 @@
 package io.roost.writer.input;
 
-import dev.hardwood.InputFile;
-import dev.hardwood.internal.reader.HardwoodContextImpl;
-import dev.hardwood.internal.reader.Page;
-import dev.hardwood.internal.reader.PageDecoder;
-import dev.hardwood.internal.reader.PageInfo;
-import dev.hardwood.internal.reader.ParquetMetadataReader;
-import dev.hardwood.internal.reader.SequentialFetchPlan;
-import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.internal.reader.decode.PageDecoder.DecodedPage;
+import dev.hardwood.internal.reader.footer.ParquetMetadataReader;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
 import io.roost.bitmap.IdSetBuilder;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Reads the id column of one Parquet part. One thread decompresses, decodes and collects a page.
- * That needs Hardwood's internal page API: see journal/load-throughput.md.
+ * Reads the id column of one Parquet part.
  *
- * <p>Invariant: row groups and their pages are taken in file order, and every page that was taken
- * is decoded. So the smallest row with an error is the part's first invalid row.
+ * <p>Invariant: batches are decoded and validated in file order under this object's monitor, so the
+ * first error is that of the first invalid row. Only adding a batch to the set runs in parallel.
  */
 final class ParquetReader {
   /** Parquet's metadata is at its end, so a stream is first copied to a temporary file. */
   private static final long MAX_STREAM_LENGTH = 8L << 30;
 
-  /** A strong reference keeps the level, which hides Hardwood's INFO lines. */
-  private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
-
-  /** By default Hardwood reads, and reads ahead, whole column chunks of up to 128 MiB. */
-  private static final int READ_LENGTH = 2 << 20;
-
-  /** The row groups of one load that are read at a time. */
-  private static final int MAX_DECODER_COUNT = 4;
-
-  static {
-    System.getProperties()
-        .putIfAbsent("hardwood.internal.sequentialChunkSize", Integer.toString(READ_LENGTH));
-    HARDWOOD_LOGGER.setLevel(Level.WARNING);
-  }
-
-  private final HardwoodContextImpl context;
+  private final String name;
+  private final ParquetFile file;
   private final ParquetIdColumn idColumn;
-  private final IdCollector collector;
-  private final NavigableMap<Long, RoostException> errorsByRow = new ConcurrentSkipListMap<>();
+  private final Iterator<RowGroup> rowGroups;
+  private @Nullable ParquetPages pages;
+  private @Nullable DecodedPage page;
+  private int pageRowIndex;
+  private long rowCount;
+  private boolean isAtEnd;
 
   private ParquetReader(
-      HardwoodContextImpl context, ParquetIdColumn idColumn, IdCollector collector) {
-    this.context = context;
+      String name, ParquetFile file, ParquetIdColumn idColumn, List<RowGroup> rowGroups) {
+    this.name = name;
+    this.file = file;
     this.idColumn = idColumn;
-    this.collector = collector;
+    this.rowGroups = rowGroups.iterator();
   }
 
   static String readStream(
@@ -98,24 +73,35 @@ final class ParquetReader {
   static String readFile(
       String name, SeekablePart part, @Nullable String column, IdCollector collector)
       throws IOException {
-    var input = new PartFile(name, part);
-    try (var context = HardwoodContextImpl.create(1);
-        ParquetFileReader file = ParquetFileReader.open(input, context)) {
-      ParquetIdColumn idColumn = selectColumn(name, file.getFileSchema().getColumns(), column);
-      FileMetaData metadata = file.getFileMetaData();
-      String columnName = idColumn.getSchema().fieldPath().toString();
-      if (column == null) {
-        checkRangeIndex(name, metadata, columnName);
-      }
-      // The decoders hold column chunks and their decoded pages.
-      collector.reserveBuffers(Math.clamp(metadata.numRows(), 0, 1 << 24) * 2L * Long.BYTES);
-      new ParquetReader(context, idColumn, collector).readRowGroups(input, metadata);
-      return columnName;
-    }
+    var file = new ParquetFile(part);
+    return file.readFooter(
+        collector.parquetFooters, metadata -> readColumn(name, file, metadata, column, collector));
   }
 
-  static long readRowCount(SeekablePart part) throws IOException {
-    return ParquetMetadataReader.readMetadata(new PartFile(part.getName(), part)).numRows();
+  private static String readColumn(
+      String name,
+      ParquetFile file,
+      FileMetaData metadata,
+      @Nullable String column,
+      IdCollector collector)
+      throws IOException {
+    ParquetIdColumn idColumn =
+        selectColumn(name, ParquetMetadataReader.schemaOf(metadata).getColumns(), column);
+    String columnName = idColumn.getSchema().fieldPath().toString();
+    if (column == null) {
+      checkRangeIndex(name, metadata, columnName);
+    }
+    int columnIndex = idColumn.getSchema().columnIndex();
+    checkScale(metadata, idColumn.getSchema());
+    checkRowGroups(metadata, columnIndex);
+    int batchSize = Math.clamp(metadata.numRows(), 1, IdSetBuilder.BATCH_SIZE);
+    try (var _ =
+        collector.parquetDecoders.acquireLease(estimateDecoderBytes(metadata, columnIndex))) {
+      var reader = new ParquetReader(name, file, idColumn, metadata.rowGroups());
+      BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
+      ParquetFile.checkRowCount("the id column", reader.rowCount, metadata.numRows());
+    }
+    return columnName;
   }
 
   /** pandas stores an evenly spaced index in the metadata, so it is a column without a schema. */
@@ -141,72 +127,43 @@ final class ParquetReader {
     }
   }
 
-  private void readRowGroups(PartFile input, FileMetaData metadata) throws IOException {
-    Queue<ParquetPages.Chunk> chunks = listChunks(input, metadata);
-    int decoderBytes = estimateDecoderBytes(metadata, idColumn.getSchema().columnIndex());
-    // Even one row group gets a new thread: Hardwood keeps page-sized buffers until a thread ends.
-    BlockWorkers.processEach(
-        Collections.nCopies(MAX_DECODER_COUNT, chunks),
-        MAX_DECODER_COUNT,
-        BlockWorkers.THREAD_PER_TASK,
-        queue -> {
-          collector.decoderBytes.acquireUninterruptibly(decoderBytes);
-          try {
-            var pages = new ParquetPages(queue);
-            BlockWorkers.processAll(() -> new PageWorker(pages));
-          } finally {
-            queue.clear(); // Stops the other decoders after a failure.
-            collector.decoderBytes.release(decoderBytes);
-          }
-        });
-    Map.Entry<Long, RoostException> error = errorsByRow.firstEntry();
-    if (error != null) {
-      throw Arguments.createError(
-          "%s, row %d: %s".formatted(input.name(), error.getKey(), error.getValue().getMessage()));
+  /** Hardwood ignores an invalid DECIMAL annotation, which would multiply every id. */
+  private static void checkScale(FileMetaData metadata, ColumnSchema column) throws IOException {
+    Integer scale =
+        metadata.schema().stream()
+            .filter(SchemaElement::isPrimitive)
+            .toList()
+            .get(column.columnIndex())
+            .scale();
+    if (scale != null && scale > 0 && column.logicalType() == null) {
+      throw new IOException(
+          "the id column has the scale %d, but no valid DECIMAL type; export an integer column"
+              .formatted(scale));
     }
   }
 
-  private Queue<ParquetPages.Chunk> listChunks(PartFile input, FileMetaData metadata)
-      throws IOException {
-    Queue<ParquetPages.Chunk> chunks = new ConcurrentLinkedQueue<>();
-    ColumnSchema schema = idColumn.getSchema();
-    long rowCount = 0;
+  private static void checkRowGroups(FileMetaData metadata, int columnIndex) throws IOException {
     for (RowGroup group : metadata.rowGroups()) {
-      ColumnChunk chunk = group.columns().get(schema.columnIndex());
-      if (group.numRows() != 0 || chunk.metaData().numValues() != 0) {
-        if (chunk.metaData().codec() == CompressionCodec.BROTLI) {
-          throw new IOException(
-              "the Parquet codec Brotli is not supported; export with snappy, zstd or gzip");
-        }
-        // The zeros are a row group index for log messages, and no limit on rows.
-        chunks.add(
-            new ParquetPages.Chunk(
-                rowCount + 1,
-                group.numRows(),
-                () ->
-                    SequentialFetchPlan.build(input, schema, chunk, context, 0, input.name(), 0)));
+      ColumnMetaData chunk = group.columns().get(columnIndex).metaData();
+      ParquetFile.checkRowCount("a column chunk", chunk.numValues(), group.numRows());
+      if (group.numRows() != 0 && chunk.codec() == CompressionCodec.BROTLI) {
+        throw new IOException(
+            "the Parquet codec Brotli is not supported; export with snappy, zstd or gzip");
       }
-      rowCount += group.numRows();
     }
-    if (rowCount != metadata.numRows()) {
-      throw new IOException(
-          "the row groups have %d rows, but the footer gives %d; the file is damaged, so export it again"
-              .formatted(rowCount, metadata.numRows()));
-    }
-    return chunks;
   }
 
   /** Some writers put a row group's whole column chunk in one page. */
-  private static int estimateDecoderBytes(FileMetaData metadata, int columnIndex) {
-    long chunkLength =
-        metadata.rowGroups().stream()
-            .mapToLong(group -> group.columns().get(columnIndex).metaData().totalCompressedSize())
-            .max()
-            .orElse(0);
-    return Math.clamp(
-        2 * chunkLength,
-        IdCollector.MAX_DECODER_BYTES / MAX_DECODER_COUNT,
-        IdCollector.MAX_DECODER_BYTES);
+  private static long estimateDecoderBytes(FileMetaData metadata, int columnIndex) {
+    return metadata.rowGroups().stream()
+        .map(group -> group.columns().get(columnIndex).metaData())
+        .mapToInt(chunk ->
+            Math.clamp(
+                chunk.totalCompressedSize() + 2 * chunk.totalUncompressedSize(),
+                0,
+                Integer.MAX_VALUE))
+        .max()
+        .orElse(0);
   }
 
   private static ParquetIdColumn selectColumn(
@@ -219,92 +176,66 @@ final class ParquetReader {
     }
   }
 
-  private final class PageWorker implements BlockWorkers.Worker {
-    private final ParquetPages pages;
-    private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
-    private int idCount;
-
-    PageWorker(ParquetPages pages) {
-      this.pages = pages;
-    }
-
-    /** Combines small pages, since each batch takes all of the builder's locks. */
-    @Override
-    public boolean processBlock() throws IOException {
-      boolean hasNext = true;
-      for (long rowCount = 0; hasNext && rowCount < ids.length * 3 / 4; ) {
-        ParquetPages.EncodedPage encoded = pages.readPage();
-        if (encoded == null) {
-          hasNext = false;
-        } else {
-          Page page = decodePage(encoded.info());
-          hasNext = collectIds(page, encoded.firstRowNumber());
-          rowCount += page.size();
-        }
-      }
-      flushIds();
-      return hasNext;
-    }
-
-    private Page decodePage(PageInfo info) throws IOException {
-      var decoder =
-          new PageDecoder(
-              info.columnMetaData(), info.columnSchema(), context.decompressorFactory());
-      // Hardwood would copy a heap page to native memory that only a garbage collection frees.
-      try (Arena arena = Arena.ofConfined()) {
-        ByteBuffer bytes = arena.allocate(info.pageData().remaining()).asByteBuffer();
-        return decoder.decodePage(bytes.put(info.pageData()).flip(), info.dictionary());
-      }
-    }
-
-    /** Returns false after it has recorded an invalid row. */
-    private boolean collectIds(Page page, long firstRowNumber) {
-      for (int start = 0; start < page.size(); ) {
-        int count = Math.min(page.size() - start, ids.length - idCount);
-        if (!idColumn.copyValidIntegers(page, start, ids, idCount, count)) {
-          for (int index = 0; index < count; index++) {
-            try {
-              ids[idCount + index] = idColumn.convertValue(page, start + index);
-            } catch (RoostException error) {
-              errorsByRow.put(firstRowNumber + start + index, error);
-              return false;
-            }
-          }
-        }
-        start += count;
-        idCount += count;
-        if (idCount == ids.length) {
-          flushIds();
-        }
-      }
-      return true;
-    }
-
-    private void flushIds() {
-      collector.addIds(ids, idCount);
-      idCount = 0;
-    }
+  private BlockWorkers.Worker createWorker(int[] ids, IdCollector collector) {
+    return () -> {
+      int count = readIds(ids);
+      collector.addIds(ids, count);
+      return count == ids.length;
+    };
   }
 
-  /** Reads onto the heap, since the pages of a memory-mapped file count as resident memory. */
-  private record PartFile(String name, SeekablePart part) implements InputFile {
-    @Override
-    public ByteBuffer readRange(long offset, int length) throws IOException {
-      if (offset < 0 || length < 0 || offset > length() - length) {
-        throw new EOFException();
+  /**
+   * Fills {@code ids}, unless the column ends or an earlier call failed. Returns the number of ids.
+   */
+  private synchronized int readIds(int[] ids) throws IOException {
+    if (isAtEnd) {
+      return 0;
+    }
+    isAtEnd = true; // Remains set if the read fails.
+    int idCount = 0;
+    while (idCount < ids.length) {
+      if (page == null) {
+        page = readPage();
+        pageRowIndex = 0;
+        if (page == null) {
+          return idCount;
+        }
       }
-      return ByteBuffer.wrap(part.readRange(offset, length));
+      int count = Math.min(ids.length - idCount, page.size() - pageRowIndex);
+      convertBatch(
+          new ParquetBatch(idColumn.getSchema(), page, pageRowIndex, count), ids, idCount, count);
+      idCount += count;
+      rowCount += count;
+      pageRowIndex += count;
+      if (pageRowIndex == page.size()) {
+        page = null;
+      }
     }
+    isAtEnd = false;
+    return idCount;
+  }
 
-    @Override
-    public long length() {
-      return part.getLength();
+  private @Nullable DecodedPage readPage() throws IOException {
+    DecodedPage next = pages == null ? null : pages.readPage();
+    while (next == null && rowGroups.hasNext()) {
+      ColumnSchema schema = idColumn.getSchema();
+      pages = new ParquetPages(file, schema, rowGroups.next().columns().get(schema.columnIndex()));
+      next = pages.readPage();
     }
+    return next;
+  }
 
-    @Override
-    public void open() {}
-
-    @Override
-    public void close() {}
+  private void convertBatch(ParquetBatch batch, int[] ids, int offset, int count) {
+    if (idColumn.copyValidIntegers(batch, ids, offset, count)) {
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      try {
+        ids[offset + index] = idColumn.convertValue(batch, index);
+      } catch (RoostException error) {
+        throw Arguments.createError(
+            "%s, row %d: %s".formatted(name, rowCount + index + 1, error.getMessage()));
+      }
+    }
   }
 }

@@ -87,6 +87,7 @@ final class RowBuffer {
   private int limit;
   private boolean isAtEnd;
   private long lineNumber = 1;
+  private boolean hasLiteralReturns;
 
   RowBuffer(String name, InputStream input) {
     this.name = name;
@@ -95,6 +96,18 @@ final class RowBuffer {
 
   String getName() {
     return name;
+  }
+
+  /**
+   * MySQL does not escape a CR within a field. If an unescaped LF shows that rows end in LF, a CR
+   * by itself no longer ends a row with backslash escapes.
+   */
+  void detectLiteralReturns() throws IOException {
+    int end = findByte(0, '\n', '\n', '\n');
+    while (hasByte(end) && isEscaped(0, end)) {
+      end = findByte(end + 1, '\n', '\n', '\n');
+    }
+    hasLiteralReturns = hasByte(end);
   }
 
   /** Returns the number of the line that starts at {@code offset}, which was already scanned. */
@@ -202,7 +215,9 @@ final class RowBuffer {
     int offset = skipSpaces(start, delimiter);
     if (!quoting.hasQuotes() || peekByte(offset) != '"') {
       int end = findByte(offset, delimiter, '\n', '\r');
-      while (quoting.hasEscapes() && hasByte(end) && isEscaped(offset, end)) {
+      while (quoting.hasEscapes()
+          && hasByte(end)
+          && (isEscaped(offset, end) || isLiteralReturn(end))) {
         end = findByte(end + 1, delimiter, '\n', '\r');
       }
       return end;
@@ -216,6 +231,13 @@ final class RowBuffer {
       }
     }
     return -1;
+  }
+
+  private boolean isLiteralReturn(int offset) throws IOException {
+    return hasLiteralReturns
+        && peekByte(offset) == '\r'
+        && peekByte(offset + 1) != '\n'
+        && hasByte(offset + 1);
   }
 
   private int findQuote(int start) throws IOException {

@@ -1,6 +1,7 @@
 package io.roost.writer.input;
 
 import io.roost.bitmap.IdSetBuilder;
+import io.roost.protocol.RoostException;
 import io.roost.writer.input.RowBuffer.Row;
 import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
@@ -18,9 +19,22 @@ import org.jspecify.annotations.Nullable;
  * columns.
  */
 final class TableReader {
-  private static final String QUOTING_HINT = "pass --quoting standard, backslash, none or escaped";
+  static final String QUOTING_HINT = "pass --quoting standard, backslash, none or escaped";
 
   private static final Pattern ESCAPE_CHARACTER = Pattern.compile("[\\\\\"\r\n]");
+
+  /**
+   * A matching total, unless the next row has the id {@code id + 1} and so continues a sequence.
+   */
+  private record SuspectedTotal(long id, long lineNumber) {
+    RoostException createError(RowBuffer rows) {
+      return InputErrors.createLineError(
+          rows.getName(),
+          lineNumber,
+          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row"
+              .formatted(id));
+    }
+  }
 
   private final TableLayout layout;
   private final long headerId;
@@ -28,6 +42,7 @@ final class TableReader {
   private final IdCollector collector;
   private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
+  private @Nullable SuspectedTotal suspectedTotal;
 
   TableReader(TableLayout layout, List<Quoting> quotings, IdCollector collector) {
     this.layout = layout;
@@ -46,13 +61,16 @@ final class TableReader {
       if (id != Fields.NO_ID) {
         ids[idCount++] = (int) id;
       }
-      if (canScan) {
+      if (canScan && suspectedTotal == null) {
         idCount += rows.consumePlainRows(scanner, ids, idCount);
       }
       if (idCount == ids.length) {
         collector.addIds(ids, idCount);
         idCount = 0;
       }
+    }
+    if (suspectedTotal != null) {
+      throw suspectedTotal.createError(rows);
     }
     collector.addIds(ids, idCount);
   }
@@ -82,15 +100,23 @@ final class TableReader {
     if (id == headerId && layout.isRepeatedHeader(row.fields())) {
       throw rows.createError(0, Header.AMBIGUOUS_REPEAT);
     }
-    if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
-      throw rows.createError(
-          0,
-          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row"
-              .formatted(id));
-    }
+    checkTotal(rows, row, id);
     total.addId(id);
     rows.consumeLines(row.end());
     return id;
+  }
+
+  private void checkTotal(RowBuffer rows, Row row, long id) {
+    if (suspectedTotal != null && id != suspectedTotal.id() + 1) {
+      throw suspectedTotal.createError(rows);
+    }
+    suspectedTotal = null;
+    if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
+      suspectedTotal = new SuspectedTotal(id, rows.getLineNumber(0));
+      if (!total.canBeInSequence(id)) {
+        throw suspectedTotal.createError(rows);
+      }
+    }
   }
 
   /** Throws if no option selected the id column, and another one could hold the ids. */

@@ -34,6 +34,9 @@ final class TextReader {
           "the body is form data without a line break, as `curl -d` sends after joining all lines;"
               + " use `curl -T FILE`, end the line with a line break, or send Content-Type: text/plain");
     }
+    if (options.text().quoting() == Quoting.ESCAPED) {
+      rows.detectLiteralReturns();
+    }
     TableLayout layout =
         new HeaderReader(rows, options.getFormat(part), options, firstRowConsumer).readLayout();
     if (layout == null) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -21,10 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes each file to a directory and to a store, which must be treated alike. */
 class ExportListingTest {
-  private final ObjectStore store = new InMemoryObjectStore();
+  private Instant now = Instant.parse("2027-01-08T00:00:00Z");
+  private final ObjectStore store = new InMemoryObjectStore(() -> now);
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -165,11 +168,56 @@ class ExportListingTest {
     assertThat(InputResolver.listObjects(restricted, "b", "export/day=1/")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary", "__magic_job-7", ".spark-staging-7", ".hive-staging_7"})
+  void anEarlierSuccessMarkerDoesNotCoverALaterPartition(String stagingDirectory)
+      throws IOException {
+    writeFile("export/day=1/part-0.csv", "");
+    writeFile("export/_SUCCESS", "");
+    now = now.plusSeconds(60);
+    writeFile("export/day=2/part-0.csv", "");
+    writeFile("export/" + stagingDirectory + "/0/part-1.csv", "");
+    assertPartCount("export/day=1", 1);
+    assertRefused("export/day=2", "an unfinished job");
+    assertRefused("export/day=2/part-0.csv", "an unfinished job");
+
+    writeFile("export/_SUCCESS", "");
+    assertPartCount("export/day=2", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_SUCCESS, '{\"filenames\":[\"/out/day=2/a.csv\",\"/out/day=2/b.csv\"]}'",
+    "manifest, '{\"entries\":[{\"url\":\"s3://b/day=2/a.csv\"},{\"url\":\"s3://b/day=2/b.csv\"}]}'"
+  })
+  void aPartitionMustHaveThePartsThatAManifestAboveItLists(String name, String content)
+      throws IOException {
+    writeFile("export/" + name, content);
+    writeFile("export/day=1/a.csv", "");
+    writeFile("export/day=2/a.csv", "");
+    assertPartCount("export/day=1", 1);
+    assertRefused("export/day=2", "'b.csv' is listed in " + name + " but missing");
+
+    writeFile("export/day=2/b.csv", "");
+    assertPartCount("export/day=2", 2);
+  }
+
+  @Test
+  void consecutiveSlashesHideNoPartOrMarker() {
+    for (String key : List.of("a.csv", "/b.csv", "day=2//c.csv", "day=3//")) {
+      store.put("export/" + key, new byte[0], WriteCondition.NONE);
+    }
+    assertThat(InputResolver.listObjects(store, "b", "export/")).hasSize(3);
+
+    store.put("export//_temporary/0/d.csv", new byte[0], WriteCondition.NONE);
+    assertInvalid(() -> InputResolver.listObjects(store, "b", "export/"), "an unfinished job");
+  }
+
   private Path writeFile(String name, String content) throws IOException {
     store.put(name, content.getBytes(UTF_8), WriteCondition.NONE);
     Path file = directory.resolve(name);
     Files.createDirectories(file.getParent());
-    return Files.writeString(file, content);
+    return Files.setLastModifiedTime(Files.writeString(file, content), FileTime.from(now));
   }
 
   private void assertRefused(String input, String message) {

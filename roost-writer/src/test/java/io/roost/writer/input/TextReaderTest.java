@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TextReaderTest {
+  private static final TextOptions ESCAPED_OPTIONS =
+      new TextOptions(null, null, Quoting.ESCAPED, 0);
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -156,6 +159,15 @@ class TextReaderTest {
             "n,id\na,11\nb,22\nTotal,33\n\n", "id", "line 4: the row is labelled as a total"),
         Arguments.of(
             "n,id\na,11\nb,22\nCount:,2\n", "id", "line 4: the row is labelled as a total"),
+        Arguments.of("n,id\nTotal,0\n", "id", "line 2: the row is labelled as a total"),
+        Arguments.of("n,id\nSubtotal,0\na,7\n", "id", "line 2: the row is labelled as a total"),
+        Arguments.of("n,id\na,4711\nCount,1\n\n", "id", "line 3: the row is labelled as a total"),
+        Arguments.of("n,id\na,0\nb,1\nCount,2\n", "id", "line 4: the row is labelled as a total"),
+        Arguments.of("index,0\n0,11\n1,22\n", "2", "pandas' default header"),
+        Arguments.of("0,count\n11,1\n22,1\n", "1", "pandas' default header"),
+        Arguments.of(",0,country\n0,11,DE\n", "2", "pandas' default header"),
+        Arguments.of("0,2026,2027\n11,1,1\n", "1", "pandas' default header"),
+        Arguments.of("index,0,1\n0,a,11\n", "3", "pandas' default header"),
         Arguments.of("# Export\n# January\nid\n1\n", null, "--skip-lines"),
         Arguments.of("Export\na,1\n", "2", "--skip-lines"),
         Arguments.of("1,5;7\n", "1", "the delimiter could be"));
@@ -207,5 +219,42 @@ class TextReaderTest {
         .isEqualTo(-1);
     byte[] invalid = (text + "-1\n".repeat(1 << 20)).getBytes(UTF_8);
     assertInvalid(() -> readIds(invalid, "text", null), "line 800001: ");
+  }
+
+  @Test
+  void aNameLikeATotalLoadsWithinConsecutiveIds() throws IOException {
+    byte[] table = "n,id\nTotal Wine,0\nb,1\nCount Basie,2\nd,3\n".getBytes(UTF_8);
+    assertThat(readIds(table, "csv", "id")).containsExactly(0, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,Ann\n2,Bo\n", "1,0\n2,0\n", "user_id,0\n1,5\n2,5\n"})
+  void aSmallNumberInTheFirstRowNeedsNoOption(String table) throws IOException {
+    assertThat(readIds(table.getBytes(UTF_8), "csv", "1")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"11", "#order_id", "1st_order"})
+  void aDeclaredHeaderMustHaveTheNamedColumn(String firstRow) {
+    assertInvalid(
+        () ->
+            TestInputs.readTable(
+                firstRow + "\n22\n", "user_id", new TextOptions(true, null, null, 0)),
+        "line 1: there is no column 'user_id'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Doe\\, J,42,1\nRoe\\, J,35,2\n", "Doe\\, J,1,1\nRoe\\, J,35,2\n"})
+  void anEscapedDelimiterInEveryRowIsAmbiguous(String table) throws IOException {
+    assertInvalid(
+        () -> TestInputs.readTable(table, "3", TextOptions.DEFAULT), "line 1: the id could be");
+    assertThat(TestInputs.readTable(table, "3", ESCAPED_OPTIONS)).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a,1,b\r\\\nc\nd\re,2,\rf\n", "a\r\\\nb,1,c\r\nd,2,e\n", "a,1,b\\\nc\rd,2,e\r"})
+  void anUnescapedReturnEndsARowOnlyWithoutLineFeeds(String table) throws IOException {
+    assertThat(TestInputs.readTable(table, "2", ESCAPED_OPTIONS)).containsExactly(1, 2);
   }
 }

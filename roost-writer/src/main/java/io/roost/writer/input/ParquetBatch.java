@@ -1,0 +1,83 @@
+package io.roost.writer.input;
+
+import dev.hardwood.internal.reader.batch.BatchValueForm;
+import dev.hardwood.internal.reader.batch.BinaryBatchValues;
+import dev.hardwood.internal.reader.batch.PlainBytes;
+import dev.hardwood.internal.reader.decode.BinaryPageValues;
+import dev.hardwood.internal.reader.decode.PageDecoder.DecodedPage;
+import dev.hardwood.schema.ColumnSchema;
+import java.util.Arrays;
+
+/** Consecutive rows of a Parquet page. Only the getter of the column's physical type applies. */
+final class ParquetBatch {
+  private final DecodedPage page;
+  private final int start;
+  private final int maxDefinitionLevel;
+  private final Object values;
+
+  /** The batches of one page must be created in row order. */
+  ParquetBatch(ColumnSchema schema, DecodedPage page, int start, int count) {
+    this.page = page;
+    this.start = start;
+    maxDefinitionLevel = schema.maxDefinitionLevel();
+    if (page.numeric() == null) {
+      values = copyBinaries(page.binary(), start, count);
+    } else {
+      values = BatchValueForm.of(schema).allocate(count);
+      page.numeric().copy(start, values, 0, count);
+    }
+  }
+
+  private static byte[][] copyBinaries(BinaryPageValues page, int start, int count) {
+    byte[][] binaries = new byte[count][];
+    if (page.dictionary() != null) {
+      int[] entries = new int[count];
+      page.copyIds(start, count, entries, null, null, null, 0);
+      Arrays.setAll(
+          binaries,
+          index -> entries[index] < 0 ? new byte[0] : page.dictionary().entry(entries[index]));
+    } else {
+      var batch = new BinaryBatchValues(count);
+      batch.openSegment(null);
+      page.copyPlain(
+          start,
+          count,
+          batch.fillStarts(),
+          batch.fillEnds(),
+          batch.fillBufferIds(),
+          0,
+          new PlainBytes(batch, page.bytes(start, start + count)));
+      Arrays.setAll(binaries, batch::byteArrayAt);
+    }
+    return binaries;
+  }
+
+  boolean canHaveNulls() {
+    return page.definitionLevels() != null;
+  }
+
+  /** A null has the value 0, so only its definition level reveals it. */
+  boolean isNull(int index) {
+    return canHaveNulls() && page.definitionLevels()[start + index] != maxDefinitionLevel;
+  }
+
+  int[] getInts() {
+    return (int[]) values;
+  }
+
+  long[] getLongs() {
+    return (long[]) values;
+  }
+
+  float[] getFloats() {
+    return (float[]) values;
+  }
+
+  double[] getDoubles() {
+    return (double[]) values;
+  }
+
+  byte[] getBinary(int index) {
+    return ((byte[][]) values)[index];
+  }
+}
