@@ -84,6 +84,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    CarrierWatchdog.startMonitoring();
     System.setOut(new PrintStream(StandardOutput.STREAM, true, System.out.charset()));
     int exitCode = createCommandLine(arguments).execute(arguments);
     IOException outputFailure = StandardOutput.STREAM.getFailure();
