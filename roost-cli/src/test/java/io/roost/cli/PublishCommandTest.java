@@ -54,6 +54,18 @@ class PublishCommandTest {
   }
 
   @Test
+  void refusesAnEmptyInputBesideAnother() throws IOException {
+    Path ids = writeFile("export/part-0.txt", "1");
+    Path empty = writeFile("export/part-1.txt", "");
+    runCommand(0, "publish a", ids.getParent());
+
+    assertThat(runCommand(4, "publish a", ids, empty)).contains("part-1.txt has no ids");
+    runCommand(4, "publish a --add", ids, "--add", empty);
+    runCommand(4, "publish a --add", ids, "--remove", empty);
+    assertThat(runCommand(0, "publish a --allow-empty", ids, empty)).contains("a\t2\t1");
+  }
+
+  @Test
   void addsFromAnotherBucketAndAppliesThePolicyToRemovals() throws IOException {
     try (ObjectStore exports =
         StoreLocation.parse("s3://exports", server.getEndpoint().toString()).open()) {

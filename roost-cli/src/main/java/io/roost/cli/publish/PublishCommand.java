@@ -4,6 +4,8 @@ import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.LoadFlags;
 import io.roost.client.RoostClient;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -13,6 +15,7 @@ import io.roost.writer.LoadRequest;
 import io.roost.writer.QueryLoad;
 import io.roost.writer.SegmentChange;
 import io.roost.writer.SegmentLoader;
+import io.roost.writer.input.InputIds;
 import io.roost.writer.input.InputResolver;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,10 +129,25 @@ final class PublishCommand extends LoadCommand {
   }
 
   private @Nullable IdSource resolveSource(InputResolver resolver, List<String> arguments) {
-    return arguments.isEmpty()
-        ? null
-        : IdSource.of(
+    if (arguments.isEmpty()) {
+      return null;
+    }
+    IdSource source =
+        IdSource.of(
             arguments.stream().map(resolver::resolveInput).toList(), inputFlags.getInputOptions());
+    return listener -> checkEachInput(source.readIds(listener));
+  }
+
+  /** The loader's guards see only the total of several inputs. */
+  private InputIds checkEachInput(InputIds content) {
+    int inputCount = inputs.size() + addedInputs.size() + removedInputs.size();
+    if (inputCount > 1 && !inputFlags.allowEmpty && !content.emptyInputNames().isEmpty()) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "the input %s has no ids; use --allow-empty to accept that, or pass the parts of one export as their directory"
+              .formatted(content.emptyInputNames().getFirst()));
+    }
+    return content;
   }
 
   private LoadOptions createLoadOptions(String source) {

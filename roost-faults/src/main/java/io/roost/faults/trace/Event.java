@@ -68,7 +68,7 @@ public sealed interface Event {
    * @param publisher {@link #PYTHON}, {@link #PUBLISH_ALL} or the writer of a plain HTTP request
    * @param startVersions the start version that each attempt sent, or {@link Update#NO_VERSION}
    * @param sentMicros a time by which a plain request was complete, or by which the Python client
-   *     had begun to read its input or to send its first attempt
+   *     had sent its first request, other than an addition's read of a version
    */
   record UpdateCall(
       Update update,

@@ -14,7 +14,7 @@ final class IdCollector implements ChunkSink {
   final BufferLimit parquetFooters;
   final BufferLimit parquetDecoders;
 
-  private final IdSetBuilder builder = new IdSetBuilder();
+  private final IdSetBuilder builder;
   private final AtomicLong rowCount = new AtomicLong();
   private final ReadListener listener;
 
@@ -22,6 +22,19 @@ final class IdCollector implements ChunkSink {
     this.listener = listener;
     parquetFooters = new BufferLimit(MAX_FOOTER_BYTES, listener);
     parquetDecoders = new BufferLimit(MAX_DECODER_BYTES, listener);
+    builder = new IdSetBuilder();
+  }
+
+  /** Creates a view of {@code total} that also counts its own rows. */
+  IdCollector(IdCollector total) {
+    listener = total::countRows;
+    parquetFooters = total.parquetFooters;
+    parquetDecoders = total.parquetDecoders;
+    builder = total.builder;
+  }
+
+  long getRowCount() {
+    return rowCount.get();
   }
 
   void addIds(int[] ids, int count) {
@@ -41,7 +54,7 @@ final class IdCollector implements ChunkSink {
     builder.addValues(key, values, count);
   }
 
-  private void countRows(int count) {
+  private void countRows(long count) {
     listener.addRows(count);
     rowCount.addAndGet(count);
   }

@@ -1,5 +1,7 @@
 package io.roost.writer.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.RoaringDecoder;
@@ -8,8 +10,10 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -46,17 +50,31 @@ public final class InputReader {
       return openRoaringFile(file, listener);
     }
     var collector = new IdCollector(listener);
+    Map<String, IdCollector> collectorsByName = new TreeMap<>();
+    var collectorsByPart = new IdentityHashMap<InputPart, IdCollector>();
+    for (Input input : inputs) {
+      IdCollector view =
+          collectorsByName.computeIfAbsent(input.name(), _ -> new IdCollector(collector));
+      input.parts().forEach(part -> collectorsByPart.put(part, view));
+    }
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
     BlockWorkers.processEach(
         parts,
         MAX_OPEN_PARTS,
         BlockWorkers.THREAD_POOL,
-        part -> readPart(part, options, collector, row -> firstRows.put(part, row)));
+        part ->
+            readPart(
+                part,
+                options,
+                requireNonNull(collectorsByPart.get(part)),
+                row -> firstRows.put(part, row)));
     for (Input input : inputs) {
       FirstRow.checkParts(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
     }
-    return collector.build();
+    InputIds union = collector.build();
+    collectorsByName.values().removeIf(view -> view.getRowCount() > 0);
+    return new InputIds(union.ids(), union.rowCount(), List.copyOf(collectorsByName.keySet()));
   }
 
   /** Collects a query's result, of which no id has been read. */
@@ -120,7 +138,8 @@ public final class InputReader {
                 file, InputFormat.ROARING, (content, _) -> RoaringDecoder.decode(content, sink));
           }
         };
-    return new InputIds(ids, cardinality.get());
+    return new InputIds(
+        ids, cardinality.get(), cardinality.get() == 0 ? List.of(file.getName()) : List.of());
   }
 
   private static void openContent(InputPart part, InputFormat format, ContentReader reader) {

@@ -1,0 +1,13 @@
+# An empty input passed the guard beside another
+
+Found by an independent model tester, on b050df6.
+
+**Symptom.** `roost publish opted-out eu.csv us.csv` exited with 0 although a failed export had left `us.csv` empty, and dropped that file's ids.
+
+**Cause.** The guard checked only the total row count of all arguments.
+
+**Fix.** `InputReader` counts each input's rows, and the command refuses an input without any. An empty part of a directory stays valid.
+
+**Tests.** `PublishCommandTest.refusesAnEmptyInputBesideAnother`.
+
+**Cost.** A shell glob that matches an empty part, or a day without removals, needs `--allow-empty`.
