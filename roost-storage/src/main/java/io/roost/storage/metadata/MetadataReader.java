@@ -4,7 +4,9 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.ReservedSuffixes;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
@@ -79,8 +81,7 @@ public final class MetadataReader {
     store.forEachObject(
         Pointer.PREFIX,
         retrier,
-        object ->
-            parseSegment(object.key()).ifPresent(segment -> etags.put(segment, object.etag())));
+        object -> parseSegment(object).ifPresent(segment -> etags.put(segment, object.etag())));
     return etags;
   }
 
@@ -93,7 +94,7 @@ public final class MetadataReader {
           retrier,
           object -> {
             progressListener.run();
-            parseSegment(object.key()).ifPresent(segments::add);
+            parseSegment(object).ifPresent(segments::add);
           });
     }
     return segments;
@@ -105,8 +106,7 @@ public final class MetadataReader {
         .map(prefix -> retrier.call(() -> store.listPage(prefix, "")))
         .anyMatch(page ->
             page.isTruncated()
-                || page.objects().stream()
-                    .anyMatch(object -> parseSegment(object.key()).isPresent()));
+                || page.objects().stream().anyMatch(object -> parseSegment(object).isPresent()));
   }
 
   /** Returns the numbers of all of a segment's records in the history. */
@@ -248,7 +248,8 @@ public final class MetadataReader {
   }
 
   /** Returns empty for a key that Roost cannot have written. */
-  private static Optional<String> parseSegment(String key) {
+  private static Optional<String> parseSegment(ObjectSummary object) {
+    String key = ReservedSuffixes.restoreKey(object);
     return (key.startsWith(ObjectKey.PREFIX)
             ? ObjectKey.parse(key).map(ObjectKey::segment)
             : Optional.of(key.substring(key.indexOf('/') + 1)))

@@ -10,6 +10,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.ReservedSuffixes;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
@@ -115,6 +116,9 @@ final class PointerTransaction {
     this.segment = publisher.segment;
     this.lookup = lookup;
     this.committed = lookup.committed();
+    if (getPointer().getVersion() == 0) {
+      ReservedSuffixes.checkNewSegment(segment);
+    }
     baseVersion = committed == null ? resolveBase() : committed.version() - 1;
     // Only a repeat has a base before the short history, and its result does not depend on it.
     baseData =
