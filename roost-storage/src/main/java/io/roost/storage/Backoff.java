@@ -18,10 +18,14 @@ public final class Backoff {
     this.deadlineNanos = environment.time().nanoTime() + environment.retryTimeout().toNanos();
   }
 
-  /** Sleeps for a jittered, growing delay, or throws {@code failure} after the timeout. */
-  public void sleepOrThrow(RuntimeException failure) {
-    if (++failureCount >= MIN_ATTEMPT_COUNT && environment.time().nanoTime() - deadlineNanos >= 0) {
-      throw failure;
+  /**
+   * Sleeps for a jittered, growing delay. Throws {@code failure} after the timeout of this step or
+   * of one nested in it.
+   */
+  public void sleepOrThrow(StoreException failure) {
+    boolean isTimedOut = environment.time().nanoTime() - deadlineNanos >= 0;
+    if (failure.areRetriesExhausted() || (++failureCount >= MIN_ATTEMPT_COUNT && isTimedOut)) {
+      throw failure.markRetriesExhausted();
     }
     environment.time().sleep(StoreRetrier.computeBackoff(failureCount, environment.random()));
   }

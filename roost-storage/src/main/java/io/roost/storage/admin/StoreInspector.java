@@ -1,8 +1,10 @@
 package io.roost.storage.admin;
 
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.storage.CircuitBreakerStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -39,6 +41,7 @@ public final class StoreInspector {
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
+  private final CircuitBreakerStore circuitBreaker;
   private final SegmentVerifier segmentVerifier;
   private final CatalogTable catalog;
 
@@ -87,7 +90,8 @@ public final class StoreInspector {
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
-    this.segmentVerifier = new SegmentVerifier(store, environment);
+    this.circuitBreaker = new CircuitBreakerStore(store, environment);
+    this.segmentVerifier = new SegmentVerifier(circuitBreaker, environment);
     this.catalog = new CatalogTable(metadata);
   }
 
@@ -149,6 +153,10 @@ public final class StoreInspector {
    */
   public synchronized VerificationReport verifySegments(Collection<String> names) {
     names.forEach(SegmentNames::checkName);
+    return circuitBreaker.runOperation(() -> runVerification(names));
+  }
+
+  private VerificationReport runVerification(Collection<String> names) {
     Queue<String> errors = new ConcurrentLinkedQueue<>();
     Queue<String> warnings = new ConcurrentLinkedQueue<>();
     LongAdder byteCount = new LongAdder();
@@ -175,7 +183,9 @@ public final class StoreInspector {
                 segmentVerifier.verifySegment(
                     entry, !names.isEmpty(), errorListener, warnings::add));
           } catch (RoostException failure) {
-            errorListener.accept(String.valueOf(failure.getMessage()));
+            boolean isUnavailable = failure.getCode() == ErrorCode.STORE_UNAVAILABLE;
+            errorListener.accept(
+                (isUnavailable ? "not verified: store_unavailable: " : "") + failure.getMessage());
           }
         });
     return new VerificationReport(

@@ -2,6 +2,7 @@ package io.roost.storage.gc;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.CircuitBreakerStore;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectVerifier;
@@ -61,6 +62,7 @@ public final class GarbageCollector {
   private static final int PARALLELISM = 64;
   private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
+  private final CircuitBreakerStore circuitBreaker;
   private final ObjectStore store;
   private final CollectorOptions options;
   private final StorageEnvironment environment;
@@ -89,9 +91,13 @@ public final class GarbageCollector {
   }
 
   GarbageCollector(
-      ObjectStore store, CollectorOptions options, StorageEnvironment environment, String clockId) {
+      ObjectStore target,
+      CollectorOptions options,
+      StorageEnvironment environment,
+      String clockId) {
     this.monotonicClock = new MonotonicClock(environment.time(), clockId);
-    this.store = ConditionCheckingStore.wrapStore(store, environment);
+    this.circuitBreaker = new CircuitBreakerStore(target, environment);
+    this.store = ConditionCheckingStore.wrapStore(circuitBreaker, environment);
     this.options = options;
     this.environment = environment;
     this.retrier = environment.createRetrier();
@@ -107,15 +113,15 @@ public final class GarbageCollector {
   /**
    * Runs one collection. If a listing or the catalog cannot be read, it throws and deletes nothing.
    * A segment whose pointer or current object is unreadable or damaged is left untouched and
-   * reported as a problem.
+   * reported as a problem. An outage of the store ends the collection with its failure.
    */
   public synchronized CollectionReport collectGarbage() {
-    return new Pass(false).run();
+    return circuitBreaker.runOperation(() -> new Pass(false).run());
   }
 
   /** Reports what {@link #collectGarbage} would do, and writes nothing. */
   public synchronized CollectionReport planCollection() {
-    return new Pass(true).run();
+    return circuitBreaker.runOperation(() -> new Pass(true).run());
   }
 
   private final class Pass {

@@ -10,6 +10,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.StoreException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,10 @@ final class LockedBase implements AutoCloseable {
           data == null
               ? null
               : new ObjectLoader(publisher.store, publisher.environment).loadObject(data);
-    } catch (RoostException _) {
+    } catch (RoostException failure) {
+      if (failure instanceof StoreException outage && outage.areRetriesExhausted()) {
+        throw outage;
+      }
       // The lease's pointer is not verified. The load reads its own base and reports that failure.
     }
   }

@@ -33,6 +33,7 @@ public final class StoreException extends RoostException {
   }
 
   private final Kind kind;
+  private volatile boolean areRetriesExhausted;
 
   public StoreException(Kind kind, String message) {
     this(kind, message, null);
@@ -41,6 +42,16 @@ public final class StoreException extends RoostException {
   public StoreException(Kind kind, String message, @Nullable Throwable cause) {
     super(kind.isTransient() ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.INTERNAL, message, cause);
     this.kind = kind;
+  }
+
+  /** Tells enclosing retry loops that this failure has already outlasted the retry timeout. */
+  public StoreException markRetriesExhausted() {
+    areRetriesExhausted = true;
+    return this;
+  }
+
+  public boolean areRetriesExhausted() {
+    return areRetriesExhausted;
   }
 
   public Kind getKind() {

@@ -1,0 +1,95 @@
+package io.roost.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Measures on the manual clock how long an operation takes to fail in an outage. */
+class RetryBudgetTest extends StorageFixture {
+  private static final int SEGMENT_COUNT = 40;
+
+  @BeforeEach
+  void publishSegments() {
+    for (int index = 0; index < SEGMENT_COUNT; index++) {
+      publisher.publishSegment("segment-" + index, IdSet.of(1));
+    }
+  }
+
+  /** Returns a view of the store that fails every request from the first read under a prefix on. */
+  private ObjectStore startOutageAt(String prefix) {
+    return new InterceptingObjectStore(store) {
+      private boolean isUnavailable;
+
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        isUnavailable |= operation != Operation.LIST && key.startsWith(prefix);
+        if (isUnavailable) {
+          var _ = throwTimeout();
+        }
+        return request.get();
+      }
+    };
+  }
+
+  private void assertFailsWithin(int timeoutCount, Runnable operation) {
+    long startMillis = time.currentTimeMillis();
+    assertFails(ErrorCode.STORE_UNAVAILABLE, operation);
+    assertThat(time.currentTimeMillis() - startMillis).isBetween(30_000L, timeoutCount * 32_000L);
+  }
+
+  @Test
+  void nestedRetriesShareOneTimeout() {
+    var failing = new Publisher(startOutageAt(Pointer.PREFIX), environment);
+    assertFailsWithin(1, () -> failing.updatePolicy("segment-0", policy -> policy));
+  }
+
+  @Test
+  void additionDownloadsItsBaseForOneTimeout() {
+    var failing =
+        new Publisher(
+            interceptAll(Operation.GET_RANGE, ObjectKey.PREFIX, _ -> throwTimeout()), environment);
+    assertFailsWithin(1, () -> failing.addIds("segment-0", IdSet.of(2), LoadOptions.DEFAULT));
+  }
+
+  @Test
+  void outageEndsACollectionAndAVerification() {
+    assertFailsWithin(1, createCollector(startOutageAt(Pointer.PREFIX))::collectGarbage);
+    assertFailsWithin(1, () -> verifySegments(startOutageAt(Pointer.PREFIX)));
+  }
+
+  /** The fixture visits one segment at a time, so the eight keys fail one after another. */
+  @Test
+  void outageOfAPrefixEndsThemAfterEightKeys() {
+    ObjectStore failing = interceptAll(Operation.GET, Pointer.PREFIX, _ -> throwTimeout());
+    assertFailsWithin(8, createCollector(failing)::collectGarbage);
+    assertFailsWithin(8, () -> verifySegments(failing));
+  }
+
+  @Test
+  void oneUnreadableKeyAffectsOnlyItsSegment() {
+    ObjectStore failing =
+        interceptAll(Operation.GET, Pointer.getKey("segment-0"), _ -> throwTimeout());
+
+    assertThat(createCollector(failing).collectGarbage().problems()).hasSize(1);
+    assertThat(verifySegments(failing).errors())
+        .singleElement()
+        .asString()
+        .contains("not verified");
+  }
+
+  private StoreInspector.VerificationReport verifySegments(ObjectStore target) {
+    return new StoreInspector(target, environment).verifySegments(List.of());
+  }
+}
