@@ -53,13 +53,12 @@ public final class CatalogWriter {
 
   /** Returns a head, just written or read, that shows each committed entry or a newer version. */
   public CatalogHead announceEntries(Collection<CatalogEntry> entries) {
-    HintExchange hints = new HintExchange(store, environment, entries);
-    return updater.updateHead(
-        head -> {
+    return updater.announceEntries(
+        entries,
+        (head, hinted) -> {
           CatalogHead next = appendEntries(head, entries);
-          return next.equals(head) ? head : appendEntries(next, hints.getListedEntries());
-        },
-        () -> hints.exchangeHints(getEpochSecond()));
+          return next.equals(head) ? head : appendEntries(next, hinted);
+        });
   }
 
   /** Starts a new incarnation and fills it from the pointers. Returns the resulting head. */

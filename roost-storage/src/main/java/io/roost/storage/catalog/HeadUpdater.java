@@ -4,13 +4,18 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadTransaction;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreException.Kind;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -20,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class HeadUpdater {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeadUpdater.class);
 
+  private static final int LOSSES_BEFORE_PAUSE = 4;
+
   private final MetadataReader metadata;
+  private final HintExchange hints;
   private final StorageEnvironment environment;
 
   /** Fair, so that a process's stream of announcements cannot starve its own compaction. */
@@ -28,6 +36,7 @@ final class HeadUpdater {
 
   HeadUpdater(ObjectStore store, StorageEnvironment environment) {
     this.metadata = new MetadataReader(store);
+    this.hints = new HintExchange(store, environment);
     this.environment = environment;
   }
 
@@ -37,36 +46,95 @@ final class HeadUpdater {
    * by a new, rebuilding incarnation.
    */
   CatalogHead updateHead(UnaryOperator<CatalogHead> change) {
-    return updateHead(change, () -> {});
+    return new Update(_ -> true, (head, _) -> change.apply(head), List.of()).run();
   }
 
-  /** As above, and runs {@code beforeRetry} before every attempt but the first. */
-  CatalogHead updateHead(UnaryOperator<CatalogHead> change, Runnable beforeRetry) {
-    return retryUpdate(_ -> true, change, beforeRetry);
+  /** As above, for a {@code change} that appends {@code entries} and is given others' hints. */
+  CatalogHead announceEntries(
+      Collection<CatalogEntry> entries,
+      BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change) {
+    return new Update(_ -> true, change, entries).run();
   }
 
   /**
    * Returns a head of another incarnation than {@code oldIncarnation}, and starts one if needed.
    */
   CatalogHead replaceIncarnation(long oldIncarnation) {
-    return retryUpdate(head -> head.incarnation() != oldIncarnation, head -> head, () -> {});
+    return new Update(head -> head.incarnation() != oldIncarnation, (head, _) -> head, List.of())
+        .run();
   }
 
-  private CatalogHead retryUpdate(
-      Predicate<CatalogHead> isKept, UnaryOperator<CatalogHead> change, Runnable beforeRetry) {
-    AtomicBoolean isRetry = new AtomicBoolean();
-    lock.lock();
-    try {
-      return Backoff.retryConditionalWrite(
-          environment,
-          () -> {
-            if (isRetry.getAndSet(true)) {
-              beforeRetry.run();
-            }
-            return attemptUpdate(isKept, change);
-          });
-    } finally {
-      lock.unlock();
+  /** The attempts of one change. */
+  private final class Update {
+    private final Predicate<CatalogHead> isKept;
+    private final BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change;
+    private final Collection<CatalogEntry> entries;
+    private int attemptCount;
+    private int lossCount;
+    private boolean hasRequestedPause;
+
+    /** The last winner's clock, by which it will select the hints. */
+    private long winnerEpochSecond;
+
+    private long postedEpochSecond;
+
+    Update(
+        Predicate<CatalogHead> isKept,
+        BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change,
+        Collection<CatalogEntry> entries) {
+      this.isKept = isKept;
+      this.change = change;
+      this.entries = entries;
+    }
+
+    CatalogHead run() {
+      lock.lock();
+      try {
+        return Backoff.retryConditionalWrite(environment, this::runAttempt);
+      } finally {
+        lock.unlock();
+        if (hasRequestedPause) {
+          hints.endPause();
+        }
+      }
+    }
+
+    private CatalogHead runAttempt() {
+      attemptCount++;
+      List<CatalogEntry> hinted = exchangeHints();
+      try {
+        return attemptUpdate(
+            isKept,
+            head -> {
+              var changes = head.log().changes();
+              winnerEpochSecond = changes.isEmpty() ? 0 : changes.getLast().epochSecond();
+              return change.apply(head, hinted);
+            });
+      } catch (StoreException failure) {
+        if (failure.getKind() == Kind.PRECONDITION_FAILED || failure.getKind() == Kind.CONFLICT) {
+          lossCount++;
+        }
+        throw failure;
+      }
+    }
+
+    private List<CatalogEntry> exchangeHints() {
+      boolean canPost = !entries.isEmpty() && entries.size() <= HintExchange.MAX_POSTED_COUNT;
+      if (!canPost && lossCount >= LOSSES_BEFORE_PAUSE) {
+        hasRequestedPause = true;
+        hints.requestPause();
+        return List.of();
+      }
+      long epochSecond = Math.max(winnerEpochSecond, hints.getEpochSecond());
+      boolean isPostDue =
+          attemptCount == 2 || (lossCount > 0 && epochSecond > postedEpochSecond + 1);
+      if (canPost && isPostDue) {
+        hints.postHints(entries, epochSecond);
+        postedEpochSecond = epochSecond;
+      }
+      return !entries.isEmpty() && (attemptCount > 1 || hints.beginAnnouncement())
+          ? hints.listHints()
+          : List.of();
     }
   }
 
@@ -91,7 +159,7 @@ final class HeadUpdater {
     if (!current.equals(Optional.of(next))) {
       transaction.writeHead(next);
     }
-    transaction.advanceGuard(next);
+    transaction.ensureGuardCovers(next);
     return next;
   }
 }

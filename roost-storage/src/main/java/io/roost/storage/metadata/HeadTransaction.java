@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.Optional;
@@ -93,8 +94,38 @@ public final class HeadTransaction {
     store.put(CatalogHead.KEY, next.encode(), headCondition);
   }
 
-  /** Moves the guard to the {@code head} that this transaction read or wrote. */
-  public void advanceGuard(CatalogHead head) {
+  /**
+   * Moves the guard to the {@code head} that this transaction read or wrote, unless another process
+   * has moved it there or further.
+   */
+  public void ensureGuardCovers(CatalogHead head) {
+    try {
+      advanceGuard(head);
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED
+          || !isCovered(HeadGuard.of(head))) {
+        throw failure;
+      }
+    }
+  }
+
+  /** A head that continues both positions shows that the guard is not on another branch. */
+  private boolean isCovered(HeadGuard position) {
+    HeadGuard latest = readGuard();
+    return latest != null
+        && latest.incarnation() == position.incarnation()
+        && latest.generation() == position.generation()
+        && latest.epoch() == position.epoch()
+        && latest.snapshotNonce() == position.snapshotNonce()
+        && latest.sequence() >= position.sequence()
+        && MetadataReader.ignoreCorruption(this::readHead)
+            .flatMap(head -> head)
+            .filter(head -> head.incarnation() == position.incarnation())
+            .filter(head -> latest.accepts(head) && position.accepts(head))
+            .isPresent();
+  }
+
+  private void advanceGuard(CatalogHead head) {
     HeadGuard next = HeadGuard.of(head);
     if (!next.equals(guard)) {
       guardCondition =
