@@ -105,13 +105,10 @@ class AddressReuseTest {
   }
 
   @Test
-  void clientBindsOnceItsReaderHasReadTheStoreId() {
+  void clientBindsToAReaderThatIsDeniedTheStoreId() {
     fleet.storeHook = AddressReuseTest::denyStoreIdRequest;
     ReaderServer seed = startReader(fleet, reserveAddress());
     try (RoostClient client = RoostClient.connect(seed.getAddress().toString())) {
-      assertAllAnswers(client);
-      fleet.storeHook = _ -> {};
-      waitUntil(() -> !seed.getStoreIds().isEmpty());
       assertAllAnswers(client);
 
       seed.close();

@@ -8,6 +8,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -93,8 +94,9 @@ class ObjectIdentityTest {
                 ObjectStore.class.getClassLoader(),
                 new Class<?>[] {ObjectStore.class},
                 (_, method, arguments) -> {
+                  String key = arguments == null ? "" : arguments[0].toString();
                   boolean isShared =
-                      arguments != null && arguments[0].toString().startsWith("members/");
+                      key.startsWith("members/") || key.equals(ConditionCheckingStore.PROBE_KEY);
                   return method.invoke(isShared ? memberStore : dataStore, arguments);
                 });
     var settings =

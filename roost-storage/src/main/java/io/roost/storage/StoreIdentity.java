@@ -12,6 +12,7 @@ import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -30,8 +31,11 @@ import org.slf4j.LoggerFactory;
  * nonces that it knows into the key, which restores a deleted or corrupt key. A server that starts
  * before that creates a second nonce, and from then on all servers accept both.
  *
- * <p>An id is a nonce and a hash of the store's URL, so a copy of the bucket has other ids.
- * Invariant: every id that {@link #getIds} returns has been stored.
+ * <p>An id is a nonce and a hash of the store's URL, so a copy under another name has other ids.
+ * For a copy under the same name, the set also holds a fingerprint of the modification time of
+ * {@link ConditionCheckingStore#PROBE_KEY}, which is written once. Copying changes that time, and a
+ * set with only other fingerprints is discarded. The fingerprint has the form of a nonce, and is
+ * the id of a server that is denied the key.
  */
 public final class StoreIdentity implements AutoCloseable {
   /** Under the only prefix that readers may write. */
@@ -41,12 +45,14 @@ public final class StoreIdentity implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int NONCE_LENGTH = 2 * Long.BYTES;
   private static final int MAX_WRITE_COUNT = 4;
+  private static final String FINGERPRINT_PREFIX = "ffffffff";
 
   private final ObjectStore store;
   private final Thread refreshThread =
       Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
   private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
   private volatile List<String> ids = List.of();
+  private volatile @Nullable String lastFingerprint;
   private volatile boolean wasRejected;
   private volatile boolean isClosed;
 
@@ -110,27 +116,7 @@ public final class StoreIdentity implements AutoCloseable {
    */
   public void refreshIds() {
     for (int attempt = 0; attempt < MAX_WRITE_COUNT; attempt++) {
-      Optional<StoredObject> object = store.get(KEY);
-      if (object.isPresent() && decodeNonces(object.get()).isEmpty()) {
-        // Only the response may have been corrupt.
-        object = store.get(KEY);
-      }
-      List<String> stored = object.map(StoreIdentity::decodeNonces).orElse(List.of());
-      List<String> merged = mergeNonces(getNonces(), stored);
-      if (merged.isEmpty()) {
-        merged = List.of(HexFormat.of().toHexDigits(StorageEnvironment.SYSTEM.random().nextLong()));
-      }
-      if (stored.containsAll(merged)) {
-        addNonces(stored);
-        return;
-      }
-      WriteCondition condition =
-          object
-              .map(StoredObject::etag)
-              .map(WriteCondition::ifMatch)
-              .orElse(WriteCondition.IF_ABSENT);
-      if (store.tryPut(KEY, encodeNonces(merged), condition, StoreRetrier.NONE)) {
-        addNonces(merged);
+      if (tryRefresh()) {
         return;
       }
     }
@@ -145,13 +131,93 @@ public final class StoreIdentity implements AutoCloseable {
     refreshThread.interrupt();
   }
 
-  private List<String> getNonces() {
-    return ids.stream().map(id -> id.substring(0, NONCE_LENGTH)).toList();
+  /** Returns false if another server changed the key meanwhile. */
+  private boolean tryRefresh() {
+    Optional<StoredObject> object;
+    try {
+      object = readKey();
+    } catch (StoreException failure) {
+      if (!failure.isTransient() && ids.isEmpty()) {
+        setIds(List.of(), readFingerprint());
+      }
+      throw failure;
+    }
+    // After the key, so that the key cannot hold a newer fingerprint.
+    String fingerprint = readFingerprint();
+    List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
+    boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
+    boolean isCopied = !isConfirmed && !selectRandomNonces(fields).equals(fields);
+    List<String> stored = isCopied ? List.of() : selectRandomNonces(fields);
+    List<String> known = getRandomNonces();
+    if (isConfirmed
+        && lastFingerprint != null
+        && !lastFingerprint.equals(fingerprint)
+        && Collections.disjoint(known, stored)) {
+      LOGGER.warn(
+          "The endpoint now leads to another store; clients of the previous one are refused");
+      known = List.of();
+    }
+    List<String> merged = mergeNonces(known, stored);
+    if (merged.isEmpty()) {
+      merged = List.of(HexFormat.of().toHexDigits(StorageEnvironment.SYSTEM.random().nextLong()));
+    }
+    if (stored.containsAll(merged) && (isConfirmed || fingerprint == null)) {
+      setIds(stored, fingerprint);
+      return true;
+    }
+    WriteCondition condition =
+        object
+            .map(StoredObject::etag)
+            .map(WriteCondition::ifMatch)
+            .orElse(WriteCondition.IF_ABSENT);
+    byte[] content = encodeNonces(appendFingerprint(merged, fingerprint));
+    try {
+      if (!store.tryPut(KEY, content, condition, StoreRetrier.NONE)) {
+        return false;
+      }
+    } catch (StoreException failure) {
+      if (!failure.isTransient()) {
+        setIds(mergeNonces(stored, known), fingerprint);
+      }
+      throw failure;
+    }
+    setIds(merged, fingerprint);
+    return true;
   }
 
-  private synchronized void addNonces(List<String> stored) {
+  private Optional<StoredObject> readKey() {
+    Optional<StoredObject> object = store.get(KEY);
+    // Only the response may have been corrupt.
+    return object.isPresent() && decodeNonces(object.get()).isEmpty() ? store.get(KEY) : object;
+  }
+
+  /** Returns null before the store's first publish. */
+  private @Nullable String readFingerprint() {
+    return store
+        .get(ConditionCheckingStore.PROBE_KEY)
+        .map(probe -> FINGERPRINT_PREFIX + computeChecksum(probe.lastModified().toString()))
+        .orElse(null);
+  }
+
+  private List<String> getRandomNonces() {
+    return selectRandomNonces(ids.stream().map(id -> id.substring(0, NONCE_LENGTH)).toList());
+  }
+
+  private void setIds(List<String> nonces, @Nullable String fingerprint) {
     String urlHash = computeChecksum(store.getUrl());
-    ids = mergeNonces(stored, getNonces()).stream().map(nonce -> nonce + "-" + urlHash).toList();
+    ids =
+        appendFingerprint(nonces, fingerprint).stream()
+            .map(nonce -> nonce + "-" + urlHash)
+            .toList();
+    lastFingerprint = fingerprint;
+  }
+
+  private static List<String> selectRandomNonces(List<String> nonces) {
+    return nonces.stream().filter(nonce -> !nonce.startsWith(FINGERPRINT_PREFIX)).toList();
+  }
+
+  private static List<String> appendFingerprint(List<String> nonces, @Nullable String fingerprint) {
+    return fingerprint == null ? nonces : mergeNonces(nonces, List.of(fingerprint));
   }
 
   private void refreshUntilClosed() {

@@ -32,7 +32,7 @@ class StoreIdentityTest {
     new GarbageCollector(store, CollectorOptions.DEFAULT, StorageEnvironment.SYSTEM)
         .collectGarbage();
 
-    assertThat(loadIdentity(store).getIds()).hasSize(1).isEqualTo(ids);
+    assertThat(loadIdentity(store).getIds()).hasSize(2).isEqualTo(ids);
     assertThat(loadIdentity(new InMemoryObjectStore()).getIds()).doesNotContainAnyElementsOf(ids);
   }
 
