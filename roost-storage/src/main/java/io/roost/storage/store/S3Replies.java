@@ -34,6 +34,8 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 final class S3Replies {
   private static final Set<String> EXPIRED_CREDENTIALS_CODES =
       Set.of("ExpiredToken", "TokenRefreshRequired");
+  private static final Set<String> REVOKED_CREDENTIALS_CODES =
+      Set.of("InvalidAccessKeyId", "InvalidToken", "SignatureDoesNotMatch");
 
   /** The request was damaged or delayed on its way, or the service failed. */
   private static final Set<String> TRANSIENT_CODES =
@@ -73,7 +75,7 @@ final class S3Replies {
     String code = getErrorCode(error);
     if (code.isEmpty()
         || error.isClockSkewException()
-        || hasExpiredCredentials(error)
+        || EXPIRED_CREDENTIALS_CODES.contains(code)
         || TRANSIENT_CODES.contains(code)) {
       return Kind.UNAVAILABLE;
     }
@@ -151,9 +153,11 @@ final class S3Replies {
         Kind.UNAVAILABLE, "the reply has no Content-Range for bytes " + range);
   }
 
+  /** Returns whether the credentials have expired, or were revoked or replaced. */
   static boolean hasExpiredCredentials(Exception failure) {
     return failure instanceof AwsServiceException error
-        && EXPIRED_CREDENTIALS_CODES.contains(getErrorCode(error));
+        && (EXPIRED_CREDENTIALS_CODES.contains(getErrorCode(error))
+            || REVOKED_CREDENTIALS_CODES.contains(getErrorCode(error)));
   }
 
   /** A web server's static page, such as a maintenance notice, has an ETag that is no digest. */

@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -115,6 +116,21 @@ class RangeClientTest {
   void rejectsMismatchedOrUntrustedCertificate(String address, boolean isTrusted) throws Exception {
     startTlsServer(address, isTrusted, SUCCESS);
     assertThatThrownBy(this::assertReadSucceeds).hasCauseInstanceOf(SSLHandshakeException.class);
+  }
+
+  @Test
+  void bothClientsFollowTheCertificateFileUnlessItIsInvalid() throws Exception {
+    Path bundle = TestCertificate.create(directory, "127.0.0.1").certificateFile();
+    var rotated =
+        TestCertificate.create(Files.createDirectory(directory.resolve("new")), "127.0.0.1");
+    String[] responses = {SUCCESS, DISCONNECT, formatError(404, "NoSuchKey")};
+    openStore(
+        startServer("https", rotated.socketFactory(), responses).withTrustedCertificates(bundle));
+
+    Files.write(bundle, Files.readAllBytes(rotated.certificateFile()));
+    assertReadSucceeds();
+    Files.writeString(bundle, "");
+    assertThat(store.get("key")).isEmpty();
   }
 
   @Test

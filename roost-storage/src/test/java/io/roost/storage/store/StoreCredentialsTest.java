@@ -10,6 +10,8 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -60,8 +62,9 @@ class StoreCredentialsTest {
     }
   }
 
-  @Test
-  void expiredTokenBypassesTheCacheOfTheProvider() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ExpiredToken", "InvalidAccessKeyId"})
+  void refusedCredentialsBypassTheCacheOfTheProvider(String code) {
     var providerCount = new AtomicInteger();
     try (var credentials =
         new StoreCredentials(
@@ -71,7 +74,7 @@ class StoreCredentialsTest {
             REFRESH_INTERVAL)) {
       assertThat(credentials.getCredentials().accessKeyId()).isEqualTo("key-1");
 
-      var details = AwsErrorDetails.builder().errorCode("ExpiredToken").build();
+      var details = AwsErrorDetails.builder().errorCode(code).build();
       credentials.recordFailure(AwsServiceException.builder().awsErrorDetails(details).build());
       waitUntil(() -> credentials.getCredentials().accessKeyId().equals("key-2"));
     }
