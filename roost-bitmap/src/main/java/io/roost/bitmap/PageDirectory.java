@@ -26,6 +26,10 @@ public final class PageDirectory {
   /** The bytes of one page's entry, stored and on the heap. */
   public static final int ENTRY_LENGTH = FIELD_COUNT * Integer.BYTES;
 
+  /** The length of the directory and footer of an object with one page for every key. */
+  public static final int MAX_TAIL_LENGTH =
+      HEADER_LENGTH + (ENTRY_LENGTH << Short.SIZE) + ObjectFormat.FOOTER_LENGTH;
+
   /** This object and the header of its array. */
   private static final int HEAP_OVERHEAD = 40;
 
@@ -54,22 +58,23 @@ public final class PageDirectory {
   }
 
   /**
-   * Derives the descriptor of a whole {@code object} from its footer and directory. Unlike a
-   * pointer's descriptor, it cannot show that the bytes belong to another object.
+   * Derives an object's descriptor from the footer and directory in {@code tail}, its bytes from
+   * {@code tailOffset} on. Unlike a pointer's descriptor, it cannot show that the bytes belong to
+   * another object.
    */
-  public static ObjectDescriptor readDescriptor(MemorySegment object) {
-    long footerOffset = object.byteSize() - ObjectFormat.FOOTER_LENGTH;
-    int offset = footerOffset < 0 ? -1 : object.get(U32, footerOffset);
-    if (offset < 0 || offset > footerOffset) {
-      throw new CorruptDataException(
-          "object of " + object.byteSize() + " bytes has no valid footer");
+  public static ObjectDescriptor readDescriptor(MemorySegment tail, int tailOffset) {
+    int objectLength = Math.toIntExact(tailOffset + tail.byteSize());
+    long footerOffset = tail.byteSize() - ObjectFormat.FOOTER_LENGTH;
+    int offset = footerOffset < 0 ? -1 : tail.get(U32, footerOffset);
+    if (offset < tailOffset || offset - tailOffset > footerOffset) {
+      throw new CorruptDataException("object of " + objectLength + " bytes has no valid footer");
     }
-    int length = object.get(U32, footerOffset + Integer.BYTES);
-    int checksum = object.get(U32, footerOffset + 2 * Integer.BYTES);
-    PageDirectory directory = decodeEntries(object.asSlice(offset), length, checksum);
+    int length = tail.get(U32, footerOffset + Integer.BYTES);
+    int checksum = tail.get(U32, footerOffset + 2 * Integer.BYTES);
+    PageDirectory directory = decodeEntries(tail.asSlice(offset - tailOffset), length, checksum);
     int pageCount = directory.getPageCount();
     return new ObjectDescriptor(
-        Math.toIntExact(object.byteSize()),
+        objectLength,
         offset,
         length,
         checksum,

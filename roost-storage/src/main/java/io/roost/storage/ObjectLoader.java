@@ -1,6 +1,7 @@
 package io.roost.storage;
 
 import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
@@ -54,17 +55,26 @@ public final class ObjectLoader {
 
   /** Derives the reference to an object that no record names from its footer and directory. */
   public SegmentVersion describeObject(ObjectKey key) {
+    return key.toVersion(metadata.readVerified(() -> readDescriptor(key.format())));
+  }
+
+  private ObjectDescriptor readDescriptor(String key) {
+    long length =
+        store.listPage(key, "").objects().stream()
+            .filter(object -> object.key().equals(key))
+            .findAny()
+            .orElseThrow(() -> new RoostException(ErrorCode.CORRUPT_DATA, key + " is missing"))
+            .length();
+    if (length == 0 || length > Integer.MAX_VALUE) {
+      throw new RoostException(ErrorCode.CORRUPT_DATA, key + " has " + length + " bytes");
+    }
+    int tailOffset = (int) Math.max(0, length - PageDirectory.MAX_TAIL_LENGTH);
+    MemorySegment tail = MemorySegment.ofArray(new byte[(int) length - tailOffset]);
+    store.getRange(key, tailOffset, tail);
     try {
-      return metadata
-          .readObject(
-              key.format(),
-              object -> PageDirectory.readDescriptor(MemorySegment.ofArray(object.content())))
-          .map(key::toVersion)
-          .orElseThrow(
-              () -> new RoostException(ErrorCode.CORRUPT_DATA, key.format() + " is missing"));
+      return PageDirectory.readDescriptor(tail, tailOffset);
     } catch (CorruptDataException failure) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA, key.format() + ": " + failure.getMessage(), failure);
+      throw new RoostException(ErrorCode.CORRUPT_DATA, key + ": " + failure.getMessage(), failure);
     }
   }
 

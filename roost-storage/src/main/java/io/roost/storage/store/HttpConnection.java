@@ -114,9 +114,10 @@ final class HttpConnection implements AutoCloseable {
   }
 
   /** Fills {@code destination} from the body. Plaintext reaches native memory without a copy. */
-  void readBody(long contentLength, MemorySegment destination) throws IOException {
+  void readBody(long contentLength, MemorySegment destination, Runnable progressListener)
+      throws IOException {
     if (isEncrypted || !destination.isNative() || contentLength != destination.byteSize()) {
-      readFully(openBody(contentLength), destination);
+      readFully(openBody(contentLength), destination, progressListener);
       return;
     }
     long bufferedLength = Math.min(inputBuffer.length(), contentLength);
@@ -126,10 +127,16 @@ final class HttpConnection implements AutoCloseable {
       if (channel.read(remainder) < 0) {
         throw createTruncationError(remainder.position(), contentLength);
       }
+      progressListener.run();
     }
   }
 
   static void readFully(InputStream body, MemorySegment destination) throws IOException {
+    readFully(body, destination, () -> {});
+  }
+
+  private static void readFully(
+      InputStream body, MemorySegment destination, Runnable progressListener) throws IOException {
     long length = destination.byteSize();
     byte[] buffer = new byte[(int) Math.min(length, COPY_BUFFER_LENGTH)];
     for (long position = 0; position < length; ) {
@@ -139,6 +146,7 @@ final class HttpConnection implements AutoCloseable {
       }
       MemorySegment.copy(buffer, 0, destination, ValueLayout.JAVA_BYTE, position, count);
       position += count;
+      progressListener.run();
     }
   }
 

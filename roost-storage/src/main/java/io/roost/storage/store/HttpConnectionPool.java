@@ -37,7 +37,7 @@ final class HttpConnectionPool implements AutoCloseable {
         if (isClosed) {
           throw new IOException("the store client is closed");
         }
-        closeExpiredConnections();
+        closeConnectionsIdleSince(System.nanoTime() - IDLE_TIMEOUT_NANOS);
         if (!idleConnections.isEmpty()) {
           return idleConnections.removeLast().connection();
         }
@@ -67,10 +67,10 @@ final class HttpConnectionPool implements AutoCloseable {
     return !isClosed && idleConnections.add(new IdleConnection(connection, System.nanoTime()));
   }
 
-  private void closeExpiredConnections() {
-    long now = System.nanoTime();
+  /** Closes the idle connections that were released at or before {@code nanoTime}. */
+  synchronized void closeConnectionsIdleSince(long nanoTime) {
     while (!idleConnections.isEmpty()
-        && now - idleConnections.getFirst().releaseNanos() > IDLE_TIMEOUT_NANOS) {
+        && nanoTime - idleConnections.getFirst().releaseNanos() >= 0) {
       idleConnections.removeFirst().connection().close();
     }
   }

@@ -32,11 +32,17 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  *
  * <p>A connection is reused only after its response was read to the end. A request that gets no
  * response on a reused connection is repeated once on a new one, because servers close idle
- * connections without notice.
+ * connections without notice. A request that stalls closes the older idle connections, because a
+ * failed balancer or firewall drops the bytes of all of them.
  */
 final class RangeClient implements AutoCloseable {
   private static final int MAX_ERROR_LENGTH = 16 << 10;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]{1,100})</Code>");
+
+  /** A request without progress for this long makes the connections that were idle suspect. */
+  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int CHECKS_PER_STALL = 5;
 
   private final URI bucketUrl;
   private final int port;
@@ -96,12 +102,13 @@ final class RangeClient implements AutoCloseable {
     return new StoreException(kind, "GET " + bucketUrl + key + " failed: " + reason, cause);
   }
 
-  /** One request and its response. The headers and the body each have their own timeout. */
+  /** One request and its response. The timeout limits the headers, and each gap in the body. */
   private final class Exchange implements RangeResponse {
     private final String key;
     private final boolean isBodyDeferred;
     private volatile HttpConnection connection;
     private volatile boolean isTimedOut;
+    private volatile long progressNanos;
     private long contentLength;
     private boolean isKeepAlive;
     private boolean isBodyConsumed;
@@ -114,7 +121,7 @@ final class RangeClient implements AutoCloseable {
     }
 
     void receiveHeaders(String request, long offset, long length) {
-      Future<?> timer = startTimer(0);
+      Future<?> timer = startTimer();
       try {
         HttpResponse response = sendRequest(request);
         contentLength = DefaultContentLengthStrategy.INSTANCE.determineLength(response);
@@ -133,9 +140,9 @@ final class RangeClient implements AutoCloseable {
 
     @Override
     public void readBody(MemorySegment destination) {
-      Future<?> timer = startTimer(destination.byteSize());
+      Future<?> timer = startTimer();
       try {
-        connection.readBody(contentLength, destination);
+        connection.readBody(contentLength, destination, this::recordProgress);
         isBodyConsumed = contentLength == destination.byteSize();
       } catch (IOException failure) {
         throw createTransportError(failure);
@@ -221,9 +228,29 @@ final class RangeClient implements AutoCloseable {
           error);
     }
 
-    private Future<?> startTimer(long bodyLength) {
-      long nanos = S3Clients.extendTimeout(timeout, bodyLength).toNanos();
-      return S3Clients.TIMER.schedule(this::abortAfterTimeout, nanos, TimeUnit.NANOSECONDS);
+    private Future<?> startTimer() {
+      recordProgress();
+      long delayNanos = Math.min(STALL_NANOS, timeout.toNanos());
+      return S3Clients.TIMER.scheduleWithFixedDelay(
+          () -> checkProgress(delayNanos),
+          delayNanos,
+          delayNanos / CHECKS_PER_STALL,
+          TimeUnit.NANOSECONDS);
+    }
+
+    private void recordProgress() {
+      progressNanos = System.nanoTime();
+    }
+
+    private void checkProgress(long stallNanos) {
+      long lastProgressNanos = progressNanos;
+      long idleNanos = System.nanoTime() - lastProgressNanos;
+      if (idleNanos >= stallNanos) {
+        pool.closeConnectionsIdleSince(lastProgressNanos);
+      }
+      if (idleNanos >= timeout.toNanos()) {
+        abortAfterTimeout();
+      }
     }
 
     private synchronized void abortAfterTimeout() {

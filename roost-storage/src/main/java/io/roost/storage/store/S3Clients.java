@@ -80,6 +80,8 @@ final class S3Clients {
             .maxConnections(maxConnections)
             .connectionTimeout(getConnectTimeout(timeout))
             .connectionAcquisitionTimeout(timeout)
+            // So the retry after a timeout takes no connection that died together with the first.
+            .connectionMaxIdleTime(timeout)
             .socketTimeout(Duration.ZERO)
             .expectContinueEnabled(false)
             .dnsResolver(addresses)

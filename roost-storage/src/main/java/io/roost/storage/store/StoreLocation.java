@@ -108,8 +108,8 @@ public record StoreLocation(
   /**
    * Opens a client with its own connection pool. No request is sent yet.
    *
-   * @param requestTimeout the limit of a whole request, extended by 1 s per MB of a range. For an
-   *     upload or a stream it limits the time without progress.
+   * @param requestTimeout the limit of a whole request. For an upload, a range or a stream it
+   *     limits the time without progress.
    */
   public ObjectStore open(int maxConnections, Duration requestTimeout) {
     return S3Clients.open(this, maxConnections, requestTimeout);
