@@ -13,8 +13,6 @@ until the segment is repaired, and the message names the object.
 
 `corrupt_data` was the first choice of code. It would say that the load is not published, which becomes false once someone restores the object.
 
-The same reading showed that a rollback with the load id of its own target passed for a repeat, and did nothing. It is now `invalid_argument`.
-
-**Tests.** `RepeatAfterRestoreTest.noRepeatIsAcknowledgedWhileTheCurrentObjectIsUnreadable` and `aRollbackIsNoRepeatOfTheLoadThatItCopies`.
+**Test.** `RepeatAfterRestoreTest.noRepeatIsAcknowledgedWhileTheCurrentObjectIsUnreadable`.
 
 **Cost.** A repeat, or a batch of repeated additions, downloads the current object once. All such downloads of a process share 64 MiB.

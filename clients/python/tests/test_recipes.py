@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import httpx
 import pytest
 from conftest import REPOSITORY, Cluster
 
@@ -137,6 +138,27 @@ def test_a_repair_keeps_later_unsubscribes(client: roost.Client) -> None:
     RECIPES["restore_dropped_ids"](client, good.version)
 
     assert list_members(client, "opted-out") == list(range(101))
+
+
+def test_a_repair_resumes_after_the_good_version_has_expired(
+    client: roost.Client, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt_call(*arguments: object) -> None:
+        raise InterruptedError
+
+    good = client.publish_ids("opted-out", range(100))
+    client.publish_ids("opted-out", range(10))
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(client, "add_ids", interrupt_call)
+        RECIPES["restore_dropped_ids"](client, good.version)
+    bucket = f"{cluster.environment['ROOST_ENDPOINT']}/roost"
+    listing = httpx.get(bucket, params={"list-type": 2, "prefix": "data/"}).text
+    (key,) = re.findall(rf"<Key>([^<]*/opted-out/{good.version}-[^<]*)</Key>", listing)
+    httpx.delete(f"{bucket}/{key}").raise_for_status()
+
+    RECIPES["restore_dropped_ids"](client, good.version)
+
+    assert list_members(client, "opted-out") == list(range(100))
 
 
 def test_a_send_survives_a_readers_death_and_its_own(

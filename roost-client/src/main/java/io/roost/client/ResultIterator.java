@@ -121,7 +121,7 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
     if (!isComplete) {
       var rest = new IdRange(page.getNextId(), range.to());
       if (rest.getLastKey() - rest.getFirstKey() < 2 * keysPerPage) {
-        pendingPages.addFirst(new PendingPage(rest, source.fetchPage(rest)));
+        pendingPages.addFirst(requestPage(rest));
       } else {
         // The result is much denser here than the requested ranges assume.
         cancelPendingPages();
@@ -132,8 +132,17 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
       long firstKey = unrequestedId >>> 16;
       IdRange next =
           new IdRange(unrequestedId, lastId).clipToKeys(firstKey, firstKey + keysPerPage - 1);
-      pendingPages.addLast(new PendingPage(next, source.fetchPage(next)));
+      pendingPages.addLast(requestPage(next));
       unrequestedId = next.to() + 1;
+    }
+  }
+
+  /** A request that cannot start fails in its turn, so that its range is never skipped. */
+  private PendingPage requestPage(IdRange range) {
+    try {
+      return new PendingPage(range, source.fetchPage(range));
+    } catch (RuntimeException failure) {
+      return new PendingPage(range, CompletableFuture.failedFuture(failure));
     }
   }
 

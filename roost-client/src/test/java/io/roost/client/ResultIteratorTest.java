@@ -74,6 +74,22 @@ class ResultIteratorTest {
   }
 
   @Test
+  void pageThatCannotBeRequestedIsNeverTheEnd() {
+    var error = new IllegalStateException("the client is closed");
+    ResultIterator ids =
+        createIterator(range -> {
+          if (replies.size() >= 24) {
+            throw error;
+          }
+          return completePage(range);
+        });
+    for (int count = 0; count < 30; count++) {
+      assertThatThrownBy(() -> ids.forEachRemaining((long id) -> {}))
+          .hasMessageContaining("is closed");
+    }
+  }
+
+  @Test
   void closeCancelsReadAhead() {
     ResultIterator ids = createIterator(range -> new CompletableFuture<>());
     ids.close();
