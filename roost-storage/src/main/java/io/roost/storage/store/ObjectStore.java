@@ -53,6 +53,11 @@ public interface ObjectStore extends AutoCloseable {
     return destination -> getRange(key, offset, destination);
   }
 
+  /** Returns the store's checksum of the whole object, or empty if it supplies none. */
+  default Optional<ObjectChecksum> readChecksum(String key) {
+    return Optional.empty();
+  }
+
   /** Streams a whole object, or fails with {@code NOT_FOUND}. A truncated body is an I/O error. */
   InputStream openStream(String key);
 

@@ -25,10 +25,12 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -173,6 +175,19 @@ final class S3ObjectStore implements ObjectStore {
       body.abort();
       throw failure;
     }
+  }
+
+  @Override
+  public Optional<ObjectChecksum> readChecksum(String key) {
+    HeadObjectRequest request =
+        HeadObjectRequest.builder()
+            .bucket(bucket)
+            .key(toAbsoluteKey(key))
+            .checksumMode(ChecksumMode.ENABLED)
+            .overrideConfiguration(createOverrides(0))
+            .build();
+    return ObjectChecksum.fromHead(
+        translateFailures("HEAD", key, () -> client.headObject(request)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.roost.writer.input;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +18,8 @@ final class Compression {
   }
 
   /** Returns the decompressed content, or {@code input} itself if it is not compressed. */
-  static InputStream decompress(String fileName, BufferedInputStream input) throws IOException {
+  static InputStream decompress(String fileName, BufferedInputStream input, BufferLimit windows)
+      throws IOException {
     byte[] signature = Signature.peekBytes(input);
     if (GzipCompressorInputStream.matches(signature, signature.length)) {
       // The JDK's GZIPInputStream reports a damaged header of a later member as the end of input.
@@ -29,7 +29,7 @@ final class Compression {
           .get();
     }
     if (ZstdUtils.matches(signature, signature.length)) {
-      return new ZstdInputStreamNoFinalizer(input);
+      return new ZstdStream(input, windows);
     }
     // The extension of a Parquet file may name the codec of its pages.
     if (EXTENSION.matcher(fileName).find() && !Signature.PARQUET.matches(signature)) {

@@ -18,6 +18,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ import tools.jackson.databind.node.MissingNode;
  * and manifests beside them. Paths are relative to the root, and a directory's ends in a slash.
  */
 final class ExportListing {
+  private static final Pattern CHECKSUM_NAME = Pattern.compile("\\.(.+)\\.crc");
   private static final int MAX_MANIFEST_LENGTH = 16 << 20;
 
   /** Hadoop's committers truncate the list in {@code _SUCCESS} to this many names. */
@@ -101,7 +104,28 @@ final class ExportListing {
     readManifests(_ -> true)
         .forEach((directory, manifests) ->
             manifests.forEach(manifest -> checkManifests(directory, List.of(manifest))));
-    return partPaths.stream().map(opener).toList();
+    paths.forEach(this::checkChecksumHasPart);
+    return partPaths.stream().map(this::openPart).toList();
+  }
+
+  private SeekablePart openPart(String path) {
+    String checksumPath = ChecksummedPart.getChecksumPath(path);
+    return paths.contains(checksumPath)
+        ? new ChecksummedPart(opener.apply(path), opener.apply(checksumPath))
+        : opener.apply(path);
+  }
+
+  private void checkChecksumHasPart(String path) {
+    Matcher name = CHECKSUM_NAME.matcher(getFileName(path));
+    if (name.matches()
+        && isDataName(name.group(1))
+        && !paths.contains(getDirectory(path) + name.group(1))
+        && readFile(path, ChecksummedPart::isChecksumFile)) {
+      throw Arguments.createError(
+          root
+              + path
+              + ": its part is missing; copy or export the part again or, if you removed or renamed it, delete this file");
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ final class IdCollector implements ChunkSink {
   static final int MAX_FOOTER_BYTES = 64 << 20;
 
   // A part acquires its leases in this order.
+  final BufferLimit zstdWindows;
   final BufferLimit parquetFooters;
   final BufferLimit parquetDecoders;
 
@@ -20,6 +21,7 @@ final class IdCollector implements ChunkSink {
 
   IdCollector(ReadListener listener) {
     this.listener = listener;
+    zstdWindows = new BufferLimit(MAX_DECODER_BYTES, listener);
     parquetFooters = new BufferLimit(MAX_FOOTER_BYTES, listener);
     parquetDecoders = new BufferLimit(MAX_DECODER_BYTES, listener);
     builder = new IdSetBuilder();
@@ -28,6 +30,7 @@ final class IdCollector implements ChunkSink {
   /** Creates a view of {@code total} that also counts its own rows. */
   IdCollector(IdCollector total) {
     listener = total::countRows;
+    zstdWindows = total.zstdWindows;
     parquetFooters = total.parquetFooters;
     parquetDecoders = total.parquetDecoders;
     builder = total.builder;

@@ -1,7 +1,5 @@
 package io.roost.writer.input;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdIOException;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -38,9 +36,6 @@ final class InputErrors {
           case NotDirectoryException _ -> "not a directory";
           case AccessDeniedException _ -> "permission denied";
           case EOFException _ -> "the data is truncated";
-          case ZstdIOException error
-              when error.getErrorCode() == Zstd.errFrameParameterWindowTooLarge() ->
-              "the zstd window exceeds the limit of 128 MiB; compress the file without zstd's --long";
           default ->
               "cannot be read: " + Objects.requireNonNullElse(root.getMessage(), root.toString());
         };

@@ -10,6 +10,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,12 @@ import java.util.stream.Stream;
 public final class InputReader {
   /** Each part holds its own read buffers, and can use all cores when it is the only one left. */
   private static final int MAX_OPEN_PARTS = 8;
+
+  /** A block of text, its ids and the copies that reading and sorting them take. */
+  private static final int MAX_PART_BUFFER_BYTES = 3 << 20;
+
+  /** The buffers of a short part per stored byte, which allows for its compression. */
+  private static final int BUFFER_EXPANSION = 16;
 
   private interface ContentReader {
     void readContent(InputStream content, boolean isCompressed) throws IOException;
@@ -49,6 +56,8 @@ public final class InputReader {
     if (formats.equals(List.of(InputFormat.ROARING)) && parts.getFirst() instanceof FilePart file) {
       return openRoaringFile(file, listener);
     }
+    // A load that must wait for memory does so before it has threads and buffers.
+    listener.addBuffers(estimateBufferBytes(parts));
     var collector = new IdCollector(listener);
     Map<String, IdCollector> collectorsByName = new TreeMap<>();
     var collectorsByPart = new IdentityHashMap<InputPart, IdCollector>();
@@ -69,6 +78,12 @@ public final class InputReader {
                 requireNonNull(collectorsByPart.get(part)),
                 row -> firstRows.put(part, row)));
     for (Input input : inputs) {
+      for (InputPart part : input.parts()) {
+        FirstRow row = firstRows.get(part);
+        if (row != null) {
+          PartitionKeys.checkPart(input, part, row, options.column());
+        }
+      }
       FirstRow.checkParts(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
     }
@@ -87,6 +102,15 @@ public final class InputReader {
     return collector.build();
   }
 
+  private static long estimateBufferBytes(List<InputPart> parts) {
+    return parts.stream()
+        .map(part -> part instanceof SeekablePart seekable ? seekable.getLength() : 0L)
+        .sorted(Comparator.reverseOrder())
+        .limit(MAX_OPEN_PARTS)
+        .mapToLong(length -> Math.min(length * BUFFER_EXPANSION, MAX_PART_BUFFER_BYTES))
+        .sum();
+  }
+
   private static void readPart(
       InputPart part,
       InputOptions options,
@@ -97,6 +121,7 @@ public final class InputReader {
     openContent(
         part,
         format,
+        collector.zstdWindows,
         (content, isCompressed) -> {
           switch (format) {
             case TEXT, CSV, TSV ->
@@ -123,7 +148,12 @@ public final class InputReader {
         List.of(file),
         1,
         BlockWorkers.THREAD_POOL,
-        part -> openContent(part, InputFormat.ROARING, headerReader));
+        part ->
+            openContent(
+                part,
+                InputFormat.ROARING,
+                new BufferLimit(IdCollector.MAX_DECODER_BYTES, listener),
+                headerReader));
     listener.addRows(cardinality.get());
     var ids =
         new IdSet() {
@@ -134,17 +164,22 @@ public final class InputReader {
 
           @Override
           public void writeTo(ChunkSink sink) {
+            // Reading the header has reserved the window.
             openContent(
-                file, InputFormat.ROARING, (content, _) -> RoaringDecoder.decode(content, sink));
+                file,
+                InputFormat.ROARING,
+                new BufferLimit(IdCollector.MAX_DECODER_BYTES, _ -> {}),
+                (content, _) -> RoaringDecoder.decode(content, sink));
           }
         };
     return new InputIds(
         ids, cardinality.get(), cardinality.get() == 0 ? List.of(file.getName()) : List.of());
   }
 
-  private static void openContent(InputPart part, InputFormat format, ContentReader reader) {
+  private static void openContent(
+      InputPart part, InputFormat format, BufferLimit windows, ContentReader reader) {
     try (var stored = new BufferedInputStream(part.openStream());
-        InputStream content = Compression.decompress(part.getName(), stored)) {
+        InputStream content = Compression.decompress(part.getName(), stored, windows)) {
       boolean isCompressed = !content.equals(stored);
       BufferedInputStream buffered = isCompressed ? new BufferedInputStream(content) : stored;
       Signature.checkFormat(part.getName(), Signature.peekBytes(buffered), format);

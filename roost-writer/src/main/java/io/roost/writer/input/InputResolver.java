@@ -93,7 +93,11 @@ public final class InputResolver implements AutoCloseable {
 
   private static List<InputPart> selectFile(SeekablePart file, String path, PathProbe probe) {
     DirectoryMarker.checkAncestors(List.of(file), path, probe);
-    return List.of(file);
+    return List.of(
+        probe
+            .findFile(ChecksummedPart.getChecksumPath(path))
+            .<InputPart>map(checksums -> new ChecksummedPart(file, checksums))
+            .orElse(file));
   }
 
   /**

@@ -1,21 +1,44 @@
 package io.roost.writer.input;
 
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.store.ObjectChecksum;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** An object in a store. It is read in ranges, so that a failed request repeats only its range. */
-record ObjectPart(ObjectStore store, String bucket, ObjectSummary summary) implements SeekablePart {
+/**
+ * An object in a store. It is read in ranges, so that a failed request repeats only its range.
+ *
+ * <p>Invariant: a stream ends normally only if it matches the store's checksum of the object.
+ * Without a checksum, and for random access, a range is accepted only from two equal responses.
+ */
+final class ObjectPart implements SeekablePart {
   static final StoreRetrier RETRIER = StorageEnvironment.SYSTEM.createRetrier();
 
   private static final int RANGE_LENGTH = 8 << 20;
+  private static final int MAX_RESPONSE_COUNT = 4;
+
+  private final ObjectStore store;
+  private final String bucket;
+  private final ObjectSummary summary;
+
+  /** The verified content of an object of one range, while its stream is open. */
+  private volatile byte @Nullable [] openContent;
+
+  ObjectPart(ObjectStore store, String bucket, ObjectSummary summary) {
+    this.store = store;
+    this.bucket = bucket;
+    this.summary = summary;
+  }
 
   /** Returns the object whose key is exactly {@code key}. */
   static Optional<ObjectSummary> findObject(ObjectStore store, String key) {
@@ -41,34 +64,63 @@ record ObjectPart(ObjectStore store, String bucket, ObjectSummary summary) imple
 
   @Override
   public InputStream openStream() {
-    return new InputStream() {
-      private ByteArrayInputStream range = new ByteArrayInputStream(new byte[0]);
-      private long nextOffset;
+    ObjectChecksum checksum = RETRIER.call(() -> store.readChecksum(summary.key())).orElse(null);
+    return new BlockStream() {
+      private long offset;
 
       @Override
-      public int read() {
-        return getCurrentRange().read();
-      }
-
-      @Override
-      public int read(byte[] destination, int offset, int length) {
-        return getCurrentRange().read(destination, offset, length);
-      }
-
-      private ByteArrayInputStream getCurrentRange() {
-        if (range.available() == 0) {
-          range =
-              new ByteArrayInputStream(
-                  readRange(nextOffset, (int) Math.min(RANGE_LENGTH, getLength() - nextOffset)));
-          nextOffset += range.available();
+      protected ByteBuffer readBlock() throws IOException {
+        int length = (int) Math.min(RANGE_LENGTH, getLength() - offset);
+        byte[] bytes =
+            checksum == null ? fetchConfirmedRange(offset, length) : fetchRange(offset, length);
+        if (checksum != null && length > 0) {
+          checksum.addBytes(bytes);
+          if (offset + length == getLength() && !checksum.matchesBytes()) {
+            verifyComplete();
+            throw createCorruptionError("bytes that differ from the object's checksum");
+          }
         }
-        return range;
+        if (length == getLength()) {
+          openContent = bytes;
+        }
+        offset += length;
+        return ByteBuffer.wrap(bytes);
+      }
+
+      @Override
+      public void close() {
+        openContent = null;
       }
     };
   }
 
   @Override
   public byte[] readRange(long offset, int length) {
+    byte[] content = openContent;
+    return content == null
+        ? fetchConfirmedRange(offset, length)
+        : Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+  }
+
+  private byte[] fetchConfirmedRange(long offset, int length) {
+    byte[] previous = fetchRange(offset, length);
+    for (int count = 1; count < MAX_RESPONSE_COUNT; count++) {
+      byte[] current = fetchRange(offset, length);
+      if (Arrays.equals(previous, current)) {
+        return current;
+      }
+      previous = current;
+    }
+    throw createCorruptionError("different bytes for each read at offset " + offset);
+  }
+
+  private StoreException createCorruptionError(String problem) {
+    return new StoreException(
+        StoreException.Kind.UNAVAILABLE,
+        getName() + ": the store returned " + problem + "; load it again");
+  }
+
+  private byte[] fetchRange(long offset, int length) {
     byte[] bytes = new byte[length];
     if (length > 0) {
       RETRIER.run(() -> store.getRange(summary.key(), offset, MemorySegment.ofArray(bytes)));

@@ -142,6 +142,24 @@ class InputReaderTest {
     assertThat(decodingThread.resultNow().isVirtual()).isFalse();
   }
 
+  @Test
+  void aPartitionKeyMayBeTheIdColumn() throws IOException {
+    Path partition = Files.createDirectory(directory.resolve("customer_id=701"));
+    Path part = Files.writeString(partition.resolve("a.csv"), "order_count\n5\n");
+    assertInvalid(this::readDirectory, "or the partition key 'customer_id'");
+    assertThat(InputReader.readPath(directory, new InputOptions(null, "order_count")).rowCount())
+        .isOne();
+    assertThat(InputReader.readPath(partition, InputOptions.DEFAULT).rowCount()).isOne();
+
+    Files.writeString(part, "5\n");
+    assertInvalid(
+        () -> InputReader.readPath(directory, new InputOptions(null, "customer_id")),
+        "is a partition key");
+
+    Files.writeString(part, "user_id\n5\n");
+    assertThat(readDirectory()).containsExactly(5);
+  }
+
   private static byte[] compressText(String text, String extension) throws IOException {
     if (extension.equals("zst")) {
       return Zstd.compress(text.getBytes(UTF_8));

@@ -1,0 +1,41 @@
+package io.roost.writer.input;
+
+import io.roost.protocol.Arguments;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the columns that an export stores only in directory names, such as {@code user_id=7/}. */
+final class PartitionKeys {
+  private static final Pattern PARTITION = Pattern.compile("(?<![^/])([^/=]+)=([^/]*)/");
+
+  /** A column with this name holds the ids, even beside a key such as {@code campaign_id}. */
+  private static final Pattern USER_ID_NAME = Pattern.compile("(?i)(u|user[ _-]?)ids?");
+
+  private PartitionKeys() {}
+
+  /**
+   * Throws if a partition key of {@code part} could be the ids, instead of the column in {@code
+   * row}.
+   */
+  static void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
+    for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
+      String key = partition.group(1);
+      if (key.equalsIgnoreCase(column)) {
+        throw Arguments.createError(
+            "%s: the column %s is a partition key, so the part does not contain it; export without partitioning by it"
+                .formatted(part.getName(), Arguments.quoteValue(key)));
+      }
+      // A key in the input's own path selects the input.
+      if (column == null
+          && partition.start() >= input.name().length()
+          && Fields.isIdName(key)
+          && Fields.isId(partition.group(2))
+          && !USER_ID_NAME.matcher(row.value()).matches()) {
+        throw Arguments.createError(
+            "%s: the ids could be the part's column or the partition key %s; select the column with --column, or export without partitioning by the ids"
+                .formatted(part.getName(), Arguments.quoteValue(key)));
+      }
+    }
+  }
+}
