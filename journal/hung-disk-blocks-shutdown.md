@@ -6,7 +6,8 @@ query.
 **Cause.** `DiskTier.close` interrupted its workers. Interrupting a thread inside a `FileChannel` operation closes the
 channel on the caller's thread, which waits for the system call.
 
-**Fix.** A daemon thread sends the interrupts, so `close` waits only its one second.
+**Fix.** A daemon thread stops the pool, and `close` joins it for one second. A first attempt moved only the interrupts
+there and still hung, because `awaitTermination` needs the lock that `shutdownNow` holds.
 
 **Test.** `DiskFaultTest.closesWhileAReadHangs`.
 

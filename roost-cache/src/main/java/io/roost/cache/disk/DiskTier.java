@@ -188,10 +188,20 @@ public final class DiskTier implements AutoCloseable {
   public void close() {
     checkReads.close();
     bulkReads.close();
-    // Interrupting a thread in a file operation blocks until that system call returns.
-    Thread.ofPlatform().daemon().name("roost-disk-close").start(threads::shutdownNow);
+    // Interrupting a thread in a file operation blocks, with the pool's lock held, until that
+    // system call returns.
+    Runnable shutdown =
+        () -> {
+          threads.shutdownNow();
+          threads.close();
+        };
     try {
-      var _ = threads.awaitTermination(1, TimeUnit.SECONDS);
+      var _ =
+          Thread.ofPlatform()
+              .daemon()
+              .name("roost-disk-close")
+              .start(shutdown)
+              .join(Duration.ofSeconds(1));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
