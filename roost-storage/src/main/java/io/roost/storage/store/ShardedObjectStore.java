@@ -192,9 +192,9 @@ final class ShardedObjectStore implements ObjectStore {
 
   @Override
   public void delete(String key) {
-    long length = readLength(key);
     getPrimary(key).delete(key);
-    if (length > STRIPE_LENGTH) {
+    // The marker is deleted last, so a retry still finds it.
+    if (!getPrimary(key).list(key + LENGTH_MARKER).isEmpty()) {
       deleteStripes(key);
     }
   }

@@ -35,6 +35,18 @@ class ShardedObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void retriedDeleteRemovesTheStripesOfADeletedPrimaryObject() {
+    try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
+      upload.write(createContent(UploadStream.PART_LENGTH + 1));
+      upload.complete();
+    }
+    shards.forEach(shard -> shard.delete("data/large"));
+
+    store.delete("data/large");
+    assertThat(shards).allSatisfy(shard -> assertThat(shard.list("")).isEmpty());
+  }
+
+  @Test
   void abortAfterCompletionKeepsTheStripes() {
     byte[] content = createContent(UploadStream.PART_LENGTH + 1);
     try (UploadStream upload = new UploadStream(store, "data/large", StoreRetrier.NONE)) {
