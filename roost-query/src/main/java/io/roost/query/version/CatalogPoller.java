@@ -90,6 +90,7 @@ final class CatalogPoller {
     try {
       PollResponse response = readHead(known, sentAt);
       state.confirmStoreReached(sentAt);
+      state.guardTracker.recordPoll(response.guard, response.head, sentAt, Timestamp.read(time));
       boolean isApplied =
           switch (response.head) {
             case ConditionalRead.Unchanged _ -> true;
