@@ -17,6 +17,7 @@ import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.Topology;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Bounds the search in an outage of all readers. */
+  private static final int MAX_SKIPPED_READER_COUNT = 8;
 
   /** Readers lag each other by less. An epoch that no reply carries for this long was abandoned. */
   static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(2);
@@ -165,9 +169,31 @@ final class Router {
 
   /**
    * Returns a responsive reader that is not in {@code excluded}, or null. For the scope {@code ALL}
-   * without exclusions, an unresponsive seed is the last resort.
+   * without exclusions, an unresponsive seed is the last resort. A reader that has just reported
+   * {@code store_unavailable} comes after those that have not.
    */
   @Nullable Endpoint findEndpoint(
+      Route route, Scope scope, List<Endpoint> excluded, long nowNanos) {
+    Endpoint preferred = findPreferredEndpoint(route, scope, excluded, nowNanos);
+    if (preferred == null || !preferred.getFailureDetector().hasStoreFailure(nowNanos)) {
+      return preferred;
+    }
+    List<Endpoint> skipped = new ArrayList<>(excluded);
+    skipped.add(preferred);
+    for (int count = 0; count < MAX_SKIPPED_READER_COUNT; count++) {
+      Endpoint next = findPreferredEndpoint(route, scope, skipped, nowNanos);
+      if (next == null) {
+        break;
+      }
+      if (!next.getFailureDetector().hasStoreFailure(nowNanos)) {
+        return next;
+      }
+      skipped.add(next);
+    }
+    return preferred;
+  }
+
+  private @Nullable Endpoint findPreferredEndpoint(
       Route route, Scope scope, List<Endpoint> excluded, long nowNanos) {
     Endpoint endpoint = null;
     if (routesToOwners) {
@@ -181,7 +207,7 @@ final class Router {
       int memberCount = selector.getTopology().getMemberCount();
       endpoint = findEligible(selector::getEndpoint, memberCount, route, excluded);
     }
-    if (endpoint == null && scope != Scope.REPLICAS) {
+    if (endpoint == null) {
       endpoint = findEligible(seeds::get, seeds.size(), route, excluded);
     }
     return endpoint == null && scope == Scope.ALL && excluded.isEmpty()

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.client.FakeReader.Fault;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class FailoverTest {
@@ -112,6 +117,64 @@ class FailoverTest {
     owner.fault = Fault.NONE;
     while (owner.checks.isEmpty()) {
       assertThat(client.contains(segment, 0).getValue()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void selectsEveryOtherReaderBeforeOneThatHasLostTheStore(boolean routesToOwners) {
+    var eventLoops = Transports.createEventLoopGroup("test", 1);
+    try (var third = new FakeReader("reader-2");
+        var pool =
+            new ConnectionPool(eventLoops, owner.createClientBuilder().createConnectionOptions())) {
+      var members = List.of(owner.member, nextChoice.member, third.member);
+      List.of(owner, nextChoice, third)
+          .forEach(reader -> reader.assignment = Assignment.createDefault(members, 0));
+      var settings =
+          RoostClient.builder(members.stream().map(member -> member.address().toString()).toList());
+      var router = new Router(pool, settings.setOwnerRouting(routesToOwners), System::nanoTime);
+      if (routesToOwners) {
+        router.loadAssignment(Duration.ofMinutes(1)).join();
+      }
+      var route =
+          new Router.Route(
+              placement -> new SegmentPlacement[] {placement.locateSegment(segment, 0)}, 0);
+      long nowNanos = System.nanoTime();
+      List<Endpoint> selected = new ArrayList<>();
+      for (int count = 0; count < 4; count++) {
+        selected.add(router.findEndpoint(route, Scope.ALL, List.of(), nowNanos));
+        selected.get(count).getFailureDetector().recordStoreFailure(nowNanos);
+      }
+
+      assertThat(selected.subList(0, 3)).doesNotHaveDuplicates().startsWith(selected.get(3));
+    } finally {
+      var unused = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void retriesAnOverloadOnAnotherGivenReader() {
+    owner.nextErrors.add(new RoostException(ErrorCode.OVERLOADED, "full", 90_000, Map.of(), null));
+    var settings =
+        RoostClient.builder(
+            owner.member.address().toString(), nextChoice.member.address().toString());
+    try (var direct = settings.setOwnerRouting(false).connect()) {
+      assertThat(direct.contains(segment, 0).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void reconnectsToAGivenAddressWhoseReaderHasLostTheStore() throws InterruptedException {
+    try (var balancer = new FakeReader("balancer");
+        var direct =
+            balancer.createClientBuilder().setOwnerRouting(false).setThreadCount(1).connect()) {
+      // A younger connection is kept.
+      Thread.sleep(1000);
+      balancer.nextErrors.add(
+          new RoostException(ErrorCode.STORE_UNAVAILABLE, "cut off", 1, Map.of(), null));
+
+      assertThat(direct.contains(segment, 0).getValue()).isTrue();
+      assertThat(balancer.connectionCount).hasValueGreaterThan(1);
     }
   }
 

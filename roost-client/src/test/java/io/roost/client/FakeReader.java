@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A loopback server in which every segment holds the even ids, with injectable faults. */
 final class FakeReader implements AutoCloseable {
@@ -45,6 +46,7 @@ final class FakeReader implements AutoCloseable {
   final BlockingQueue<ReceivedCheck> checks = new LinkedBlockingQueue<>();
   final Semaphore cancellations = new Semaphore(0);
   final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
+  final AtomicInteger connectionCount = new AtomicInteger();
   volatile Fault fault = Fault.NONE;
   volatile Assignment assignment = Assignment.EMPTY;
   volatile boolean ignoresNextConnection;
@@ -66,6 +68,7 @@ final class FakeReader implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    connectionCount.incrementAndGet();
                     if (!ignoresNextConnection) {
                       channel.pipeline().addLast(new RequestHandler());
                     }

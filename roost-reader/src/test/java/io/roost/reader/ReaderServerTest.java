@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.client.RoostClient;
 import io.roost.protocol.HostPort;
 import io.roost.storage.store.StoreException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +66,55 @@ class ReaderServerTest {
         waitUntil(() -> client.contains(AUDIENCE, 18).getValue() && drained.isDone());
         assertThat(drained.get()).contains("draining");
         assertThat(client.contains(AUDIENCE, 12).getValue()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void endsAnHttpConnectionWhileItIsUnready() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer reader = fleet.startReader();
+      try (var socket =
+          new Socket(InetAddress.ofLiteral("127.0.0.1"), reader.getAddress().port())) {
+        socket.setSoTimeout(60_000);
+        byte[] request =
+            "GET /v1/contains?q=even&id=2 HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
+        socket.getOutputStream().write(request);
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+        fleet.storeHook =
+            _ -> {
+              throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+            };
+        Thread.sleep(1000); // A younger connection is kept.
+        waitUntil(() -> !reader.isReady());
+        socket.getOutputStream().write(request);
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .containsSubsequence("HTTP/1.1 503", "connection: close");
+      }
+    }
+  }
+
+  @Test
+  void refusesARespClientWhoseUserNameNamesAnotherStore() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer reader = fleet.startReader();
+      String storeId =
+          new DocumentedApi(reader, "")
+              .sendRequest("GET", "/v1/contains?q=even&id=2", "", 200)
+              .headers()
+              .firstValue("Roost-Store-Id")
+              .orElseThrow();
+      try (var socket = new TextSocket(reader.getAddress())) {
+        assertThat(socket.executeCommand("AUTH", "default", "none")).isEqualTo("+OK");
+        assertThat(socket.executeCommand("AUTH", "roost-store-other", "none"))
+            .contains("serves store " + storeId);
+        assertThat(socket.executeCommand("HELLO", "3", "AUTH", "roost-store-other", "none"))
+            .contains("serves store " + storeId);
+        assertThat(socket.executeCommand("GETBIT", "even", "2")).startsWith("-NOAUTH");
+        assertThat(socket.executeCommand("AUTH", "roost-store-" + storeId, "none"))
+            .isEqualTo("+OK");
+        assertThat(socket.executeCommand("GETBIT", "even", "2")).isEqualTo(":1");
       }
     }
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
@@ -33,6 +34,7 @@ final class ReaderConnection {
   private static final long COSTLY_CALL_PING_TIMEOUT_NANOS = 750_000_000;
 
   private static final long RECONNECT_NANOS = 5_000_000_000L;
+  private static final long MIN_BALANCED_CONNECTION_NANOS = 1_000_000_000L;
 
   /** A slower handshake is followed by a ping, which measures the round trip alone. */
   private static final long MAX_HANDSHAKE_NANOS = 10_000_000;
@@ -226,12 +228,29 @@ final class ReaderConnection {
       return;
     }
     if (!call.isCancelled && Frames.getType(input, frameOffset) == FrameType.ERROR) {
-      call.listener.onFailure(Requests.readError(input));
+      RoostException error = Requests.readError(input);
+      if (error.getCode() == ErrorCode.STORE_UNAVAILABLE && shouldReconnect(call)) {
+        fail(error);
+        return;
+      }
+      call.listener.onFailure(error);
     } else if (!call.isCancelled) {
       call.decodeReply(input, Frames.getEpoch(input, frameOffset));
     }
     // Removed last, so that a malformed reply fails its call together with the connection.
     pendingCalls.remove(call.requestId);
+  }
+
+  /**
+   * A client's given address may be a load balancer, which sends a new connection to a ready
+   * reader. Work that this reader has begun is not abandoned for that.
+   */
+  private boolean shouldReconnect(Call<?> refused) {
+    return endpoint.storeBinding != null
+        && endpoint.incarnation == Member.ANY_INCARNATION
+        && idleStartNanos - establishedNanos >= MIN_BALANCED_CONNECTION_NANOS
+        && pendingCalls.values().stream()
+            .allMatch(call -> call.isUnacknowledged || call.equals(refused));
   }
 
   private void recordResponseTime(Call<?> call) {

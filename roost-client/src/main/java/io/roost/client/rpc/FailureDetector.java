@@ -65,12 +65,16 @@ public final class FailureDetector {
     updateMean();
   }
 
-  void recordStoreFailure(long nowNanos) {
+  public void recordStoreFailure(long nowNanos) {
     storeFailureEndNanos = nowNanos + STORE_FAILURE_NANOS;
   }
 
+  public boolean hasStoreFailure(long nowNanos) {
+    return nowNanos - storeFailureEndNanos < 0;
+  }
+
   boolean isSuspected(long nowNanos) {
-    return isOverdue || nowNanos - storeFailureEndNanos < 0;
+    return isOverdue || hasStoreFailure(nowNanos);
   }
 
   /** Returns by how much the mean response time exceeds the threshold, or 0 unless it is slow. */

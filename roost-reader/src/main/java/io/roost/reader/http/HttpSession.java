@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. It serves one request at a time, so responses are in order. */
 final class HttpSession implements Session {
+  /** Bounds the rate of new connections while every reader is unready. */
+  private static final long MIN_LIFETIME_NANOS = 1_000_000_000;
+
+  private final long startNanos = System.nanoTime();
   private final HttpFrontEnd frontEnd;
   private final Connection connection;
   private @Nullable RequestDecoder decoder;
@@ -63,6 +67,11 @@ final class HttpSession implements Session {
       }
       frontEnd.returnDecoder(decoder, request);
       decoder = null;
+      // A load balancer sends the client's next connection to a ready reader.
+      if (!frontEnd.services.monitor().isReady()
+          && System.nanoTime() - startNanos >= MIN_LIFETIME_NANOS) {
+        HttpUtil.setKeepAlive(request.head(), false);
+      }
       exchange = new Exchange(connection, frontEnd.services, request.head(), () -> exchange = null);
       frontEnd.api.handleRequest(request, exchange);
     }

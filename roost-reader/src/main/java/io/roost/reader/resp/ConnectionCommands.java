@@ -10,6 +10,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
+import io.roost.storage.StoreIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,16 @@ final class ConnectionCommands {
   /** Clients select features by this version. It is the first that has {@code SINTERCARD}. */
   private static final String REDIS_VERSION = "7.0.0";
 
+  /** A user name with this prefix names the store that the client expects. */
+  private static final String STORE_USER_PREFIX = "roost-store-";
+
   private final AccessToken token;
+  private final StoreIdentity storeIdentity;
   private AccessToken.@Nullable Grant grant;
   private int protocolVersion = 2;
 
-  ConnectionCommands(AccessToken token) {
+  ConnectionCommands(AccessToken token, StoreIdentity storeIdentity) {
+    this.storeIdentity = storeIdentity;
     this.token = token;
     this.grant = token.createGrant(null);
   }
@@ -44,7 +50,9 @@ final class ConnectionCommands {
     return switch (name) {
       case "AUTH" -> {
         command.checkArgumentCount(1, 2);
-        authenticate(command.getString(command.getArgumentCount() - 1));
+        authenticate(
+            command.getArgumentCount() > 2 ? command.getString(1) : "",
+            command.getString(command.getArgumentCount() - 1));
         yield encodeLine("+OK");
       }
       case "HELLO" -> executeHello(command);
@@ -85,7 +93,7 @@ final class ConnectionCommands {
     for (int index = 2; index < argumentCount; ) {
       String option = command.getKeyword(index);
       if (option.equals("AUTH") && index + 2 < argumentCount) {
-        authenticate(command.getString(index + 2));
+        authenticate(command.getString(index + 1), command.getString(index + 2));
         index += 3;
       } else if (option.equals("SETNAME") && index + 1 < argumentCount) {
         index += 2;
@@ -117,10 +125,15 @@ final class ConnectionCommands {
     };
   }
 
-  private void authenticate(String presented) {
+  private void authenticate(String user, String presented) {
     AccessToken.Grant newGrant = token.createGrant(presented);
     if (newGrant == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is wrong");
+    }
+    if (user.startsWith(STORE_USER_PREFIX)) {
+      grant = null; // Pipelined queries must fail too, even on a reader without a token.
+      String storeId = user.substring(STORE_USER_PREFIX.length());
+      StoreIdentity.checkClientId(storeId, storeIdentity.selectId(storeId));
     }
     grant = newGrant;
   }

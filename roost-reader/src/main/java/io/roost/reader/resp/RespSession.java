@@ -37,7 +37,8 @@ final class RespSession implements Session {
     this.frontEnd = frontEnd;
     this.connection = connection;
     this.replies = new ReplyQueue(connection, frontEnd.services);
-    this.connectionCommands = new ConnectionCommands(frontEnd.services.token());
+    this.connectionCommands =
+        new ConnectionCommands(frontEnd.services.token(), frontEnd.services.storeIdentity());
   }
 
   @Override
