@@ -18,7 +18,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.CredentialUtils;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -212,7 +211,7 @@ final class S3ObjectStore implements ObjectStore {
             .key(toAbsoluteKey(key))
             .ifMatch(condition.expectedEtag())
             .ifNoneMatch(condition.mustBeAbsent() ? "*" : null)
-            .contentMD5(computeUnsignedChecksum(content, content.length))
+            .contentMD5(computeContentMd5(content, content.length))
             .build();
     try {
       return send("PUT", key, () -> client.putObject(request, createBody(content, content.length)))
@@ -290,7 +289,7 @@ final class S3ObjectStore implements ObjectStore {
             .key(toAbsoluteKey(key))
             .uploadId(uploadId)
             .partNumber(partNumber)
-            .contentMD5(computeUnsignedChecksum(content, length))
+            .contentMD5(computeContentMd5(content, length))
             .build();
     return send("UploadPart", key, () -> client.uploadPart(request, createBody(content, length)))
         .eTag();
@@ -379,12 +378,10 @@ final class S3ObjectStore implements ObjectStore {
         .build();
   }
 
-  /** Returns the Content-MD5 of an anonymous upload, or null if a signature covers the body. */
-  private @Nullable String computeUnsignedChecksum(byte[] content, int length) {
-    return CredentialUtils.isAnonymous(credentials.getCredentials())
-        ? FunctionalUtils.invokeSafely(
-            () -> Md5Utils.md5AsBase64(new ByteArrayInputStream(content, 0, length)))
-        : null;
+  /** Object Lock requires Content-MD5, even if a signature covers the body. */
+  private static String computeContentMd5(byte[] content, int length) {
+    return FunctionalUtils.invokeSafely(
+        () -> Md5Utils.md5AsBase64(new ByteArrayInputStream(content, 0, length)));
   }
 
   /** Wraps {@code content} without the copy that {@code RequestBody.fromBytes} makes. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class S3RepliesTest {
   private static final byte[] CONTENT = {1};
 
+  private final List<Headers> requestHeaders = new CopyOnWriteArrayList<>();
   private HttpServer server;
   @AutoClose ObjectStore store;
 
@@ -42,6 +44,7 @@ class S3RepliesTest {
         "/",
         exchange -> {
           try (exchange) {
+            requestHeaders.add(exchange.getRequestHeaders());
             exchange.getRequestBody().readAllBytes();
             exchange.getResponseHeaders().putAll(Headers.of(headers));
             exchange.getResponseHeaders().add("Connection", "close");
@@ -126,6 +129,18 @@ class S3RepliesTest {
       throws IOException {
     startServer(status, formatError(code));
     assertEveryOperationFails(expected);
+  }
+
+  @Test
+  void signedUploadsCarryTheChecksumThatObjectLockRequires() throws IOException {
+    startServer(200, "", "ETag", "\"1\"");
+    store.put("key", CONTENT, WriteCondition.NONE);
+    store.uploadPart("key", "id", 1, new byte[] {1, 2}, 1);
+
+    assertThat(requestHeaders)
+        .extracting(headers -> headers.getFirst("Content-MD5"))
+        .hasSize(2)
+        .containsOnly("VaVACK0bpYmqIQ0mKcHfQQ==");
   }
 
   @Test
