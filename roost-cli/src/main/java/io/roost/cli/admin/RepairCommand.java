@@ -4,6 +4,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.ObjectStore;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +48,11 @@ final class RepairCommand extends AdminCommand {
         result.outcome().name().toLowerCase(Locale.ROOT),
         pointer.policy().maxRemovedShare(),
         pointer.policy().retention().toSeconds());
+    if (pointer.policy().equals(SegmentPolicy.STRICTEST)) {
+      printMessage(
+          "warning: %s has the strictest policy, which replaces a lost one; set it with `roost policy %s --max-removed-share S --retention D`"
+              .formatted(segment, segment));
+    }
     return 0;
   }
 }

@@ -232,15 +232,17 @@ public final class PointerRepairer {
     private void rewritePointer() {
       hasFoundDamage = true;
       conditions.clear();
-      Pointer damaged =
-          readIntact(Pointer.getKey(segment), bytes -> Pointer.decode(segment, bytes))
-              .orElseGet(() -> Pointer.createInitial(segment));
+      Optional<Pointer> decoded =
+          readIntact(Pointer.getKey(segment), bytes -> Pointer.decode(segment, bytes));
       if (findIntactPointer().isPresent()) {
         return; // Another repair finished before that read.
       }
       String settingsKey = PointerSettings.getKey(segment);
       Optional<PointerSettings> copy =
           readIntact(settingsKey, bytes -> PointerSettings.decode(segment, bytes));
+      Pointer damaged =
+          decoded.orElse(
+              copy.isPresent() ? Pointer.createInitial(segment) : Pointer.createLost(segment));
       PointerSettings settings =
           copy.filter(stored -> !stored.precedesPointer(damaged))
               .orElseGet(() -> PointerSettings.of(damaged));

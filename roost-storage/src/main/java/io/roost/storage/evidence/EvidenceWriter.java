@@ -87,7 +87,7 @@ public final class EvidenceWriter {
     }
     // Initial settings without any record would mean that no version was acknowledged.
     createRecord(VersionRecord.createRecovered(entry));
-    recordSettings(Pointer.createInitial(entry.segment()));
+    recordSettings(Pointer.createLost(entry.segment()));
     // Every release records the versions before the short history.
     long firstVersion = Math.max(1, entry.version() - Pointer.MAX_HISTORY_LENGTH + 1);
     for (long version = entry.version() - 1; version >= firstVersion; version--) {

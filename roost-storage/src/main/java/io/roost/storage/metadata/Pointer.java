@@ -33,6 +33,11 @@ public record Pointer(
     return new Pointer(segment, 0, 0, SegmentPolicy.DEFAULT, List.of());
   }
 
+  /** Returns the substitute for a pointer that was lost together with the copy of its settings. */
+  public static Pointer createLost(String segment) {
+    return new Pointer(segment, 0, 0, SegmentPolicy.STRICTEST, List.of());
+  }
+
   public static String getKey(String segment) {
     return PREFIX + segment;
   }

@@ -20,6 +20,9 @@ public record SegmentPolicy(double maxRemovedShare, Duration retention) {
   /** The policy of a segment that was never given one. */
   public static final SegmentPolicy DEFAULT = new SegmentPolicy(1, Duration.ZERO);
 
+  /** Replaces a policy that was lost, and so allows nothing that any policy forbids. */
+  public static final SegmentPolicy STRICTEST = new SegmentPolicy(0, MAX_RETENTION);
+
   public SegmentPolicy {
     if (!(maxRemovedShare >= 0 && maxRemovedShare <= 1)) {
       throw new IllegalArgumentException("maxRemovedShare must be from 0 to 1: " + maxRemovedShare);

@@ -64,6 +64,7 @@ class PointerRepairerTest extends DamageFixture {
 
     assertRepair(Outcome.RESTORED, 3, 3);
 
+    publisher.updatePolicy("vip", _ -> SegmentPolicy.DEFAULT);
     runCollections(1);
     assertThat(listKeys(ObjectKey.PREFIX)).hasSize(3);
     // The version may have been an addition.
@@ -345,6 +346,24 @@ class PointerRepairerTest extends DamageFixture {
     assertRepair(Outcome.RESTORED, 12, 12);
 
     assertThat(metadata.findArchivedRecord("vip", 2)).contains(VersionRecord.createLost("vip", 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void policyThatIsLostWithThePointerBecomesTheStrictest(boolean isMissing) {
+    publishVersions(1);
+    publisher.updatePolicy("vip", _ -> new SegmentPolicy(0, Duration.ofDays(7)));
+    List.of(POINTER_KEY, "settings/vip")
+        .forEach(isMissing ? store::delete : key -> flipByte(key, 10));
+    assertThat(collector.collectGarbage().problems()).hasSize(1);
+
+    assertRepair(Outcome.RESTORED, 1, 1);
+
+    assertThat(readPointer().policy().retention()).isGreaterThanOrEqualTo(Duration.ofDays(7));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("vip", IdSet.of(2)));
+    publisher.updatePolicy("vip", _ -> SegmentPolicy.DEFAULT);
+    publishVersions(1);
+    assertVerifies();
   }
 
   @Test
