@@ -60,6 +60,31 @@ def check_manifests() -> None:
         }
 
 
+def check_unusual_values() -> None:
+    manifests = render_chart(
+        "reader.zones={EU_West}", "env[0].name=ROOST_JAVA_OPTS", "env[0].value=-Da=b"
+    )
+    reader, writer = (
+        next(manifest for manifest in manifests if manifest["kind"] == kind)
+        for kind in ("StatefulSet", "Deployment")
+    )
+    assert reader["metadata"]["name"] == "roost-reader-eu-west"
+    (container,) = reader["spec"]["template"]["spec"]["containers"]
+    assert "--zone=EU_West" in container["args"]
+    assert container["resources"]["requests"]["ephemeral-storage"] == "281Mi"
+    _, extra, merged = container["env"]
+    assert extra == {"name": "EXTRA_JAVA_OPTS", "value": "-Da=b"}
+    assert merged["name"] == "ROOST_JAVA_OPTS" and merged["value"].endswith(" $(EXTRA_JAVA_OPTS)")
+    constraints = writer["spec"]["template"]["spec"]["topologySpreadConstraints"]
+    assert "topology.kubernetes.io/zone" in [rule["topologyKey"] for rule in constraints]
+    for setting in ("reader.replica=5", "reader.disk.limt=1Gi", "reader.memoryLimit=399Mi"):
+        try:
+            render_chart(setting)
+        except subprocess.CalledProcessError:
+            continue
+        raise AssertionError(f"the chart accepts {setting}")
+
+
 def create_identity(directory: Path) -> Path:
     """Creates an authority, and a certificate that it signs for all pods."""
     directory.mkdir()
@@ -311,6 +336,7 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
 
 def main() -> None:
     check_manifests()
+    check_unusual_values()
     os.umask(0o022)
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
         directory = Path(name)

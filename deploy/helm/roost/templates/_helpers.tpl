@@ -17,7 +17,7 @@ roost/zone: {{ quote . }}
 {{- end }}
 {{- end }}
 
-{{/* A pod template. Also takes "args", "memory", "zone", "volumes" and "volumeMounts". */}}
+{{/* A pod template. Also takes "args", "memory", "ephemeralStorage", "zone", "volumes" and "volumeMounts". */}}
 {{- define "roost.pod" -}}
 {{- $values := .root.Values -}}
 {{- $settings := get $values .component -}}
@@ -41,6 +41,13 @@ spec:
       whenUnsatisfiable: ScheduleAnyway
       labelSelector:
         matchLabels: {{- include "roost.labels" . | nindent 10 }}
+    {{- if and $values.reader.zones (not .zone) }}
+    - maxSkew: 1
+      topologyKey: topology.kubernetes.io/zone
+      whenUnsatisfiable: ScheduleAnyway
+      labelSelector:
+        matchLabels: {{- include "roost.labels" . | nindent 10 }}
+    {{- end }}
   securityContext:
     runAsNonRoot: true
     runAsUser: 65532
@@ -66,11 +73,17 @@ spec:
         {{- end }}
       env:
         - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-        # A restarted peer keeps its host name but not its address. The JVM would cache that for 30 s.
-        - {name: ROOST_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1}
+        {{- $javaOptions := "-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1" }}
         {{- range $values.env }}
+        {{- if eq .name "ROOST_JAVA_OPTS" }}
+        {{- $javaOptions = printf "%s $(EXTRA_JAVA_OPTS)" $javaOptions }}
+        - {{ merge (dict "name" "EXTRA_JAVA_OPTS") . | toJson }}
+        {{- else }}
         - {{ toJson . }}
         {{- end }}
+        {{- end }}
+        # A restarted peer keeps its host name but not its address. The JVM would cache that for 30 s.
+        - {name: ROOST_JAVA_OPTS, value: {{ quote $javaOptions }}}
       envFrom: {{ toJson $values.envFrom }}
       ports:
         - {name: roost, containerPort: {{ $settings.port }}}
@@ -92,7 +105,12 @@ spec:
           exec:
             command: [sleep, {{ quote $preStopSeconds }}]
       resources:
-        requests: {cpu: {{ quote $settings.cpu }}, memory: {{ .memory }}}
+        requests:
+          cpu: {{ quote $settings.cpu }}
+          memory: {{ .memory }}
+          {{- with .ephemeralStorage }}
+          ephemeral-storage: {{ . }}
+          {{- end }}
         limits: {memory: {{ .memory }}}
       securityContext:
         readOnlyRootFilesystem: true

@@ -1,6 +1,10 @@
 {{- $reader := .Values.reader }}
 {{- $fleet := dict "root" . "component" "reader" }}
 {{- $peers := printf "%s-peers" .Release.Name }}
+{{- $minMemory := empty .Values.tlsSecret | ternary 336 400 }}
+{{- if lt (include "roost.mebibytes" $reader.memoryLimit | atoi) $minMemory }}
+{{- fail (printf "reader.memoryLimit must be at least %dMi, got %s" $minMemory $reader.memoryLimit) }}
+{{- end }}
 {{- include "roost.resources" $fleet }}
 ---
 apiVersion: v1
@@ -35,13 +39,14 @@ spec:
 {{- $_ := set $pod "volumeMounts" (list (dict "name" "cache" "mountPath" "/var/cache/roost")) }}
 {{- if not $reader.disk.storageClassName }}
 {{- $_ := set $pod "volumes" (list (dict "name" "cache" "emptyDir" (dict "sizeLimit" $volumeSize))) }}
+{{- $_ := set $pod "ephemeralStorage" $volumeSize }}
 {{- end }}
 {{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ list $.Release.Name "reader" $zone | compact | join "-" }}
+  name: {{ list $.Release.Name "reader" (lower $zone | replace "_" "-") | compact | join "-" }}
   labels: {{- include "roost.labels" $pod | nindent 4 }}
 spec:
   serviceName: {{ $peers }}

@@ -9,6 +9,7 @@ import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.security.Security;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     CarrierWatchdog.startMonitoring();
+    applyNegativeDnsTtl();
     System.setOut(new PrintStream(StandardOutput.STREAM, true, System.out.charset()));
     int exitCode = createCommandLine(arguments).execute(arguments);
     IOException outputFailure = StandardOutput.STREAM.getFailure();
@@ -95,6 +97,14 @@ public final class Main {
       exitCode = PUBLISHING_COMMAND_NAMES.contains(arguments[0]) ? 0 : 1;
     }
     System.exit(exitCode);
+  }
+
+  /** The JDK's security file sets this TTL, which would override the system property. */
+  static void applyNegativeDnsTtl() {
+    String seconds = System.getProperty("sun.net.inetaddr.negative.ttl");
+    if (seconds != null) {
+      Security.setProperty("networkaddress.cache.negative.ttl", seconds);
+    }
   }
 
   /** Returns a command line that can execute {@code arguments} and maps errors to exit codes. */
