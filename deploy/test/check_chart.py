@@ -72,7 +72,7 @@ def check_unusual_values() -> None:
     (container,) = reader["spec"]["template"]["spec"]["containers"]
     assert "--zone=EU_West" in container["args"]
     assert container["resources"]["requests"]["ephemeral-storage"] == "281Mi"
-    _, extra, merged = container["env"]
+    _, extra, *_, merged = container["env"]
     assert extra == {"name": "EXTRA_JAVA_OPTS", "value": "-Da=b"}
     assert merged["name"] == "ROOST_JAVA_OPTS" and merged["value"].endswith(" $(EXTRA_JAVA_OPTS)")
     constraints = writer["spec"]["template"]["spec"]["topologySpreadConstraints"]
