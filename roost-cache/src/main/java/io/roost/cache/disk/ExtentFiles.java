@@ -42,9 +42,13 @@ final class ExtentFiles {
   /** The space that is left to other users of the file system. */
   private static final long MIN_FREE_BYTES = 64 << 20;
 
-  /** {@link FileChannel#open}, so that tests can inject faults. */
+  /** {@link FileChannel#open} and the free space, so that tests can inject faults. */
   interface FileOpener {
     FileChannel openFile(Path file, OpenOption... options) throws IOException;
+
+    default long measureUsableBytes(Path directory) throws IOException {
+      return Files.getFileStore(directory).getUsableSpace();
+    }
   }
 
   final ExtentIndex index = new ExtentIndex();
@@ -93,15 +97,30 @@ final class ExtentFiles {
         isWritable = true;
         listFiles();
       }
-      long usableBytes = Files.getFileStore(directory).getUsableSpace();
-      capacityBytes =
-          Math.clamp(index.getUsedBytes() + usableBytes - MIN_FREE_BYTES, 0, settings.limitBytes());
-      if (capacityBytes < settings.limitBytes() && usableBytes < 2 * MIN_FREE_BYTES) {
-        failures.recordFailure(DiskFailure.FULL, "only " + usableBytes + " bytes are free");
-      }
+      measureCapacity();
     } catch (IOException | DirectoryIteratorException | OverlappingFileLockException failure) {
       failures.recordFailure(DiskFailure.DIRECTORY, failure.toString());
       releaseLock();
+    }
+  }
+
+  private void measureCapacity() throws IOException {
+    long usableBytes = opener.measureUsableBytes(directory);
+    capacityBytes =
+        Math.clamp(index.getUsedBytes() + usableBytes - MIN_FREE_BYTES, 0, settings.limitBytes());
+    if (capacityBytes < settings.limitBytes() && usableBytes < 2 * MIN_FREE_BYTES) {
+      failures.recordFailure(DiskFailure.FULL, "only " + usableBytes + " bytes are free");
+    }
+  }
+
+  /** Measures again, because other programs may have used the free space since the last plan. */
+  private boolean hasCapacity(Extent extent) {
+    try {
+      measureCapacity();
+      return index.getUsedBytes() + Extent.getDiskBytes(extent.length) <= capacityBytes;
+    } catch (IOException failure) {
+      stopWrites(failure);
+      return false;
     }
   }
 
@@ -148,6 +167,9 @@ final class ExtentFiles {
 
   /** Creates the extent's file and adds it to the index. Returns whether that succeeded. */
   boolean writeExtent(Extent extent, MemorySegment bytes) {
+    if (!hasCapacity(extent)) {
+      return false;
+    }
     try (FileChannel file = opener.openFile(getPath(extent), CREATE_NEW, WRITE, DIRECT)) {
       for (int position = 0; position < extent.length; position += WRITE_BUFFER_BYTES) {
         int length = Math.min(WRITE_BUFFER_BYTES, extent.length - position);

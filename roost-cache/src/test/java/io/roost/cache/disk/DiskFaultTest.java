@@ -155,6 +155,24 @@ final class DiskFaultTest {
   }
 
   @Test
+  void leavesTheReserveIfAnotherProgramWritesBetweenPlans() {
+    disk.opener =
+        (file, options) -> {
+          if (List.of(options).contains(StandardOpenOption.CREATE_NEW)) {
+            disk.maxUsableBytes = 64 * MIB;
+          }
+          return FileChannel.open(file, options);
+        };
+    disk.startTier(8 * MIB);
+    assertThat(disk.listFiles(version)).hasSize(1);
+
+    disk.opener = FileChannel::open;
+    disk.maxUsableBytes = Long.MAX_VALUE;
+    disk.runNextPlan();
+    assertThat(disk.countMisses(version)).isZero();
+  }
+
+  @Test
   void closesWhileAReadHangs() {
     disk.startTier(8 * MIB);
     var resumption = new CompletableFuture<Void>();

@@ -20,8 +20,10 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.storage.SegmentVersion;
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
   LocalAssignment assignment = createAssignment(1);
   long writeBytesPerSecond = 1024 * MIB;
   long indexBytes = MIB;
+  long maxUsableBytes = Long.MAX_VALUE;
   boolean isCatalogFresh = true;
   DiskTier tier;
 
@@ -78,7 +81,17 @@ final class DiskFixture implements PageSource, AutoCloseable {
             new DiskSettings(directory, limitBytes, writeBytesPerSecond, indexBytes),
             (length, _) -> CompletableFuture.completedFuture(allocateBuffer(length)),
             Thread.ofPlatform().daemon().factory(),
-            (file, options) -> opener.openFile(file, options),
+            new ExtentFiles.FileOpener() {
+              @Override
+              public FileChannel openFile(Path file, OpenOption... options) throws IOException {
+                return opener.openFile(file, options);
+              }
+
+              @Override
+              public long measureUsableBytes(Path path) throws IOException {
+                return Math.min(maxUsableBytes, opener.measureUsableBytes(path));
+              }
+            },
             nanoTime::get);
     filler =
         tier.createFiller(
