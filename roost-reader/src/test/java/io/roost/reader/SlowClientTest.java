@@ -70,6 +70,17 @@ class SlowClientTest {
   }
 
   @Test
+  void errorOfAnOversizedCommandFollowsTheEarlierReplies() throws Exception {
+    try (var socket = new TextSocket(fleet.startReader().getAddress())) {
+      // An unpublished version always waits for a pointer read.
+      socket.sendText(TextSocket.encodeCommand("SISMEMBER", "even@9", "2") + "*20002\r\n");
+
+      assertThat(socket.readLine()).containsAnyOf("version_not_found", "store_unavailable");
+      assertThat(socket.readRemainingLines()).contains("invalid_argument", "20002");
+    }
+  }
+
+  @Test
   void drainWaitsForARequestWhoseBodyIsStillArriving() throws Exception {
     ReaderServer reader = fleet.startReader();
     String body = "{\"q\": \"even\", \"ids\": [2]}";

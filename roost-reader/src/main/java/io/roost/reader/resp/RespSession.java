@@ -28,6 +28,7 @@ final class RespSession implements Session {
 
   private @Nullable SkippedCommand skippedCommand;
 
+  private boolean hasInvalidCommand;
   private boolean isRefusingBacklog;
 
   /** The commands after those in {@code replies} whose refusals are not yet written. */
@@ -79,6 +80,13 @@ final class RespSession implements Session {
           break;
         }
       } while (position < length && !isBlocked() && connection.isWritable());
+    } catch (RoostException framingError) {
+      writeDeferredReplies();
+      if (replies.getSize() == 0 || isRefusingBacklog) {
+        throw framingError;
+      }
+      // The command is parsed again after the earlier replies, so its error cannot replace one.
+      hasInvalidCommand = true;
     } finally {
       input.skipBytes(position);
     }
@@ -177,6 +185,7 @@ final class RespSession implements Session {
     return size > 0
         && !isRefusingBacklog
         && (hasQueuedScan
+            || hasInvalidCommand
             || size >= MAX_QUEUED_REPLIES
             || replies.getRetainedBytes() >= MAX_QUEUED_BYTES);
   }
