@@ -49,7 +49,7 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations:
-          summary: Bytes from the store failed their checksum.
+          summary: Bytes from the store failed their checksum, or a current object is truncated or missing.
       - alert: RoostVersionRegression
         expr: increase(roost_version_regressions_total[10m]) > 0
         for: 0m
@@ -69,7 +69,12 @@ groups:
         annotations:
           summary: More than 0.1% of requests are refused.
       - alert: RoostMissRatioHigh
-        expr: sum(rate(roost_cache_misses_total[5m])) / sum(rate(roost_cache_hits_total[5m]) + rate(roost_cache_misses_total[5m])) > 0.01
+        # Misses include those that a disk cache serves, so the second factor is the store's share of their reads.
+        expr: |
+          sum(rate(roost_cache_misses_total[5m])) / sum(rate(roost_cache_hits_total[5m]) + rate(roost_cache_misses_total[5m]))
+          * sum(rate(roost_store_fetches_total{priority=~"check|batch"}[5m]))
+          / (sum(rate(roost_store_fetches_total{priority=~"check|batch"}[5m])) + (sum(rate(roost_disk_check_reads_total[5m])) or vector(0)))
+          > 0.01
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -173,6 +173,7 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(resolver::close);
     resolver.deferSwitches(fleet::isHot);
+    fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
     var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
     // Prepared expressions get the other half.

@@ -7,9 +7,13 @@ import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.fetch.FetchStatistics;
+import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Garbage collection runs while scans of the replaced version are in progress. */
 class ScanRetentionTest {
@@ -56,10 +60,32 @@ class ScanRetentionTest {
 
       api.getJson("/v1/count?q=opted-out@1", 410);
       api.getJson("/v1/members?q=opted-out@1", 410);
+      assertThat(countCorruptReads(reader)).isZero();
       fleet.publish("opted-out", 1, 2, 6, 12, -1);
       api.getJson("/v1/count?q=opted-out@3", 200);
       assertThat(api.getJson("/v1/count?q=opted-out@2", 200).get("count").asInt()).isEqualTo(4);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void missingOrTruncatedCurrentObjectCountsAsACorruptRead(boolean isMissing) throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      for (var object : fleet.store.list("data/")) {
+        fleet.store.delete(object.key());
+        if (!isMissing) {
+          fleet.store.put(object.key(), new byte[1], WriteCondition.NONE);
+        }
+      }
+      ReaderServer reader = fleet.startReader();
+      new DocumentedApi(reader, "").getJson("/v1/contains?q=even&id=2", isMissing ? 410 : 500);
+
+      assertThat(countCorruptReads(reader)).isPositive();
+    }
+  }
+
+  private static long countCorruptReads(ReaderServer reader) {
+    return reader.getStatistics().fetches().getCount(FetchStatistics.Counter.CORRUPT_READS);
   }
 
   private static long countExpectedIds(ResultIterator ids) {

@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -65,6 +66,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private final SequencedSet<Fetch> activeFetches = new LinkedHashSet<>();
   private long fillBytes;
   private volatile boolean isClosed;
+  private volatile Predicate<String> isCurrentObject = _ -> false;
 
   /** Allocates the pool, of at least 4 MiB. Closing the scheduler leaves {@code store} open. */
   public FetchScheduler(ObjectStore store, long bufferPoolBytes) {
@@ -76,6 +78,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     this.pool = new BufferPool(bufferPoolBytes);
     this.dispatcher = new FetchDispatcher(pool, this::runAttempt);
     this.timer = Thread.ofPlatform().daemon().name("roost-fetch-timer").start(this::runTimer);
+  }
+
+  /** Counts a missing object as a corrupt read if its key passes {@code isCurrentObject}. */
+  public void detectMissingObjects(Predicate<String> isCurrentObject) {
+    this.isCurrentObject = isCurrentObject;
   }
 
   /** Returns the bytes that all scans together may hold. The rest absorbs fragmentation. */
@@ -301,13 +308,18 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   /** Returns the error to complete {@code fetch} with, or null if it continues or has ended. */
   private @Nullable RoostException recordFailure(
       Fetch fetch, Attempt attempt, Throwable failure, boolean isCorrupt) {
+    boolean isObjectDamaged =
+        failure instanceof StoreException response
+            && (response.getKind() == StoreException.Kind.INVALID_RANGE
+                || (response.getKind() == StoreException.Kind.NOT_FOUND
+                    && isCurrentObject.test(fetch.objectKey)));
     synchronized (lock) {
       endCurrentAttempt(fetch, attempt);
       MemorySegment buffer = attempt.buffer;
       if (buffer != null && !(activeFetches.contains(fetch) && fetch.offerBuffer(buffer))) {
         pool.releaseBuffer(buffer);
       }
-      if (isCorrupt) {
+      if (isCorrupt || isObjectDamaged) {
         fetch.queue.addCount(Counter.CORRUPT_READS, 1);
       } else if (failure instanceof StoreException storeFailure
           && storeFailure.getKind() == StoreException.Kind.THROTTLED) {

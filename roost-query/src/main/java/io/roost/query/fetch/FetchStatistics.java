@@ -26,7 +26,7 @@ public record FetchStatistics(
     HEDGES,
     RETRIES,
     THROTTLED_REQUESTS,
-    /** Responses that failed verification. */
+    /** Responses that failed verification, or found a truncated or a missing current object. */
     CORRUPT_READS,
     /** Fetches that ended as {@code overloaded}. */
     REFUSALS,

@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
@@ -190,6 +191,15 @@ public final class VersionResolver implements AutoCloseable {
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+  }
+
+  /** Returns whether a recent poll shows {@code objectKey} as its segment's current object. */
+  public boolean isCurrentObject(String objectKey) {
+    return ObjectKey.parse(objectKey)
+        .filter(key -> state.isCoveredByRecentPoll(key.segment()))
+        .map(key -> findLatestVersion(key.segment()))
+        .filter(latest -> latest.getObjectKey().equals(objectKey))
+        .isPresent();
   }
 
   /** Returns the newest known version, however stale. For warming only, never for answers. */
