@@ -26,17 +26,24 @@ A send time covers all earlier versions too. Otherwise a slow addition that arri
 **Wrong guess: a command can use the same proof as a writer.** Its JVM and S3 client start more slowly than a load commits, so a version
 of last year would be unprovable. For a process without earlier observations, that version and one that was sent during its start-up
 look alike, except by another machine's clock. So if its first read succeeds, wall clocks decide, and can only make the start earlier than
-it was before. After 3 s of store failures it conflicts instead.
+it was before.
 
 **Wrong guess: such conflicts are rare.** The storage simulation had one in its first seed. The first read is now repeated after 1.5 s and
 3 s without a response. The simulation's processes share the scheduler's monotonic clock, and now say so, which keeps its rule
 that a conflict needs a competing load. `LoadStartTest` covers separate clocks.
+
+That was not enough. A model tester's review showed that after a 5 s outage or a writer's restart, such a process started at version 0, and its
+load id conflicted for ever. It now accepts a version if the wall clocks and the store's own clock both call it older than the load. A loss
+then needs skewed clocks and a jump of the store's. A writer that had observed the segment still requires a proof.
 
 An addition falls back on wall clocks too. Its start only decides whether a deletion refuses it, and without a proof an old deletion would refuse unsubscribes.
 
 ## Repeats
 
 A load id that the caller chose gets a start record, and a generated one ends in its start version. A request without a load id has neither.
+
+**Wrong guess: the lowest start of all attempts is the safest.** In the same review, a repeat without a proof lowered the start and reported a
+conflict, and the first attempt then committed. The first record now holds for all, so the Python client records only a start that it has verified.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -46,6 +53,10 @@ A load id that the caller chose gets a start record, and a generated one ends in
 
 The sender shows that it has the response by closing the connection after it. **Wrong guess: without that, the marker can stay.** A caller that
 half-closes would then keep its first start version for ever. Such a marker now goes after a minute.
+
+The review found two faults here too. A freeze got the result of a slow identical one, which had read older operands. An adopted result now needs the same
+operand versions, and must be current unless this request attempted it. And a marker outlived a graceful restart, so a drain now waits for deletions,
+and markers expire.
 
 Additions get no marker. After a writer's crash, hundreds of retried unsubscribes would be refused as ambiguous, while a second copy can only add an id back.
 

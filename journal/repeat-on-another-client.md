@@ -8,7 +8,7 @@ erased the id.
 **Cause.** The store had no record of a load id that had not won.
 
 **Fix.** The first attempt, or the client's read of its start version, stores that version under the load id (`StartRecords`). Every attempt
-uses the lowest. See [load-start.md](load-start.md).
+uses that one. See [load-start.md](load-start.md).
 
 **Tests.** `LoadStartTest.repeatInAnotherProcessKeepsTheFirstStart`, `RequestIntegrityTest.readOfAStartVersionBindsItsLoadId`.
 

@@ -119,8 +119,8 @@ def test_a_version_that_may_follow_the_call_is_rejected_however_slow_the_link(
     servers.create_client(PUBLISHED).remove_ids("a", [1], roost.LoadOptions(load_id="x"))
 
     reads = [request.parameters for request in servers.version_requests]
-    assert [read.get("max_version") for read in reads] == [None, "9", "8", "7", "5"]
-    assert {read["load_id"] for read in reads} == {"x"}
+    assert [read.get("max_version") for read in reads] == [None, "9", "8", "7", "5", "7"]
+    assert [read.get("load_id") for read in reads] == [*[None] * 5, "x"]
     assert get_sent_values(servers, "start_version") == {"7"}
 
 

@@ -127,8 +127,7 @@ class Loader:
             "GET",
             f"/v1/segments/{load.segment}/version",
             partial(parse_value, _AgedVersion),
-            {"min_version": start.seen_version}
-            | ({"mode": "add"} if _is_addition(load) else {"load_id": load.options.load_id}),
+            {"min_version": start.seen_version, "mode": "add" if _is_addition(load) else None},
             get_attempt_parameters=lambda: {"age_ms": get_age_ms()},
             uses_check_timeout=True,
         )
@@ -139,9 +138,17 @@ class Loader:
             is_proven = found.version <= start.seen_version or found.age_ms >= get_age_ms()
             # An addition that starts late undoes nothing.
             if is_proven or _is_addition(load):
-                return found.version
+                break
             call.parameters["max_version"] = max(start.seen_version, found.version - step)
             step = max(1, 2 * step)
+        if load.options.load_id is not None and not _is_addition(load):
+            # The store keeps the first start of a load id, so only a proven one may be offered.
+            version = found.version
+            call.parameters.update(
+                load_id=load.options.load_id, min_version=version, max_version=version
+            )
+            found = yield from self._begin_exchange(call).run_attempts()
+        return found.version
 
 
 def _is_addition(load: Load) -> bool:

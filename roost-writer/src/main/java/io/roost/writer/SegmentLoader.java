@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentLoader {
   static final String QUERY_NOTE = "query";
+  static final String SOURCE_VERSIONS_NOTE = "source_versions";
 
   private record UpdateInput(IdUpdate update, long rowCount) {}
 
@@ -273,7 +274,7 @@ public final class SegmentLoader {
           result.ids(),
           result.rowCount(),
           Map.of(QUERY_NOTE, query.expression()),
-          Map.of("source_versions", query.sourceVersions()));
+          Map.of(SOURCE_VERSIONS_NOTE, query.sourceVersions()));
     }
     InputIds input = ((SegmentChange.Replace) change).source().readIds(listener);
     return new Content(input.ids(), input.rowCount(), Map.of(), Map.of());

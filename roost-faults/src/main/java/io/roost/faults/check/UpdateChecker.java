@@ -299,7 +299,9 @@ final class UpdateChecker {
     }
     long version = versions.getFirst();
     if (version == Update.NO_VERSION
-        || version > findVersionAtCall(call)
+        // A concurrent call of the load id may have recorded its start first.
+        || findCallsThatShareStart(call, other -> other.startMicros() <= call.endMicros())
+            .allMatch(other -> version > findVersionAtCall(other))
         || versions.stream().anyMatch(other -> other != version)) {
       addViolation("a client did not fix its start version first", call);
     }

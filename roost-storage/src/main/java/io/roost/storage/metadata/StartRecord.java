@@ -2,7 +2,7 @@ package io.roost.storage.metadata;
 
 import java.util.HexFormat;
 
-/** The earliest start version that any attempt of a load id has had. It only decreases. */
+/** The start version of every attempt of a load id. It is written once. */
 public final class StartRecord {
   private StartRecord() {}
 

@@ -4,33 +4,41 @@ import io.roost.storage.Backoff;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.store.WriteCondition;
+import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Gives every attempt of a load id, in any process, the first one's start. Thread-safe. */
+/**
+ * Gives every attempt of a load id, in any process, the first one's start. Thread-safe.
+ *
+ * <p>A later start could undo an update. An earlier one could report a conflict while the first
+ * attempt can still commit.
+ */
 final class StartRecords {
-  private record Stored(long version, WriteCondition condition) {}
-
   private final SegmentPublisher publisher;
 
   StartRecords(SegmentPublisher publisher) {
     this.publisher = publisher;
   }
 
-  /** Returns the earlier of {@code version} and the start of {@code loadId}, and records it. */
-  long mergeStart(String loadId, long version, boolean isDryRun) {
+  /** Returns the start of {@code loadId}. If it has none, this records {@code version}. */
+  long resolveStart(String loadId, long version, boolean isDryRun) {
     OptionalLong generated = GeneratedLoadIds.findStartVersion(loadId);
     if (generated.isPresent()) {
-      return Math.min(version, generated.getAsLong());
+      return generated.getAsLong();
     }
     String key = StartRecord.getKey(publisher.segment, loadId);
     return Backoff.retryConditionalWrite(
         publisher.environment,
         () -> {
-          Stored stored = readRecord(key);
-          if (version < stored.version() && !isDryRun) {
-            publisher.store.put(key, StartRecord.encodeVersion(key, version), stored.condition());
+          Optional<Long> stored = readRecord(key);
+          if (stored.isEmpty() && !isDryRun) {
+            // A damaged pointer or a caller's mistake must not leave a wrong start behind.
+            RebaseRules.checkVersionExists(
+                publisher.readPointer().getPointer(), "start_version", version);
+            publisher.store.put(
+                key, StartRecord.encodeVersion(key, version), WriteCondition.IF_ABSENT);
           }
-          return Math.min(version, stored.version());
+          return stored.orElse(version);
         });
   }
 
@@ -38,21 +46,14 @@ final class StartRecords {
   boolean hasUnnamedBase(String loadId, long version) {
     return GeneratedLoadIds.findStartVersion(loadId).isPresent()
         ? GeneratedLoadIds.hasUnnamedBase(loadId, version)
-        : readRecord(StartRecord.getKey(publisher.segment, loadId)).version() == version;
+        : readRecord(StartRecord.getKey(publisher.segment, loadId)).equals(Optional.of(version));
   }
 
   /** A corrupt record counts as version 0, with which a repeat can undo nothing. */
-  private Stored readRecord(String key) {
+  private Optional<Long> readRecord(String key) {
     return MetadataReader.ignoreCorruption(() ->
-            publisher
-                .metadata
-                .readObject(
-                    key,
-                    object ->
-                        new Stored(
-                            StartRecord.decodeVersion(key, object.content()),
-                            WriteCondition.ifMatch(object.etag())))
-                .orElse(new Stored(Long.MAX_VALUE, WriteCondition.IF_ABSENT)))
-        .orElse(new Stored(0, WriteCondition.IF_ABSENT));
+            publisher.metadata.readObject(
+                key, object -> StartRecord.decodeVersion(key, object.content())))
+        .orElse(Optional.of(0L));
   }
 }

@@ -6,6 +6,7 @@ import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -16,13 +17,16 @@ import java.util.function.Supplier;
  *
  * <p>Every pointer read ends after the arrival, so {@link VersionTimeline} must prove that order. A
  * version without a proof counts as later, which can cost a conflict but no data. Wall clocks
- * decide in only three cases. An addition undoes nothing if it starts late. In the other two, no
- * proof can exist, and the store must have answered promptly: the version has no {@link SendTime},
- * or the process, such as a command, observes nothing before its load.
+ * decide only for an addition, which undoes nothing if it starts late, and where no proof can
+ * exist: the version has no {@link SendTime}, or the process had not observed the segment before
+ * the load. Unless the store answered promptly, its own clock must then confirm the version's age.
  */
 final class StartSelector {
   /** Shorter than the timeout after which a request without a response is repeated. */
   private static final long MAX_PROMPT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The store rounds its times to seconds, and may take them from different servers. */
+  private static final Duration STORE_TIME_ERROR = Duration.ofSeconds(2);
 
   private final SegmentPublisher publisher;
   private final StartRecords records;
@@ -63,7 +67,8 @@ final class StartSelector {
       version = findStart(query, pointer, readStartNanos).version();
     }
     if (options.loadId() != null) {
-      version = mergeStart(options.loadId(), version, origin.isDryRun());
+      long recorded = resolveStart(options.loadId(), version, pointer, origin.isDryRun());
+      version = options.startVersion() == null ? recorded : Math.min(version, recorded);
     }
     return options.withStartVersion(version).withOrigin(origin.markStarted());
   }
@@ -71,10 +76,12 @@ final class StartSelector {
   /** As {@link #fixStart}, for a load that a client has not sent yet. */
   StartQuery.Result answerQuery(StartQuery query, Pointer pointer, long readStartNanos) {
     StartQuery.Result found = findStart(query, pointer, readStartNanos);
-    return query.loadId() == null || query.isAddition()
-        ? found
-        : new StartQuery.Result(
-            mergeStart(query.loadId(), found.version(), false), found.sentNanos());
+    if (query.loadId() == null || query.isAddition()) {
+      return found;
+    }
+    long version = resolveStart(query.loadId(), found.version(), pointer, false);
+    return new StartQuery.Result(
+        version, version <= found.version() ? found.sentNanos() : publisher.getNanoTime());
   }
 
   /**
@@ -92,11 +99,26 @@ final class StartSelector {
     return isRepeat ? options.withBaseVersion(null).withStartVersion(base) : options;
   }
 
-  private long mergeStart(String loadId, long version, boolean isDryRun) {
-    if (GeneratedLoadIds.findStartVersion(loadId).isEmpty()) {
-      var _ = publisher.readPointer(); // A damaged pointer must not leave a wrong start behind.
-    }
-    return records.mergeStart(loadId, version, isDryRun);
+  private long resolveStart(String loadId, long version, Pointer pointer, boolean isDryRun) {
+    long recorded = records.resolveStart(loadId, version, isDryRun);
+    // A backup may hold the start record of a version that it lacks.
+    return recorded > pointer.getVersion()
+            && recorded > publisher.readPointer().getPointer().getVersion()
+        ? version
+        : recorded;
+  }
+
+  /** Returns a time by which {@code version} had committed, unless the store's clock has jumped. */
+  private long readCommitNanos(long version) {
+    String key = VersionRecord.getKey(publisher.segment, version);
+    Duration age =
+        publisher
+            .metadata
+            .readObject(
+                key,
+                record -> Duration.between(record.lastModified(), publisher.store.getStoreTime()))
+            .orElse(Duration.ZERO);
+    return publisher.getNanoTime() - age.minus(STORE_TIME_ERROR).toNanos();
   }
 
   private StartQuery.Result findStart(StartQuery query, Pointer pointer, long readStartNanos) {
@@ -104,23 +126,30 @@ final class StartSelector {
     boolean isPrompt = lastFailureNanos < readStartNanos || promptNanos <= readStartNanos;
     boolean acceptsEstimate =
         query.isAddition() || (isPrompt && !publisher.timeline.followsCatalog());
+    long observedVersion =
+        publisher.timeline.findObservedVersion(publisher.segment, query.callNanos());
     LongUnaryOperator sendTimes =
         version -> {
           VersionRecord record =
               MetadataReader.ignoreCorruption(
                       () -> publisher.metadata.readRecordOrLost(pointer, version))
                   .orElseGet(() -> VersionRecord.createLost(publisher.segment, version));
+          long estimatedNanos = publisher.timeline.estimateSentNanos(record, query.callNanos());
           if (acceptsEstimate) {
-            return publisher.timeline.estimateSentNanos(record, query.callNanos());
+            return estimatedNanos;
           }
-          return SendTime.parseNote(record).isPresent()
-              ? publisher.timeline.getSentNanos(record)
-              : publisher.timeline.estimateSentNanos(record, promptNanos);
+          long sentNanos =
+              SendTime.parseNote(record).isPresent()
+                  ? publisher.timeline.getSentNanos(record)
+                  : publisher.timeline.estimateSentNanos(record, promptNanos);
+          boolean needsStoreTime =
+              observedVersion == 0
+                  && sentNanos > query.callNanos()
+                  && estimatedNanos <= query.callNanos();
+          return needsStoreTime ? readCommitNanos(version) : sentNanos;
         };
 
     long highVersion = Math.min(pointer.getVersion(), query.maxVersion());
-    long observedVersion =
-        publisher.timeline.findObservedVersion(publisher.segment, query.callNanos());
     // The search tests the observed version too, because the result needs its send time.
     long lowVersion = Math.max(query.minVersion(), Math.min(observedVersion, highVersion) - 1);
     var found = new StartQuery.Result(Math.min(lowVersion, highVersion), publisher.getNanoTime());

@@ -182,6 +182,53 @@ class LoadStartTest extends StorageFixture {
   }
 
   @Test
+  void repeatWithoutAProofStartsNoEarlierThanItsFirstAttempt() {
+    Publisher writer = createWriter(store, 0, "");
+    publisher.publishSegment("a", IdSet.of(2));
+    var _ = publisher.startLoad("a", DEFAULT.withLoadId("x"));
+    LoadOptions repeat = createArrivedOptions().withLoadId("x");
+    time.sleep(Duration.ofMinutes(1));
+
+    assertThat(runLoad(Kind.REPLACE, writer, repeat)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 30", "false, -30", "true, 30", "true, -30"})
+  void newProcessReplacesAnOldVersionAfterAnOutage(boolean isWriter, int skewDays) {
+    LoadOptions options = createArrivedOptions();
+    time.sleep(SECOND);
+    ObjectStore lossy =
+        interceptOnce(
+            Operation.GET,
+            "pointers/",
+            _ -> {
+              time.sleep(SECOND.multipliedBy(10));
+              return throwTimeout();
+            });
+    Publisher target =
+        isWriter ? createWriter(lossy, skewDays, "") : createProcess(lossy, skewDays, "");
+
+    assertThat(runLoad(Kind.REPLACE, target, options)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 30", "false, 0"})
+  void jumpOfTheStoresClockDoesNotMoveTheStart(boolean hasObserved, int skewDays) {
+    Publisher writer = createProcess(store, skewDays, "");
+    if (hasObserved) {
+      writer.pollCatalog();
+    }
+    LoadOptions options = createArrivedOptions();
+    time.sleep(SECOND);
+    publisher.publishSegment("a", IdSet.of(2));
+    time.sleep(SECOND.multipliedBy(10));
+    storeClockOffset = Duration.ofDays(1);
+    writer.pollCatalog();
+
+    assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REPLACE, writer, options));
+  }
+
+  @Test
   void dryRunRecordsNoStart() {
     var _ = publisher.beginLoad("a", createArrivedOptions().withLoadId("x").withDryRun());
 

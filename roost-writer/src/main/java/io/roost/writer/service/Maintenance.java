@@ -34,6 +34,7 @@ final class Maintenance implements AutoCloseable {
 
   private final ObjectStore store;
   private final Publisher publisher;
+  private final UnansweredRequests unansweredRequests;
   private final WriterMetrics metrics;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
@@ -41,9 +42,14 @@ final class Maintenance implements AutoCloseable {
   private volatile boolean isStoreReachable;
   private volatile boolean hasPolledCatalog;
 
-  Maintenance(ObjectStore store, Publisher publisher, WriterMetrics metrics) {
+  Maintenance(
+      ObjectStore store,
+      Publisher publisher,
+      UnansweredRequests unansweredRequests,
+      WriterMetrics metrics) {
     this.store = store;
     this.publisher = publisher;
+    this.unansweredRequests = unansweredRequests;
     this.metrics = metrics;
   }
 
@@ -112,6 +118,7 @@ final class Maintenance implements AutoCloseable {
           "Collection: {} actions, {} bytes freed",
           report.actions().size(),
           report.getFreedBytes());
+      unansweredRequests.deleteExpiredMarkers();
       problems = report.problems();
     } catch (RuntimeException | OutOfMemoryError failure) {
       problems = List.of(RoostException.from(failure).getMessage());

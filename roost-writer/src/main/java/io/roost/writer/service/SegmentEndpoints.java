@@ -42,6 +42,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -237,11 +238,15 @@ final class SegmentEndpoints {
   private final AtomicReference<@Nullable VersionRecord> lastLoggedRecord = new AtomicReference<>();
 
   SegmentEndpoints(
-      ObjectStore store, Publisher publisher, WriterMetrics metrics, Duration waitTimeout) {
+      ObjectStore store,
+      Publisher publisher,
+      UnansweredRequests unansweredRequests,
+      WriterMetrics metrics,
+      Duration waitTimeout) {
     this.store = store;
     this.publisher = publisher;
     this.loader = new SegmentLoader(publisher, metrics.rows::inc, waitTimeout);
-    this.unansweredRequests = new UnansweredRequests(store, publisher);
+    this.unansweredRequests = unansweredRequests;
     this.metrics = metrics;
     this.waitTimeout = waitTimeout;
     metrics.registerCallback(
@@ -328,6 +333,7 @@ final class SegmentEndpoints {
     return reportPublish(
         call,
         publisher.startLoad(call.segment(), call.getLoadOptions()),
+        _ -> true,
         options -> loader.deleteSegment(call.queueEntry(), options));
   }
 
@@ -338,6 +344,7 @@ final class SegmentEndpoints {
     return reportPublish(
         call,
         publisher.startLoad(call.segment(), call.getLoadOptions()),
+        _ -> true,
         options -> loader.rollBackSegment(call.queueEntry(), version, options));
   }
 
@@ -394,6 +401,7 @@ final class SegmentEndpoints {
       return reportPublish(
           call,
           load.options(),
+          load.change()::matchesSourceVersions,
           options -> loader.publishInOrder(load.withOptions(options), call.queueEntry()));
     }
     LoadPreview preview = loader.previewSegment(load, true);
@@ -404,16 +412,16 @@ final class SegmentEndpoints {
   }
 
   private Map<String, ?> reportPublish(
-      Call call, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
+      Call call,
+      LoadOptions started,
+      Predicate<VersionRecord> hasSameSources,
+      Function<LoadOptions, VersionRecord> load) {
     long startNanos = System.nanoTime();
     VersionRecord record =
         call.needsMarker()
             ? unansweredRequests.publishOnce(
                 new UnansweredRequests.Request(
-                    call.segment(),
-                    call.digest().digest(),
-                    call.route().kind() == Route.Kind.OTHER,
-                    call.caller()),
+                    call.segment(), call.digest().digest(), hasSameSources, call.caller()),
                 started,
                 load)
             : load.apply(started);

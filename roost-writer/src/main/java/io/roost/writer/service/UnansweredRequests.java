@@ -1,6 +1,7 @@
 package io.roost.writer.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -9,16 +10,25 @@ import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.GeneratedLoadIds;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +45,7 @@ import org.slf4j.LoggerFactory;
 final class UnansweredRequests {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnansweredRequests.class);
   private static final String PREFIX = "requests/";
+  private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9a-f]{64}");
   private static final Pattern LOAD_ID = Pattern.compile("[0-9a-z.-]{36,64}");
 
   /** A caller's next request can overtake the deletion of the marker, so it waits for that. */
@@ -45,15 +56,20 @@ final class UnansweredRequests {
   /** How long a marker waits for copies after a response that may not have arrived. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A marker whose writer has died expires after this time, which outlasts any load. */
+  private static final Duration MARKER_LIFETIME = Duration.ofMinutes(15);
+
   /**
    * A request without {@code load_id}.
    *
    * @param digest covers the method, the URI and the body
-   * @param readsOperands whether its result depends on other segments' current versions
+   * @param hasSameSources tests whether a version was computed from the operands that it reads
    */
   @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-  record Request(String segment, byte[] digest, boolean readsOperands, Caller caller) {}
+  record Request(
+      String segment, byte[] digest, Predicate<VersionRecord> hasSameSources, Caller caller) {}
 
+  private final Queue<CompletableFuture<?>> pendingDeletions = new ConcurrentLinkedQueue<>();
   private final ObjectStore store;
   private final Publisher publisher;
   private final StoreRetrier retrier = StorageEnvironment.SYSTEM.createRetrier();
@@ -69,14 +85,20 @@ final class UnansweredRequests {
     String key = PREFIX + HexFormat.of().formatHex(request.digest());
     String ownId = GeneratedLoadIds.formatId(UUID.randomUUID().toString(), started);
     String loadId = claimMarker(key, ownId);
-    LoadOptions options = started.withLoadId(loadId);
-    long minVersion = 0;
-    if (!loadId.equals(ownId)) {
-      minVersion = publisher.readVersion(request.segment()) + (request.readsOperands() ? 1 : 0);
-      if (started.startVersion() != null) {
-        long original = GeneratedLoadIds.findStartVersion(loadId).orElse(Long.MAX_VALUE);
-        options = options.withStartVersion(Math.min(original, started.startVersion()));
-      }
+    // The caller is checked only in an attempt, which shows that the load id had not won by then.
+    var hasAttempted = new AtomicBoolean();
+    LoadOrigin origin = requireNonNull(started.origin());
+    LoadOptions options =
+        started
+            .withLoadId(loadId)
+            .withOrigin(
+                origin.withCallerCheck(() -> {
+                  hasAttempted.set(true);
+                  origin.callerCheck().run();
+                }));
+    OptionalLong startVersion = GeneratedLoadIds.findStartVersion(loadId);
+    if (startVersion.isPresent()) {
+      options = options.withStartVersion(startVersion.getAsLong());
     }
 
     VersionRecord record;
@@ -89,7 +111,8 @@ final class UnansweredRequests {
       }
       throw failure;
     }
-    if (record.version() >= minVersion) {
+    if (request.hasSameSources().test(record)
+        && (loadId.equals(ownId) || hasAttempted.get() || isCurrent(record))) {
       scheduleDeletion(key, loadId, request.caller().watchDelivery());
       return record;
     }
@@ -98,6 +121,26 @@ final class UnansweredRequests {
         ErrorCode.OUTCOME_UNKNOWN,
         "An identical request published %s@%d, and its response was not received. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
             .formatted(record.segment(), record.version()));
+  }
+
+  /** Waits until the markers of answered requests are gone, for at most {@code timeout}. */
+  void awaitDeletions(Duration timeout) {
+    CompletableFuture.allOf(pendingDeletions.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  void deleteExpiredMarkers() {
+    Instant expiryTime = readExpiryTime();
+    store.forEachObject(
+        PREFIX,
+        retrier,
+        marker -> {
+          if (KEY.matcher(marker.key()).matches() && marker.lastModified().isBefore(expiryTime)) {
+            retrier.run(() -> store.delete(marker.key()));
+          }
+        });
   }
 
   /** Returns {@code ownId}, or the load id of an identical request that remains unanswered. */
@@ -110,7 +153,8 @@ final class UnansweredRequests {
       condition = WriteCondition.IF_ABSENT;
       if (marker != null) {
         String loadId = new String(marker.content(), UTF_8);
-        if (!LOAD_ID.matcher(loadId).matches()) {
+        if (!LOAD_ID.matcher(loadId).matches()
+            || (pollCount == 0 && marker.lastModified().isBefore(readExpiryTime()))) {
           condition = WriteCondition.ifMatch(marker.etag());
         } else if (loadId.equals(ownId)
             || (++pollCount > MAX_POLL_COUNT && loadId.equals(previousId))) {
@@ -123,14 +167,35 @@ final class UnansweredRequests {
     return ownId;
   }
 
+  /** A failed read must not report a committed load as a definite failure. */
+  private boolean isCurrent(VersionRecord record) {
+    try {
+      return record.version() == publisher.readVersion(record.segment());
+    } catch (RoostException _) {
+      return false;
+    }
+  }
+
+  private Instant readExpiryTime() {
+    return retrier.call(store::getStoreTime).minus(MARKER_LIFETIME);
+  }
+
   private void scheduleDeletion(String key, String loadId, CompletableFuture<Boolean> delivery) {
-    var _ =
+    Executor executor = StorageEnvironment.SYSTEM.executor();
+    CompletableFuture<?> deletion =
         delivery.thenAcceptAsync(
             isDelivered -> {
-              TimeSource.SYSTEM.sleep(isDelivered ? Duration.ZERO : COPY_TIMEOUT);
-              deleteMarker(key, loadId);
+              if (isDelivered) {
+                deleteMarker(key, loadId);
+              } else {
+                CompletableFuture.delayedExecutor(
+                        COPY_TIMEOUT.toSeconds(), TimeUnit.SECONDS, executor)
+                    .execute(() -> deleteMarker(key, loadId));
+              }
             },
-            StorageEnvironment.SYSTEM.executor());
+            executor);
+    pendingDeletions.add(deletion);
+    pendingDeletions.removeIf(CompletableFuture::isDone);
   }
 
   private void deleteMarker(String key, String loadId) {

@@ -36,6 +36,7 @@ public final class WriterServer implements AutoCloseable {
 
   private final WriterSettings settings;
   private final Publisher publisher;
+  private final UnansweredRequests unansweredRequests;
   private final LoadAdmission admission;
   private final Maintenance maintenance;
   private final StoreIdentity storeIdentity;
@@ -55,16 +56,18 @@ public final class WriterServer implements AutoCloseable {
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
     publisher = new Publisher(store);
+    unansweredRequests = new UnansweredRequests(store, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());
     var metrics = new WriterMetrics(admission);
-    maintenance = new Maintenance(store, publisher, metrics);
+    maintenance = new Maintenance(store, publisher, unansweredRequests, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
     api =
         new WriterApi(
             settings.token(),
             storeIdentity,
-            new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
+            new SegmentEndpoints(
+                store, publisher, unansweredRequests, metrics, settings.readTimeout()),
             admission,
             maintenance,
             metrics);
@@ -111,7 +114,10 @@ public final class WriterServer implements AutoCloseable {
    * Refuses new loads and waits for the others. Returns whether all ended within {@code timeout}.
    */
   public boolean drainLoads(Duration timeout) throws InterruptedException {
-    return admission.drainLoads(timeout);
+    long startNanos = System.nanoTime();
+    boolean isDrained = admission.drainLoads(timeout);
+    unansweredRequests.awaitDeletions(timeout.minusNanos(System.nanoTime() - startNanos));
+    return isDrained;
   }
 
   private void acceptConnection(Channel channel) {

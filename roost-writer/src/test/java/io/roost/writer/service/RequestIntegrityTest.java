@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -27,7 +29,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Requests that are resent, abandoned or damaged on their way to a writer. */
 @Timeout(120)
 class RequestIntegrityTest {
-  private final ObjectStore backend = new InMemoryObjectStore();
+  private volatile Duration storeClockOffset = Duration.ZERO;
+  private final ObjectStore backend =
+      new InMemoryObjectStore(() -> Instant.now().plus(storeClockOffset));
 
   /** The next PUT under this prefix waits for {@code resumePermit}. */
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
@@ -44,6 +48,9 @@ class RequestIntegrityTest {
         new InterceptingObjectStore(backend) {
           @Override
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (operation == Operation.DELETE && key.startsWith("requests/")) {
+              TimeSource.SYSTEM.sleep(Duration.ofMillis(50));
+            }
             String prefix = stalledPrefix.get();
             if (operation == Operation.PUT
                 && prefix != null
@@ -101,6 +108,43 @@ class RequestIntegrityTest {
       throws Exception {
     assertThat(abandonRequest(formatRequest(method, target, "7\n"), "data/")).contains("dropped");
     assertThat(readVersion()).isOne();
+  }
+
+  @Test
+  void markerOfAnUnansweredRequestExpires() throws Exception {
+    abandonRequest(formatRequest("PUT", "", "7\n"), "pointers/");
+    storeClockOffset = Duration.ofMinutes(16);
+
+    assertThat(sendRequest(formatRequest("PUT", "", "7\n"))).contains("\"version\":3");
+  }
+
+  @Test
+  void drainLeavesNoMarkerOfAnAnsweredRequest() throws Exception {
+    assertThat(sendRequest(formatRequest("PUT", "", "7\n"))).contains("\"version\":2");
+
+    assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
+    assertThat(backend.list("requests/")).isEmpty();
+  }
+
+  @Test
+  void identicalFreezeDoesNotShareTheResultOfOtherOperandVersions() throws Exception {
+    String freeze = formatRequest("POST", "/freeze", "{\"q\": \"b\"}");
+    try (var publisher = new Publisher(backend)) {
+      publisher.publishSegment("b", IdSet.of(1, 2));
+      stalledPrefix.set("pointers/");
+      try (Socket first = writeRequest(freeze)) {
+        while (stalledPrefix.get() != null) {
+          Thread.sleep(1);
+        }
+        publisher.publishSegment("b", IdSet.of(1));
+
+        assertThat(sendRequest(freeze)).contains("\"cardinality\":1");
+        resumePermit.release();
+        assertThat(first.getInputStream().readAllBytes())
+            .asString(UTF_8)
+            .contains("outcome_unknown");
+      }
+    }
   }
 
   @Test

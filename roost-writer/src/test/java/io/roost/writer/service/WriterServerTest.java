@@ -282,7 +282,11 @@ class WriterServerTest {
     JsonNode specification = readSpecification();
     try (var publisher = new Publisher(backend)) {
       new SegmentEndpoints(
-              backend, publisher, new WriterMetrics(new LoadAdmission(1)), Duration.ZERO)
+              backend,
+              publisher,
+              new UnansweredRequests(backend, publisher),
+              new WriterMetrics(new LoadAdmission(1)),
+              Duration.ZERO)
           .routes.forEach((endpoint, route) ->
               assertThat(listParameterNames(specification, endpoint))
                   .as(endpoint)
