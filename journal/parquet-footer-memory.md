@@ -10,6 +10,9 @@ Suspected by an independent model tester, from reading.
 load and reports their peak to the memory budget. The factor is an estimate. A footer that would take over half of the heap
 is refused, as is such a page.
 
+A page over 4 MiB must also fit its column chunk's declared length, by which the decoder's memory is reserved. The first
+version of `ParquetBatch` copied a dictionary entry for every row, so one long repeated string could exhaust the heap.
+
 **Test.** `ParquetReaderTest.refusesAFooterThatCouldExhaustTheHeap`.
 
 **Cost.** A footer over 1/16 of the heap needs a larger `-Xmx`.

@@ -6,10 +6,14 @@ import dev.hardwood.internal.reader.batch.PlainBytes;
 import dev.hardwood.internal.reader.decode.BinaryPageValues;
 import dev.hardwood.internal.reader.decode.PageDecoder.DecodedPage;
 import dev.hardwood.schema.ColumnSchema;
-import java.util.Arrays;
 
 /** Consecutive rows of a Parquet page. Only the getter of the column's physical type applies. */
 final class ParquetBatch {
+  /** Copies one value at a time, since every row may repeat one long dictionary entry. */
+  private interface Binaries {
+    byte[] copyValue(int index);
+  }
+
   private final DecodedPage page;
   private final int start;
   private final int maxDefinitionLevel;
@@ -21,35 +25,30 @@ final class ParquetBatch {
     this.start = start;
     maxDefinitionLevel = schema.maxDefinitionLevel();
     if (page.numeric() == null) {
-      values = copyBinaries(page.binary(), start, count);
+      values = readBinaries(page.binary(), start, count);
     } else {
       values = BatchValueForm.of(schema).allocate(count);
       page.numeric().copy(start, values, 0, count);
     }
   }
 
-  private static byte[][] copyBinaries(BinaryPageValues page, int start, int count) {
-    byte[][] binaries = new byte[count][];
+  private static Binaries readBinaries(BinaryPageValues page, int start, int count) {
     if (page.dictionary() != null) {
       int[] entries = new int[count];
       page.copyIds(start, count, entries, null, null, null, 0);
-      Arrays.setAll(
-          binaries,
-          index -> entries[index] < 0 ? new byte[0] : page.dictionary().entry(entries[index]));
-    } else {
-      var batch = new BinaryBatchValues(count);
-      batch.openSegment(null);
-      page.copyPlain(
-          start,
-          count,
-          batch.fillStarts(),
-          batch.fillEnds(),
-          batch.fillBufferIds(),
-          0,
-          new PlainBytes(batch, page.bytes(start, start + count)));
-      Arrays.setAll(binaries, batch::byteArrayAt);
+      return index -> page.dictionary().entry(entries[index]);
     }
-    return binaries;
+    var batch = new BinaryBatchValues(count);
+    batch.openSegment(null);
+    page.copyPlain(
+        start,
+        count,
+        batch.fillStarts(),
+        batch.fillEnds(),
+        batch.fillBufferIds(),
+        0,
+        new PlainBytes(batch, page.bytes(start, start + count)));
+    return batch::byteArrayAt;
   }
 
   boolean canHaveNulls() {
@@ -78,6 +77,6 @@ final class ParquetBatch {
   }
 
   byte[] getBinary(int index) {
-    return ((byte[][]) values)[index];
+    return ((Binaries) values).copyValue(index);
   }
 }

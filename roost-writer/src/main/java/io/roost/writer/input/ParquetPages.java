@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetPages {
   private static final int READ_LENGTH = 4 << 20;
+  private static final String PAGE_TOO_LONG =
+      "a page extends beyond its column chunk; the file is damaged, so export it again";
 
   /** fastparquet appends this many zero bytes to the values of a page. */
   private static final int PADDING_LENGTH = Long.BYTES;
@@ -84,6 +86,11 @@ final class ParquetPages {
                 PageFormatProbe.INITIAL_PEEK_SIZE,
                 "")
             .get();
+    // The load has reserved memory by the chunk's length.
+    if (parsed.header().uncompressedPageSize()
+        > Math.max(chunk.totalUncompressedSize(), READ_LENGTH)) {
+      throw new IOException(PAGE_TOO_LONG);
+    }
     ByteBuffer body = readBytes(pageOffset + parsed.length(), parsed.header().compressedPageSize());
     pageOffset += (long) parsed.length() + body.remaining();
     return new DataPage(parsed.header(), 0, body);
@@ -92,8 +99,7 @@ final class ParquetPages {
   /** {@code offset} must not decrease between calls. */
   private ByteBuffer readBytes(long offset, int length) throws IOException {
     if (length > endOffset - offset) {
-      throw new IOException(
-          "a page extends beyond its column chunk; the file is damaged, so export it again");
+      throw new IOException(PAGE_TOO_LONG);
     }
     if (offset + length > rangeOffset + range.limit()) {
       range =

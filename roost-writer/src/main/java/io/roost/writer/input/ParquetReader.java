@@ -159,7 +159,9 @@ final class ParquetReader {
         .map(group -> group.columns().get(columnIndex).metaData())
         .mapToInt(chunk ->
             Math.clamp(
-                chunk.totalCompressedSize() + 2 * chunk.totalUncompressedSize(),
+                chunk.totalCompressedSize()
+                    + 2 * chunk.totalUncompressedSize()
+                    + chunk.numValues() * Integer.BYTES,
                 0,
                 Integer.MAX_VALUE))
         .max()

@@ -88,6 +88,13 @@ class ParquetReaderTest {
     assertInvalid(() -> readIds(both, "parquet", null), "several Parquet files were concatenated");
   }
 
+  /** The 20,000 rows repeat one string of 1 MB. */
+  @Test
+  void refusesALongRepeatedValueWithoutCopyingItForEveryRow() throws IOException {
+    byte[] table = readFixture("long-entry");
+    assertInvalid(() -> readIds(table, "parquet", null), "row 1: the id must be");
+  }
+
   private static byte[] readFixture(String name) throws IOException {
     return IOUtils.resourceToByteArray("/parquet/" + name + ".parquet");
   }
