@@ -36,6 +36,10 @@ That was not enough. A model tester's review showed that after a 5 s outage or a
 load id conflicted for ever. It now accepts a version if the wall clocks and the store's own clock both call it older than the load. A loss
 then needs skewed clocks and a jump of the store's. A writer that had observed the segment still requires a proof.
 
+The review found two more faults. A `published_at` in the future counted as old, and a hedged read as prompt, so a clock that was 2 s ahead lost an
+addition. Both now need the store's confirmation. And on a store without latency, 12 of 12 first requests of a new writer conflicted with another
+machine's previous load, which had taken a few milliseconds. Wall clocks now order a load of under 100 ms if the writer reads it within 1.5 s.
+
 An addition falls back on wall clocks too. Its start only decides whether a deletion refuses it, and without a proof an old deletion would refuse unsubscribes.
 
 ## Repeats
@@ -62,7 +66,7 @@ Additions get no marker. After a writer's crash, hundreds of retried unsubscribe
 
 ## What no design can fix
 
-- The order of a process's first load and another machine's recent version, as above.
+- The order of a process's first load and another machine's recent version, or of a load and a version that commits faster than the writer reads.
 - The time that a plain request spends before the writer's machine, and a first attempt that dies before it reaches the store. Nothing records either.
 - A resend without a load id after a proxy has received the response. It equals a new request in every byte and in its timing.
 

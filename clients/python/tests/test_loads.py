@@ -211,6 +211,15 @@ def test_a_repeat_refuses_the_rest_of_an_interrupted_iterator(
     assert [request.content for request in servers.requests] == [b"1\n2\n3\n4\n"]
 
 
+def test_a_corrected_iterator_may_be_shorter_if_it_has_expect_rows(servers: MockServers) -> None:
+    options = roost.LoadOptions(load_id="x", expect_rows=2)
+    client = servers.create_client(REFUSED, PUBLISHED)
+    with pytest.raises(roost.GuardRefusedError):
+        client.publish_ids("a", iter([1, 2, 2]), options)
+
+    assert client.publish_ids("a", iter([1, 2]), options).version == 8
+
+
 @pytest.mark.parametrize("code", ["store_unavailable", "overloaded"])
 def test_a_refusal_that_may_hide_a_balancers_retry_is_an_unknown_outcome(
     servers: MockServers, code: str

@@ -82,7 +82,7 @@ class Loader:
             if isinstance(load.content, Path):
                 content = FileUpload(resources.enter_context(load.content.open("rb")))
             elif load.content is not None:
-                text, row_count = state.read_ids(load.content)
+                text, row_count = state.read_ids(load.content, options.expect_rows)
                 content, options = MemoryUpload(text), _bind_row_count(options, row_count)
             return (yield from self._send_load(load, options, content, state))
 

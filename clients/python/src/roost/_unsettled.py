@@ -32,7 +32,7 @@ class UnsettledLoad:
     """The length and CRC-32 of the text that an unfinished read has produced."""
     _unfinished_source: object = None
 
-    def read_ids(self, ids: IdInput) -> tuple[bytes, int]:
+    def read_ids(self, ids: IdInput, expected_row_count: int | None) -> tuple[bytes, int]:
         """Return the ids as text, and their count. Refuse the rest of a consumed iterator."""
         if ids.is_single_use and ids.source is self._unfinished_source:
             raise _create_consumed_error("an earlier call has read part of this iterator")
@@ -49,11 +49,12 @@ class UnsettledLoad:
         self._unfinished_source = None
         text = buffer.getvalue()
         row_count = text.count(b"\n")
-        if ids.is_single_use and row_count < self._row_count:
+        may_be_partial = ids.is_single_use and row_count != expected_row_count
+        if may_be_partial and row_count < self._row_count:
             raise _create_consumed_error(
                 f"it has {row_count} rows, but an earlier call read {self._row_count}"
             )
-        if ids.is_single_use and self._partial_read is not None:
+        if may_be_partial and self._partial_read is not None:
             length, checksum = self._partial_read
             if zlib.crc32(memoryview(text)[:length]) != checksum:
                 raise _create_consumed_error("it does not begin as that of an interrupted call did")

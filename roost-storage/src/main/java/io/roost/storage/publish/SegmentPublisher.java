@@ -30,7 +30,7 @@ final class SegmentPublisher {
   private static final int MAX_UNSHARED_READ_COUNT = 4;
 
   private static final int MAX_HEDGED_READ_COUNT = 3;
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
+  static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
 
   final String segment;
   final ConditionCheckingStore store;
@@ -66,7 +66,7 @@ final class SegmentPublisher {
     this.environment = environment;
     this.timeline = timeline;
     this.starts = new StartSelector(this);
-    this.metadata = new MetadataReader(store, starts.observeFailures(environment.createRetrier()));
+    this.metadata = new MetadataReader(store, environment.createRetrier());
     this.announcer = announcer;
     this.catalog = catalog;
     this.verifier = verifier;

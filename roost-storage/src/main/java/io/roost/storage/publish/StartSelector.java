@@ -4,12 +4,9 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.StoreException;
-import io.roost.storage.store.StoreRetrier;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 
 /**
  * Selects a load's start version: the latest one whose loads were all sent before the load arrived.
@@ -18,40 +15,26 @@ import java.util.function.Supplier;
  * <p>Every pointer read ends after the arrival, so {@link VersionTimeline} must prove that order. A
  * version without a proof counts as later, which can cost a conflict but no data. Wall clocks
  * decide only for an addition, which undoes nothing if it starts late, and where no proof can
- * exist: the version has no {@link SendTime}, or the process had not observed the segment before
- * the load. Unless the store answered promptly, its own clock must then confirm the version's age.
+ * exist: the version has no {@link SendTime} or a very short one, or the process had not observed
+ * the segment before the load. Unless the store answered promptly, its own clock must then confirm
+ * the version's age.
  */
 final class StartSelector {
-  /** Shorter than the timeout after which a request without a response is repeated. */
-  private static final long MAX_PROMPT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A read that takes longer has met a fault or a pause. */
+  private static final long MAX_PROMPT_NANOS = SegmentPublisher.HEDGE_DELAY.toNanos();
+
+  /** A cold or busy process cannot read a pointer within a shorter load, as on a local store. */
+  private static final long MIN_USEFUL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The store rounds its times to seconds, and may take them from different servers. */
   private static final Duration STORE_TIME_ERROR = Duration.ofSeconds(2);
 
   private final SegmentPublisher publisher;
   private final StartRecords records;
-  private volatile long lastFailureNanos = Long.MIN_VALUE;
 
   StartSelector(SegmentPublisher publisher) {
     this.publisher = publisher;
     this.records = new StartRecords(publisher);
-  }
-
-  /** Returns a view of {@code retrier} that reports failed attempts to this selector. */
-  StoreRetrier observeFailures(StoreRetrier retrier) {
-    return new StoreRetrier() {
-      @Override
-      public <T> T call(Supplier<T> request) {
-        return retrier.call(() -> {
-          try {
-            return request.get();
-          } catch (StoreException failure) {
-            lastFailureNanos = publisher.getNanoTime();
-            throw failure;
-          }
-        });
-      }
-    };
   }
 
   /**
@@ -123,9 +106,7 @@ final class StartSelector {
 
   private StartQuery.Result findStart(StartQuery query, Pointer pointer, long readStartNanos) {
     long promptNanos = publisher.getNanoTime() - MAX_PROMPT_NANOS;
-    boolean isPrompt = lastFailureNanos < readStartNanos || promptNanos <= readStartNanos;
-    boolean acceptsEstimate =
-        query.isAddition() || (isPrompt && !publisher.timeline.followsCatalog());
+    boolean isPromptCommand = !publisher.timeline.followsCatalog() && promptNanos < readStartNanos;
     long observedVersion =
         publisher.timeline.findObservedVersion(publisher.segment, query.callNanos());
     LongUnaryOperator sendTimes =
@@ -135,13 +116,19 @@ final class StartSelector {
                       () -> publisher.metadata.readRecordOrLost(pointer, version))
                   .orElseGet(() -> VersionRecord.createLost(publisher.segment, version));
           long estimatedNanos = publisher.timeline.estimateSentNanos(record, query.callNanos());
-          if (acceptsEstimate) {
+          if (query.isAddition()) {
             return estimatedNanos;
           }
+          boolean acceptsEstimate =
+              !publisher.timeline.isFromTheFuture(record)
+                  && (isPromptCommand
+                      || SendTime.parseNote(record).map(SendTime::ageNanos).orElse(0L)
+                          < MIN_USEFUL_AGE_NANOS);
           long sentNanos =
-              SendTime.parseNote(record).isPresent()
-                  ? publisher.timeline.getSentNanos(record)
-                  : publisher.timeline.estimateSentNanos(record, promptNanos);
+              acceptsEstimate
+                  ? publisher.timeline.estimateSentNanos(
+                      record, isPromptCommand ? query.callNanos() : promptNanos)
+                  : publisher.timeline.getSentNanos(record);
           boolean needsStoreTime =
               observedVersion == 0
                   && sentNanos > query.callNanos()

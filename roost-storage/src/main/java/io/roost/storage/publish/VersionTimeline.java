@@ -144,6 +144,11 @@ final class VersionTimeline {
     return Math.min(provenNanos, swapNanos - sent.map(SendTime::ageNanos).orElse(0L));
   }
 
+  /** Returns whether {@code record} shows that its publisher's wall clock is ahead of this one. */
+  boolean isFromTheFuture(VersionRecord record) {
+    return record.publishedAt().toEpochMilli() > time.currentTimeMillis();
+  }
+
   /** Returns a time by which the loads of {@code base} and all that have begun here were sent. */
   synchronized long getPendingSentNanos(Pointer base) {
     long arrivalNanos = arrivals.getOrDefault(base.segment(), time.nanoTime());

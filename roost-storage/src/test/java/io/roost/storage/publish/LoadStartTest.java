@@ -55,8 +55,8 @@ class LoadStartTest extends StorageFixture {
     Publisher writer = createWriter(store, skewDays, "");
     LoadOptions options = createArrivedOptions();
     time.sleep(Duration.ofMillis(1));
-    publisher.publishSegment("a", IdSet.of(2, 7));
-    time.sleep(SECOND);
+    new Publisher(stallFirstPut("data/", () -> time.sleep(Duration.ofMillis(100))), environment)
+        .publishSegment("a", IdSet.of(2, 7));
 
     assertFails(ErrorCode.CONFLICT, () -> runLoad(kind, writer, options));
     assertContent("a", 2, 7);
@@ -226,6 +226,37 @@ class LoadStartTest extends StorageFixture {
     writer.pollCatalog();
 
     assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REPLACE, writer, options));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-30, 100", "30, 1500"})
+  void commandTrustsNoWallClockThatIsAheadOrAfterASlowRead(int skewDays, int delayMillis) {
+    ObjectStore slow =
+        interceptOnce(
+            Operation.GET,
+            "pointers/",
+            request -> {
+              time.sleep(Duration.ofMillis(100));
+              publisher.addIds("a", IdSet.of(7), DEFAULT);
+              time.sleep(Duration.ofMillis(delayMillis));
+              return request.get();
+            });
+
+    assertFails(
+        ErrorCode.CONFLICT, () -> runLoad(Kind.REMOVE, createProcess(slow, skewDays, ""), DEFAULT));
+  }
+
+  @Test
+  void coldWriterOrdersLoadsOnAStoreWithoutLatency() {
+    Publisher writer = createWriter(store, 0, "");
+    LoadOptions earlier = createArrivedOptions();
+    time.sleep(Duration.ofMillis(5));
+    publisher.publishSegment("a", IdSet.of(2));
+    LoadOptions later = createArrivedOptions();
+    time.sleep(SECOND);
+
+    assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REPLACE, writer, earlier));
+    assertThat(runLoad(Kind.REPLACE, writer, later)).isEqualTo(3);
   }
 
   @Test
