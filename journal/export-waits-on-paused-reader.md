@@ -6,7 +6,7 @@ Found by an independent model tester, on b050df6.
 
 **Cause.** The socket timeout was the only liveness test, and it has to cover a Roaring export's silent first pass.
 
-**Fix.** Until the response starts, the command sends a health check every 2 s, and moves on if one gets no answer in 5 s. It keeps waiting for the last reader of the list.
+**Fix.** Until the response starts, the command sends a health check every 2 s, and moves on if one gets no answer in 5 s. It keeps waiting only if no other reader is left.
 It also moves on after a 401 or a proxy's error. Sending the export to a second reader after a delay was rejected, because every large Roaring export would then run twice.
 
 A reader that stops after its response has started still takes the 5 minutes to fail.

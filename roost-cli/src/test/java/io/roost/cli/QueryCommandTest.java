@@ -235,8 +235,9 @@ class QueryCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"count", "export"})
-  void triesEveryAddressOfAHostName(String command) throws Exception {
+  @CsvSource({"count, false", "export, false", "count, true", "export, true"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void triesEveryAddressOfAHostName(String command, boolean isFirstSilent) throws Exception {
     Path hostsFile =
         Files.writeString(
             directory.resolve("hosts"), "127.0.0.2 readers.test\n127.0.0.1 readers.test\n");
@@ -254,8 +255,14 @@ class QueryCommandTest {
                 "--reader=readers.test:" + reader.getAddress().port())
             .redirectError(ProcessBuilder.Redirect.INHERIT);
 
-    try (var refusingSocket = new Socket()) {
-      refusingSocket.bind(new InetSocketAddress("127.0.0.2", reader.getAddress().port()));
+    try (var refusingSocket = new Socket();
+        var silentSocket = new ServerSocket()) {
+      var firstAddress = new InetSocketAddress("127.0.0.2", reader.getAddress().port());
+      if (isFirstSilent) {
+        silentSocket.bind(firstAddress);
+      } else {
+        refusingSocket.bind(firstAddress);
+      }
       Process process = builder.start();
       assertThat(process.inputReader(UTF_8).readAllLines()).containsExactly("1");
       assertThat(process.waitFor()).isZero();

@@ -11,8 +11,10 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -86,7 +88,6 @@ final class ExportClient implements AutoCloseable {
     http.close();
   }
 
-  /** Unlike the JDK's clients, this one tries every address of a host name. */
   private CloseableHttpClient createHttpClient(Duration readTimeout) {
     return HttpClients.createMinimal(
         PoolingHttpClientConnectionManagerBuilder.create()
@@ -119,13 +120,27 @@ final class ExportClient implements AutoCloseable {
     List<HostPort> readers = clientOptions.getReaders();
     IOException lastFailure = null;
     RoostException lastRefusal = null;
+    List<HttpHost> hosts = new ArrayList<>();
     for (HostPort reader : readers) {
-      var request = new HttpGet(createUri(reader, target));
       try {
+        for (InetAddress address : InetAddress.getAllByName(reader.host())) {
+          hosts.add(
+              new HttpHost(
+                  clientOptions.usesTls() ? "https" : "http",
+                  address,
+                  reader.host(),
+                  reader.port()));
+        }
+      } catch (UnknownHostException failure) {
+        lastFailure = failure;
+      }
+    }
+    for (HttpHost reader : hosts) {
+      var request = new HttpGet(target);
+      try {
+        boolean hasAlternative = lastRefusal != null || !reader.equals(hosts.getLast());
         ClassicHttpResponse response =
-            reader.equals(readers.getLast())
-                ? sendRequest(request)
-                : sendWithProbes(reader, request);
+            hasAlternative ? sendWithProbes(reader, request) : sendRequest(reader, request);
         if (response.getCode() == HttpStatus.SC_OK) {
           return openExport(reader, response);
         }
@@ -148,7 +163,7 @@ final class ExportClient implements AutoCloseable {
   }
 
   /** Cancels {@code request} if {@code reader} stops answering health checks before it responds. */
-  private ClassicHttpResponse sendWithProbes(HostPort reader, HttpGet request) throws IOException {
+  private ClassicHttpResponse sendWithProbes(HttpHost reader, HttpGet request) throws IOException {
     var isSettled = new AtomicBoolean();
     Thread.ofPlatform()
         .daemon()
@@ -156,7 +171,7 @@ final class ExportClient implements AutoCloseable {
           try {
             for (Thread.sleep(PROBE_INTERVAL); !isSettled.get(); Thread.sleep(PROBE_INTERVAL)) {
               try (CloseableHttpClient probe = createHttpClient(PROBE_TIMEOUT)) {
-                probe.execute(new HttpGet(createUri(reader, "/healthz")), _ -> true);
+                probe.execute(reader, new HttpGet("/healthz"), _ -> true);
               }
             }
           } catch (IOException | InterruptedException _) {
@@ -166,7 +181,7 @@ final class ExportClient implements AutoCloseable {
           }
         });
     try {
-      ClassicHttpResponse response = sendRequest(request);
+      ClassicHttpResponse response = sendRequest(reader, request);
       if (isSettled.getAndSet(true)) {
         throw new IOException(reader + " did not answer a health check");
       }
@@ -176,11 +191,7 @@ final class ExportClient implements AutoCloseable {
     }
   }
 
-  private URI createUri(HostPort reader, String target) {
-    return URI.create((clientOptions.usesTls() ? "https://" : "http://") + reader + target);
-  }
-
-  private ClassicHttpResponse sendRequest(HttpGet request) throws IOException {
+  private ClassicHttpResponse sendRequest(HttpHost reader, HttpGet request) throws IOException {
     String token = clientOptions.getToken();
     if (token.chars().anyMatch(Character::isISOControl)) {
       throw Arguments.createError("the token must not contain control characters");
@@ -191,8 +202,7 @@ final class ExportClient implements AutoCloseable {
     if (storeId != null) {
       request.setHeader(STORE_ID_HEADER, storeId);
     }
-    ClassicHttpResponse response =
-        http.executeOpen(new HttpHost(request.getScheme(), request.getAuthority()), request, null);
+    ClassicHttpResponse response = http.executeOpen(reader, request, null);
     if (storeId == null) {
       storeId = findHeader(response, STORE_ID_HEADER);
     }
@@ -205,7 +215,7 @@ final class ExportClient implements AutoCloseable {
   }
 
   /** Requires the versions, and a body whose truncation would show. */
-  private static Export openExport(HostPort reader, ClassicHttpResponse response)
+  private static Export openExport(HttpHost reader, ClassicHttpResponse response)
       throws IOException {
     String versions = findHeader(response, "Roost-Versions");
     HttpEntity body = response.getEntity();
@@ -219,7 +229,7 @@ final class ExportClient implements AutoCloseable {
   }
 
   /** Throws unless the body is a Roost error. */
-  private static RoostException readError(HostPort reader, ClassicHttpResponse response)
+  private static RoostException readError(HttpHost reader, ClassicHttpResponse response)
       throws IOException {
     String statusMessage = reader + " replied with HTTP status " + response.getCode();
     try (response) {

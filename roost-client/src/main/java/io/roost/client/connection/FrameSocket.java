@@ -21,6 +21,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -66,7 +67,11 @@ final class FrameSocket extends ByteToMessageDecoder {
       List<InetAddress> candidates = Arrays.asList(InetAddress.getAllByName(address.host()));
       // The connection may time out before the last address, so its successor needs another order.
       Collections.shuffle(candidates.subList(1, candidates.size()));
-      connection.scheduler.execute(() -> connect(candidates.iterator()));
+      connection.scheduler.execute(() -> {
+        candidates.sort(
+            Comparator.comparing(candidate -> candidate.equals(connection.silentAddress)));
+        connect(candidates.iterator());
+      });
     } catch (UnknownHostException failure) {
       connection.scheduler.execute(() -> reportFailure(new UnknownHostException("unknown host")));
     }
@@ -127,6 +132,7 @@ final class FrameSocket extends ByteToMessageDecoder {
     channel = connected.channel();
     connected.addListener(result -> {
       if (result.isSuccess()) {
+        connection.silentAddress = candidate;
         addHandlers(connected.channel());
         isConnected = true;
         flush();

@@ -10,6 +10,7 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,11 @@ final class ReaderConnection {
 
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
+
+  /**
+   * The last address to accept a socket, until it answers HELLO. A paused reader's kernel accepts.
+   */
+  @Nullable InetAddress silentAddress;
 
   private IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
   private int peakCallCount;
@@ -269,6 +275,7 @@ final class ReaderConnection {
       return;
     }
     isEstablished = true;
+    silentAddress = null;
     establishedNanos = idleStartNanos;
     roundTripNanos = elapsedNanos;
     if (elapsedNanos > MAX_HANDSHAKE_NANOS) {
