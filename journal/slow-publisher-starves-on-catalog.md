@@ -16,6 +16,7 @@ decide anything: the swaps and the guard do. The content of the head and the gua
 
 `SlowPublisherTest` lets a writer announce between any two requests of the slow process. Its test of a guard on another branch
 failed at first because all its entries had the same ETag hash, which is the only input of the log's digest.
+Seed 207 of the storage simulation then showed that nothing deleted the pause of a crashed process. The collector now does.
 
 The costs are one LIST a second in a busy writer's announcements, and a delay of up to 5 s for an announcement that meets a pause.
 A pause counts for 4 s after its modification time, so a writer whose clock is further ahead of the store's ignores it. A writer of

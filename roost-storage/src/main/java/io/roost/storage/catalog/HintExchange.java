@@ -1,5 +1,6 @@
 package io.roost.storage.catalog;
 
+import static io.roost.storage.metadata.AnnouncementHint.PAUSE_KEY;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.roost.storage.StorageEnvironment;
@@ -28,9 +29,6 @@ import org.slf4j.LoggerFactory;
  * still waits for a head that covers its own entries. A lost request therefore costs only time.
  */
 final class HintExchange {
-  /** Sorts after every hint, so one listing returns both. */
-  static final String PAUSE_KEY = AnnouncementHint.PREFIX + "pause";
-
   /** A larger batch is already combined, and posting it would cost more than retrying it. */
   static final int MAX_POSTED_COUNT = 16;
 

@@ -65,7 +65,7 @@ final class Inventory {
     store.forEachObject(SnapshotReference.PREFIX, retrier, snapshots::add);
     snapshots.removeIf(snapshot -> !SnapshotReference.isKey(snapshot.key()));
     store.forEachObject(AnnouncementHint.PREFIX, retrier, hints::add);
-    hints.removeIf(hint -> AnnouncementHint.decodeKey(hint.key()).isEmpty());
+    hints.removeIf(hint -> !AnnouncementHint.isKey(hint.key()));
   }
 
   /** Returns the store's time before the listing began. */

@@ -14,6 +14,9 @@ import java.util.regex.Pattern;
 public final class AnnouncementHint {
   public static final String PREFIX = "catalog/pending/";
 
+  /** Asks announcers to wait. It sorts after every entry, so one listing returns both. */
+  public static final String PAUSE_KEY = PREFIX + "pause";
+
   private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9a-f]{16}/([\\w/-]+)");
 
   /** File-backed stores limit each path component to 255 bytes. */
@@ -31,6 +34,11 @@ public final class AnnouncementHint {
     entry.write(encoder);
     String encoded = Base64.getUrlEncoder().withoutPadding().encodeToString(encoder.finish());
     return getKeyPrefix(epochSecond) + COMPONENT.matcher(encoded).replaceAll("$0/");
+  }
+
+  /** Returns whether Roost can have written {@code key}. */
+  public static boolean isKey(String key) {
+    return key.equals(PAUSE_KEY) || decodeKey(key).isPresent();
   }
 
   /** Returns the verified entry, or empty if {@code key} is not an intact hint. */

@@ -1,5 +1,6 @@
 package io.roost.storage.catalog;
 
+import static io.roost.storage.metadata.AnnouncementHint.PAUSE_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -22,8 +23,6 @@ import org.junit.jupiter.api.Test;
 
 /** A process competes for the head with a writer that announces between any two of its requests. */
 class SlowPublisherTest extends StorageFixture {
-  private static final String PAUSE_KEY = "catalog/pending/pause";
-
   /** Both processes run on one thread, so the fast one abandons an announcement that must wait. */
   private final TimeSource nonBlockingTime =
       new TimeSource() {
@@ -94,7 +93,7 @@ class SlowPublisherTest extends StorageFixture {
   }
 
   @Test
-  void pauseOfACrashedProcessExpires() {
+  void pauseOfACrashedProcessExpiresAndIsCollected() {
     store.put(PAUSE_KEY, new byte[0], WriteCondition.NONE);
     long startMillis = time.currentTimeMillis();
 
@@ -104,6 +103,8 @@ class SlowPublisherTest extends StorageFixture {
     }
 
     assertThat(time.currentTimeMillis() - startMillis).isBetween(21_000L, 25_000L);
+    runCollections(1);
+    assertThat(store.get(PAUSE_KEY)).isEmpty();
   }
 
   @Test
