@@ -10,5 +10,8 @@ is still incomplete after its second gets the refusal too.
 
 **Test.** `ConnectionLimitsTest.refusesEveryConnectionOfABurstFarOverTheLimit`.
 
-**Cost.** Excess connections that send nothing leave the queue at 256 a second, or 256 per handshake timeout with TLS,
-and delay those behind them.
+**A regression.** An independent model tester showed that 2,500 idle excess connections then delayed 6 of 6 liveness probes
+beyond 5 s, because each held its slot for a second. `IdleExcessCloser` now closes one after 100 ms without input while
+most slots are taken (`ConnectionLimitsTest.closesIdleExcessConnectionsThatHoldEverySlot`).
+
+**Cost.** In that state, a client that sends nothing for 100 ms after it is accepted gets no refusal.

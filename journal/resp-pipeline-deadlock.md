@@ -5,14 +5,16 @@
 **Cause.** These clients send a whole pipeline before they read. The reader stopped reading while its replies were
 unsent, without a timeout.
 
-**Fix.** When requests wait and the client has accepted nothing for 10 s, `RespSession` reads on and only counts the
-commands. Each gets `-TRYAGAIN overloaded` with the advice to send shorter pipelines, in order, once the client reads.
-The connection stays usable. Any connection that accepts nothing for 60 s is closed.
+**Fix.** When requests wait and the client has accepted nothing for 2 s, the reader answers on into a `ReplyBacklog`. It
+deflates the replies, because 4 million ids take 16 MB and an event loop of a 512 MiB reader has 3 MiB. It is charged to
+that budget, grows only while half of it is free, and is held back in a store outage. If it is full and the client accepts
+nothing for 60 s, `RespSession` only counts the remaining commands, and each gets `-TRYAGAIN overloaded`, in order.
 
-**Rejected, by reasoning.** Buffering as Redis does needs 16 MB for 4 million ids, and an event loop of a 512 MiB reader
-has 3 MiB. Closing the connection hides the reason from the client.
+**A failed attempt** refused after 10 s, without a backlog. An independent model tester showed that a client which read
+1,000 replies a second then had 1.92 of 3 million checks refused: its TCP window reopened only every 16 s or more.
 
-**Test.** `SlowClientTest.pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand`.
+**Tests.** `answersAPipelineWhoseRepliesExceedTheSocketBuffers` and
+`pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand` in `SlowClientTest`.
 
-**Cost.** The end of such a pipeline is refused, not answered. So is the backlog of a client that pauses for 10 s with
-full socket buffers.
+**Cost.** The end of a pipeline beyond the backlog is refused after 60 s. A client whose window stays closed for 60 s is
+refused or disconnected, even if it reads a little. A slow consumer's answers are computed further ahead of its reads.

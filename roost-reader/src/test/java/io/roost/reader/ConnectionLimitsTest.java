@@ -139,6 +139,28 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void closesIdleExcessConnectionsThatHoldEverySlot() throws Exception {
+    var certificate = TestCertificate.createIn(directory);
+    HostPort address =
+        startListener(new Listener.Settings(0, 1 << 20, certificate.createServerContext()));
+    var sockets = new ArrayList<Socket>();
+    try {
+      // Without an early close, the first socket stays open until its handshake timeout of 10 s.
+      Future<?> deadline = eventLoops.schedule(() -> {}, 9, TimeUnit.SECONDS);
+      for (int index = 0; index < 256; index++) {
+        sockets.add(new Socket(address.host(), address.port()));
+      }
+      sockets.getFirst().getInputStream().transferTo(OutputStream.nullOutputStream());
+
+      assertThat(deadline.isDone()).isFalse();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void replacesPartialReplyWithRefusalWhenAllocationFails() throws Exception {
     try (var socket = new TextSocket(startListener(new Listener.Settings(1, 1 << 20, null)))) {
       socket.sendText("!");

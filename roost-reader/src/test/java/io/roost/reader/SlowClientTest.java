@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,9 +47,27 @@ class SlowClientTest {
   }
 
   @Test
+  void answersAPipelineWhoseRepliesExceedTheSocketBuffers() throws Exception {
+    String padding = "x".repeat(10_000);
+    int commandCount = 3000;
+    try (var socket = new TextSocket(fleet.startReader().getAddress())) {
+      for (int index = 0; index < commandCount; index++) {
+        socket.sendText(TextSocket.encodeCommand("ECHO", index + padding));
+      }
+      socket.sendText(TextSocket.encodeCommand("QUIT"));
+
+      for (int index = 0; index < commandCount; index++) {
+        assertThat(socket.readLine()).startsWith("$");
+        assertThat(socket.readLine()).isEqualTo(index + padding);
+      }
+      assertThat(socket.readRemainingLines()).isEqualTo("+OK");
+    }
+  }
+
+  @Test
   void pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand() throws Exception {
     String padding = "x".repeat(10_000);
-    int commandCount = 5000;
+    int commandCount = 9000;
     try (var socket = new TextSocket(fleet.startReader().getAddress())) {
       for (int index = 0; index < commandCount; index++) {
         socket.sendText(TextSocket.encodeCommand("ECHO", index + padding));
@@ -71,6 +90,8 @@ class SlowClientTest {
 
   @Test
   void errorOfAnOversizedCommandFollowsTheEarlierReplies() throws Exception {
+    fleet.storeHook =
+        key -> LockSupport.parkNanos(key.startsWith("pointers/") ? TimeUnit.SECONDS.toNanos(1) : 0);
     try (var socket = new TextSocket(fleet.startReader().getAddress())) {
       // An unpublished version always waits for a pointer read.
       socket.sendText(TextSocket.encodeCommand("SISMEMBER", "even@9", "2") + "*20002\r\n");

@@ -72,6 +72,10 @@ final class BufferBudget {
     }
   }
 
+  boolean isMostlyFree() {
+    return usedBytes < limitBytes / 2;
+  }
+
   private void replaceCharge(Owner owner, long byteCount, boolean madeProgress) {
     Charge previous = madeProgress || byteCount == 0 ? charges.remove(owner) : charges.get(owner);
     long addedBytes = byteCount - (previous == null ? 0 : previous.byteCount());

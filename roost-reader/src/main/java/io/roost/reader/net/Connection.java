@@ -37,8 +37,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private static final int LARGE_REQUEST_BYTES = 8 << 10;
   private static final int LINGER_MILLIS = 2000;
 
-  /** See {@link Session#handleWriteStall}. */
-  private static final int WRITE_STALL_SECONDS = 10;
+  /**
+   * After a stall of this length, replies go to a {@link ReplyBacklog} if the session needs one.
+   */
+  private static final int WRITE_STALL_SECONDS = 2;
 
   /** Unsent replies hold memory, so a client that accepts none for this long is disconnected. */
   private static final int WRITE_TIMEOUT_SECONDS = 60;
@@ -50,6 +52,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private final boolean isOverLimit;
   private @Nullable RoostException refusal;
   private @Nullable WriteStallTimer stallTimer;
+  private @Nullable ReplyBacklog replyBacklog;
+  private boolean closesAfterReplyBacklog;
 
   private @Nullable Session session;
   private @Nullable ByteBuf input;
@@ -98,7 +102,11 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   public boolean isWritable() {
     return !isClosing
         && (output == null || output.writerIndex() < MAX_UNSENT_BYTES)
-        && channel.isWritable();
+        && (replyBacklog == null
+            ? channel.isWritable()
+            : !closesAfterReplyBacklog
+                && replyBacklog.hasCapacity()
+                && shared.budget().isMostlyFree());
   }
 
   /**
@@ -159,6 +167,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
       return;
     }
     writeOutput();
+    if (replyBacklog != null) {
+      closesAfterReplyBacklog = true;
+      return;
+    }
     isClosing = true;
     var flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     var _ =
@@ -337,6 +349,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
 
   private void releaseSession() {
     isClosing = true;
+    replyBacklog = null;
     if (session != null) {
       session.close();
       session = null;
@@ -413,7 +426,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private boolean isRefusingBacklog() {
-    return !isClosing && session != null && session.isRefusingBacklog();
+    return !isClosing && !closesAfterReplyBacklog && session != null && session.isRefusingBacklog();
   }
 
   private void finishEvent() {
@@ -430,6 +443,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     }
     boolean wasOutputFull = !isWritable();
     writeOutput();
+    writeReplyBacklog();
     boolean madeProgress = hasWritten;
     if (hasWritten) {
       hasWritten = false;
@@ -452,9 +466,24 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     return madeProgress;
   }
 
+  private void writeReplyBacklog() {
+    while (replyBacklog != null && !isClosing && channel.isWritable()) {
+      if (replyBacklog.isEmpty()) {
+        replyBacklog = null;
+        if (closesAfterReplyBacklog) {
+          closeAfterFlush();
+        }
+      } else if (requireNonNull(session).canSendDelayedReplies()) {
+        write(Unpooled.wrappedBuffer(replyBacklog.removeReplies()));
+      } else {
+        return;
+      }
+    }
+  }
+
   private boolean hasUnsentReplies() {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    return unsent != null && !unsent.isEmpty();
+    return unsent != null && (!unsent.isEmpty() || replyBacklog != null);
   }
 
   private void handleRepliesSent() {
@@ -474,12 +503,20 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private void checkWriteStall(long stallSeconds) {
-    if (!hasUnsentReplies()) {
-      resumeProcessing();
-    } else if (stallSeconds >= WRITE_TIMEOUT_SECONDS) {
+    if (input != null && session != null) {
+      if (stallSeconds >= WRITE_TIMEOUT_SECONDS) {
+        session.handleWriteStall();
+      } else if (stallSeconds >= WRITE_STALL_SECONDS
+          && replyBacklog == null
+          && session.needsReplyBacklog()) {
+        replyBacklog = new ReplyBacklog();
+      }
+    }
+    // A client whose requests are being refused needs time to finish sending them.
+    if (hasUnsentReplies()
+        && stallSeconds >= WRITE_TIMEOUT_SECONDS * (isRefusingBacklog() ? 2L : 1L)) {
       var _ = channel.close();
-    } else if (stallSeconds >= WRITE_STALL_SECONDS && input != null && session != null) {
-      session.handleWriteStall();
+    } else {
       resumeProcessing();
     }
   }
@@ -543,6 +580,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     output = null;
     if (isClosing) {
       replies.release();
+    } else if (replyBacklog != null) {
+      replyBacklog.addReplies(replies);
     } else {
       outputCapacity = Math.min(replies.writerIndex() + MIN_OUTPUT_CAPACITY, 4096);
       write(replies);
@@ -560,6 +599,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     return unsentBytes
         + Math.min(unsentBytes, 8 * MAX_UNSENT_BYTES)
         + (input == null ? 0 : input.capacity())
+        + (replyBacklog == null ? 0 : replyBacklog.getRetainedBytes())
         + (session == null ? 0 : session.getRetainedBytes())
         + (tls == null ? 0 : tls.getRetainedBytes());
   }

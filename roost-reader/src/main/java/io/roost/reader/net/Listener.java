@@ -196,6 +196,11 @@ public final class Listener implements AutoCloseable {
     channel.config().setRecvByteBufAllocator(new ReadAllocator(connection));
     channel.pipeline().addLast(connection);
     if (refusal != null) {
+      channel
+          .pipeline()
+          .addFirst(
+              new IdleExcessCloser(
+                  connection, tls, () -> refusedChannels.size() > MAX_REFUSED_CONNECTIONS * 3 / 4));
       // The handshake has its own timeout, and no refusal can be sent before it ends.
       var _ =
           (tls == null ? channel.newSucceededFuture() : tls.handshakeFuture())

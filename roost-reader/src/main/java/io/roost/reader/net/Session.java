@@ -35,6 +35,16 @@ public interface Session {
     throw refusal;
   }
 
+  /** Returns whether clients of this protocol may read nothing until they have sent everything. */
+  default boolean needsReplyBacklog() {
+    return false;
+  }
+
+  /** Returns whether replies that have waited in a {@link ReplyBacklog} may be sent now. */
+  default boolean canSendDelayedReplies() {
+    return true;
+  }
+
   /** Reports that requests wait behind replies which the client has long stopped accepting. */
   default void handleWriteStall() {}
 

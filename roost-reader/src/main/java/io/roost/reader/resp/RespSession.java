@@ -128,10 +128,18 @@ final class RespSession implements Session {
     }
   }
 
-  /**
-   * Some clients send a whole pipeline before they read, so back pressure deadlocks with them. A
-   * count of refused commands takes no memory, and lets them finish sending.
-   */
+  /** redis-py and Jedis send a whole pipeline before they read, so back pressure deadlocks. */
+  @Override
+  public boolean needsReplyBacklog() {
+    return true;
+  }
+
+  @Override
+  public boolean canSendDelayedReplies() {
+    return frontEnd.services.resolver().isReady();
+  }
+
+  /** A count of refused commands takes no memory, and lets the client finish sending. */
   @Override
   public void handleWriteStall() {
     isRefusingBacklog |= !connection.isWritable();
