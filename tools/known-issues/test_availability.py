@@ -1,0 +1,136 @@
+"""The README's known issues that fail checks or overload the store."""
+
+import os
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import REPOSITORY, Cluster, Service, check_promise, known_issue, wait_until
+
+
+def send_traffic(readers: list[Service], ids: range, duration_seconds: float) -> None:
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        for reader in readers:
+            reader.send_checks("hot", random.sample(ids, 200))
+        time.sleep(0.05)
+
+
+def sum_store_bytes(readers: list[Service]) -> float:
+    return sum(reader.get_metric("roost_store_bytes_total") for reader in readers)
+
+
+def send_batches(readers: list[Service], *arguments: object) -> dict[str, int]:
+    """Runs BatchLoad.java, and returns its counts."""
+    command = [
+        f"{os.environ['JAVA_HOME']}/bin/java",
+        "--enable-native-access=ALL-UNNAMED",
+        "-cp",
+        f"{REPOSITORY}/roost-tools/target/lib/*",
+        str(Path(__file__).with_name("BatchLoad.java")),
+        ",".join(f"127.0.0.1:{reader.port}" for reader in readers),
+        *map(str, arguments),
+    ]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    return {name: int(count) for name, count in map(str.split, lines)}
+
+
+@known_issue
+def test_a_ready_reader_answers_after_a_restart_of_the_fleet(cluster: Cluster) -> None:
+    ids = cluster.publish_bitmaps("hot", 8192)
+    readers = cluster.start_readers(3)
+    send_traffic(readers, ids, 15)
+    cluster.configure_store(prefix_reads_per_second=30)
+    for reader in readers:
+        reader.process.terminate()
+    for reader in readers:
+        reader.process.wait(180)
+    restarted = [cluster.launch_reader(port=reader.port) for reader in readers]
+    ready_readers: list[Service] = []
+
+    def find_ready_readers() -> bool:
+        ready_readers.extend(filter(Service.is_ready, restarted))
+        return bool(ready_readers)
+
+    wait_until(find_ready_readers)
+    error_count = ready_readers[0].send_checks("hot", random.sample(ids, 1000))
+
+    check_promise(error_count == 0, f"{error_count} of 1000 checks failed")
+
+
+@known_issue
+def test_the_fleet_reads_a_new_version_from_a_slow_store_about_once(cluster: Cluster) -> None:
+    ids = cluster.publish_bitmaps("hot", 256)
+    readers = cluster.start_readers(4)
+    send_traffic(readers, ids, 15)
+    initial_bytes = sum_store_bytes(readers)
+    rule = {"fault": "SLOW_RESPONSE", "key_prefix": "data/", "delay_millis": 800}
+    cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
+    cluster.publish_ids("hot", ids[1::7])
+    send_traffic(readers, ids, 10)
+
+    factor = (sum_store_bytes(readers) - initial_bytes) / (len(ids) / 8)
+    check_promise(factor <= 2, f"the version was read {factor:.1f} times")
+
+
+@known_issue
+def test_retries_do_not_multiply_an_overload(cluster: Cluster) -> None:
+    ids = cluster.publish_bitmaps("cold", 65_536)
+    counts = send_batches(cluster.start_readers(1), "cold", len(ids), 1, 80_000, 16_000)
+
+    check_promise(counts["attempts"] < 2 * 80_000, f"80000 checks had {counts}")
+
+
+@known_issue
+def test_an_admitted_cold_batch_does_not_time_out(cluster: Cluster) -> None:
+    for segment in "abc":
+        ids = cluster.publish_bitmaps(segment, 65_536)
+    counts = send_batches(cluster.start_readers(3), "a AND b AND c", len(ids), 10_000, 12, 1000)
+
+    check_promise("reader_unavailable" not in counts, f"12 batches had {counts}")
+
+
+@known_issue
+def test_idle_readers_do_not_read_a_cached_segment_again(cluster: Cluster) -> None:
+    ids = cluster.publish_bitmaps("hot", 1024)
+    readers = cluster.start_readers(4)
+    for _ in range(5):
+        for reader in readers:
+            reader.send_checks("hot", list(ids[:: 1 << 16]))
+    initial_bytes = sum_store_bytes(readers)
+    time.sleep(15)
+
+    byte_count = sum_store_bytes(readers) - initial_bytes
+    check_promise(byte_count == 0, f"the idle readers read {byte_count:.0f} bytes")
+
+
+@known_issue
+def test_a_reader_without_a_head_and_its_guard_serves_all_segments(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    segments = [f"segment-{index}" for index in range(1000)]
+    (tmp_path / "inputs").mkdir()
+    for segment in segments:
+        (tmp_path / "inputs" / f"{segment}.txt").write_text("1\n")
+    cluster.run_command("publish-all", str(tmp_path / "inputs"))
+    (reader,) = cluster.start_readers(1)
+    for key in ("catalog/head", "guard/catalog-head"):
+        cluster.store.http.delete(f"/roost/{key}").raise_for_status()
+    time.sleep(3)
+    with ThreadPoolExecutor(500) as executor:
+        error_count = sum(executor.map(lambda segment: reader.send_checks(segment, [1]), segments))
+
+    check_promise(error_count == 0, f"{error_count} of 1000 checks failed")
+
+
+@known_issue
+def test_an_idle_fleet_does_not_keep_rewriting_one_key(cluster: Cluster) -> None:
+    cluster.start_readers(1)
+    etags = set()
+    for _ in range(20):
+        etags.add(cluster.store.http.get("/roost/members/planner").headers["ETag"])
+        time.sleep(0.5)
+
+    check_promise(len(etags) <= 2, f"the planner's lease had {len(etags)} versions in 10 s")

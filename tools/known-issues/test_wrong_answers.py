@@ -1,0 +1,57 @@
+"""The README's known issues that lose data or give a wrong answer."""
+
+import os
+import re
+import subprocess
+
+import pytest
+
+from cluster import Cluster, Service, check_promise, known_issue, wait_until
+
+
+def check_opted_out(reader: Service, expression: str) -> None:
+    body = reader.http.get("/v1/contains", params={"q": expression, "id": 7}).json()
+    check_promise(body.get("member") is not False, f"the check of id 7 returned {body}")
+
+
+def list_keys(store: Service) -> list[str]:
+    return re.findall("<Key>(.*?)</Key>", store.http.get("/roost?list-type=2").text)
+
+
+@known_issue
+@pytest.mark.skipif("B4CED8B_LAUNCHER" not in os.environ, reason="needs a build of b4ced8b")
+def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
+    cluster.publish_ids("opted-out", [1])
+    cluster.publish_ids("opted-out", [7], "--add")
+    command = [os.environ["B4CED8B_LAUNCHER"], "publish", "opted-out", "-"]
+    subprocess.run(command, input=b"1\n", env=cluster.environment, check=False)
+
+    check_opted_out(cluster.start_readers(1)[0], "opted-out")
+
+
+@known_issue
+def test_a_last_seen_version_detects_a_restore_of_the_whole_bucket(cluster: Cluster) -> None:
+    store = cluster.store
+    cluster.publish_ids("opted-out", [1])
+    backup = {key: store.http.get(f"/roost/{key}").content for key in list_keys(store)}
+    version = cluster.publish_ids("opted-out", [7], "--add")
+    for key in list_keys(store):
+        store.http.delete(f"/roost/{key}").raise_for_status()
+    for key, content in backup.items():
+        store.http.put(f"/roost/{key}", content=content).raise_for_status()
+    cluster.publish_ids("opted-out", [8], "--add")
+
+    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
+
+
+@known_issue
+def test_a_client_that_names_no_store_gets_no_answer_from_another(cluster: Cluster) -> None:
+    cluster.publish_ids("opted-out", [7])
+    cluster.publish_ids("opted-out", [8], "--store=s3://roost/staging")
+    (reader,) = cluster.start_readers(1)
+    reader.process.kill()
+    reader.process.wait()
+    successor = cluster.launch_reader("--store=s3://roost/staging", port=reader.port)
+    wait_until(successor.is_ready)
+
+    check_opted_out(successor, "opted-out")
