@@ -29,8 +29,8 @@ look alike, except by another machine's clock. So if its first read succeeds, wa
 it was before.
 
 **Wrong guess: such conflicts are rare.** The storage simulation had one in its first seed. The first read is now repeated after 1.5 s and
-3 s without a response. The simulation's processes share the scheduler's monotonic clock, and now say so, which keeps its rule
-that a conflict needs a competing load. `LoadStartTest` covers separate clocks.
+3 s without a response. Each seed now runs with one clock id, where a conflict still needs a competing load, and with
+separate ones, where such conflicts are only counted. They remain a known issue, with an expected failure in `LoadStartTest`.
 
 That was not enough. A model tester's review showed that after a 5 s outage or a writer's restart, such a process started at version 0, and its
 load id conflicted for ever. It now accepts a version if the wall clocks and the store's own clock both call it older than the load. A loss

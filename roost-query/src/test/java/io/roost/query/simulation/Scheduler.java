@@ -43,7 +43,7 @@ final class Scheduler implements TimeSource {
   }
 
   /** Returns a view whose wall clock is ahead by {@code skewMillis}. */
-  TimeSource createSkewedClock(LongSupplier skewMillis) {
+  TimeSource createSkewedClock(LongSupplier skewMillis, String clockId) {
     return new TimeSource() {
       @Override
       public long nanoTime() {
@@ -52,7 +52,7 @@ final class Scheduler implements TimeSource {
 
       @Override
       public String getClockId() {
-        return "scheduler";
+        return clockId;
       }
 
       @Override

@@ -66,10 +66,14 @@ final class Simulation {
   private final long endMillis;
   private final boolean hasPointerDamage;
   private final boolean hasStoreClockJumps;
+  private final boolean sharesClock;
+  private final Map<String, Long> callMillisByLoadId = new TreeMap<>();
   private long clockJumpMillis;
   private int loadCount;
 
-  Simulation(long seed) {
+  /** With {@code sharesClock}, the processes know that they read one monotonic clock. */
+  Simulation(long seed, boolean sharesClock) {
+    this.sharesClock = sharesClock;
     ObjectStore strictStore = new InMemoryObjectStore(this::getStoreTime);
     store = seed % 3 == 2 ? new KeyCreatingObjectStore(strictStore) : strictStore;
     checker = new PromiseChecker(store, scheduler);
@@ -156,6 +160,8 @@ final class Simulation {
             .withOverridePolicy(random.nextBoolean())
             .withAllowRemovals(!isRollback && ids.length > 0 && loadCount % 4 != 0);
     long baseVersion = commits.size();
+    long callMillis = scheduler.currentTimeMillis();
+    callMillisByLoadId.put(loadId, callMillis);
     for (int attempt = 0; attempt < 3; attempt++) {
       try {
         VersionRecord record =
@@ -165,6 +171,17 @@ final class Simulation {
                     ? publisher.deleteSegment(segment, options)
                     : publisher.publishSegment(segment, IdSet.of(ids), options);
         checker.checkAcknowledgement(loadId, record);
+        // Separate machines order a first load by their wall clocks, which have a resolution of 1
+        // ms.
+        if (sharesClock || hasStoreClockJumps) {
+          checker.check(
+              commits.stream()
+                  .filter(commit -> commit.version() < record.version())
+                  .allMatch(commit ->
+                      callMillisByLoadId.getOrDefault(commit.loadId(), 0L) <= callMillis + 1),
+              "P11",
+              loadId + " replaced a load that was called after it");
+        }
         countEvent("load_won");
         return;
       } catch (OutcomeUnknownException unknown) {
@@ -175,10 +192,10 @@ final class Simulation {
         countEvent("load_" + failure.getCode().getWireName());
         checkDamageReport(failure.getMessage());
         boolean isConflict = failure.getCode() == ErrorCode.CONFLICT;
-        checker.check(
-            !isConflict || commits.size() > baseVersion || checker.wasDamaged(segment),
-            "P3",
-            loadId + " got a conflict without a competing load");
+        if (isConflict && commits.size() <= baseVersion && !checker.wasDamaged(segment)) {
+          checker.check(!sharesClock, "P3", loadId + " got a conflict without a competing load");
+          countEvent("load_conflict_without_competitor");
+        }
         checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
         // Only a conflict resolves the unknown outcome of an earlier attempt.
         if (isConflict || attempt == 0) {
@@ -400,7 +417,7 @@ final class Simulation {
             ? () -> offsetMillis + clockJumpMillis
             : () -> 0;
     return new StorageEnvironment(
-        scheduler.createSkewedClock(skewMillis),
+        scheduler.createSkewedClock(skewMillis, sharesClock ? "scheduler" : ""),
         random,
         Runnable::run,
         Duration.ofSeconds(30L * random.nextInt(2)));

@@ -7,13 +7,16 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The system properties {@code simulation.firstSeed} and {@code simulation.seedCount} pick seeds.
  */
 class StorageSimulationTest {
-  @Test
-  void promisesHoldUnderFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promisesHoldUnderFaults(boolean sharesClock) {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     long endSeed = firstSeed + Long.getLong("simulation.seedCount", 200);
     Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
@@ -22,7 +25,8 @@ class StorageSimulationTest {
         LongStream.range(firstSeed, endSeed).boxed().toList(),
         Math.min(8, Runtime.getRuntime().availableProcessors()),
         seed ->
-            runSeed(seed).forEach((event, count) -> eventCounts.merge(event, count, Long::sum)));
+            runSeed(seed, sharesClock)
+                .forEach((event, count) -> eventCounts.merge(event, count, Long::sum)));
 
     System.out.printf("Simulated seeds %d to %d: %s%n", firstSeed, endSeed - 1, eventCounts);
     if (endSeed - firstSeed >= 200) {
@@ -59,17 +63,17 @@ class StorageSimulationTest {
   @Test
   void seedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
-      Simulation first = new Simulation(seed);
-      Simulation second = new Simulation(seed);
+      Simulation first = new Simulation(seed, false);
+      Simulation second = new Simulation(seed, false);
 
       assertThat(second.runToCompletion()).as("seed %d", seed).isEqualTo(first.runToCompletion());
       assertThat(second.listObjects()).as("seed %d", seed).isEqualTo(first.listObjects());
     }
   }
 
-  private static Map<String, Long> runSeed(long seed) {
+  private static Map<String, Long> runSeed(long seed, boolean sharesClock) {
     try {
-      return new Simulation(seed).runToCompletion();
+      return new Simulation(seed, sharesClock).runToCompletion();
     } catch (AssertionError violation) {
       throw new AssertionError(
           "%s (replay with -Dsimulation.firstSeed=%d -Dsimulation.seedCount=1)"

@@ -2,6 +2,8 @@ package io.roost.storage.publish;
 
 import static io.roost.storage.publish.LoadOptions.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.roost.bitmap.IdSet;
@@ -257,6 +259,38 @@ class LoadStartTest extends StorageFixture {
 
     assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REPLACE, writer, earlier));
     assertThat(runLoad(Kind.REPLACE, writer, later)).isEqualTo(3);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureStalledLoadReplacesAnotherMachinesRecentVersion() {
+    Publisher writer = createWriter(store, 0, "");
+    publisher.publishSegment("a", IdSet.of(2));
+    time.sleep(Duration.ofMillis(100));
+    LoadOptions options = createArrivedOptions();
+    time.sleep(SECOND.multipliedBy(5));
+
+    assertThatThrownBy(() ->
+            assertThatCode(() -> runLoad(Kind.REPLACE, writer, options)).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("base version 1 of a was replaced");
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureCommandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind() {
+    ObjectStore slow =
+        interceptOnce(
+            Operation.GET,
+            "pointers/",
+            request -> {
+              time.sleep(SECOND);
+              publisher.addIds("a", IdSet.of(7), DEFAULT);
+              return request.get();
+            });
+    runLoad(Kind.REMOVE, createProcess(slow, 30, ""), DEFAULT);
+
+    assertThatThrownBy(() -> assertContent("a", 1, 7)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
@@ -108,6 +109,16 @@ class RequestIntegrityTest {
       throws Exception {
     assertThat(abandonRequest(formatRequest(method, target, "7\n"), "data/")).contains("dropped");
     assertThat(readVersion()).isOne();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureCopyOfAnAdditionIsNotAppliedAgain() throws Exception {
+    abandonRequest(formatRequest("PUT", "?mode=add", "8\n"), "pointers/");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("200 OK");
+
+    assertThatThrownBy(() -> assertThat(readVersion()).isEqualTo(2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
