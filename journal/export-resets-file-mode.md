@@ -6,8 +6,8 @@ Found by an independent model tester, on b050df6.
 
 **Cause.** The temporary file had default permissions.
 
-**Fix.** `OutputFile` writes a replacement with mode 0600, gives it the old file's group, owner and mode, and syncs it. If the user may not assign the group, the group's permissions are dropped.
-Java has no API for POSIX ACLs, so those are not copied.
+**Fix.** `OutputFile` writes a replacement in a private directory, gives it the old file's group, owner and mode, and syncs it. If the user may not assign the group, the group's permissions are dropped.
+The first version of this fix [lost ACLs](export-widens-acl.md).
 
 **Test.** `QueryCommandTest.exportKeepsTheModeOfTheFileThatItReplaces`. The sync was checked with strace.
 

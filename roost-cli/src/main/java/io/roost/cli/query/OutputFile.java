@@ -1,6 +1,7 @@
 package io.roost.cli.query;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.roost.protocol.Arguments;
@@ -18,7 +19,6 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
-import java.util.UUID;
 
 /** A file that is replaced atomically, and keeps its mode, group and owner. */
 record OutputFile(Path path) {
@@ -36,15 +36,22 @@ record OutputFile(Path path) {
   }
 
   void replaceContent(InputStream content) throws IOException {
-    Path partialFile = path.resolveSibling("." + UUID.randomUUID() + ".partial");
+    // Only this user can enter the directory.
+    Path directory = Files.createTempDirectory(path.resolveSibling("."), ".partial-");
+    Path partialFile = directory.resolve("content");
+    directory.toFile().deleteOnExit();
     partialFile.toFile().deleteOnExit();
-    PosixFileAttributes previous =
-        Files.exists(path) ? Files.readAttributes(path, PosixFileAttributes.class) : null;
-    var initialMode =
-        PosixFilePermissions.asFileAttribute(
-            PosixFilePermissions.fromString(previous == null ? "rw-rw-rw-" : "rw-------"));
     try {
-      try (var channel = FileChannel.open(partialFile, Set.of(CREATE_NEW, WRITE), initialMode)) {
+      PosixFileAttributes previous =
+          Files.exists(path) ? Files.readAttributes(path, PosixFileAttributes.class) : null;
+      if (previous != null
+          && previous.permissions().contains(PosixFilePermission.GROUP_READ)
+          && !previous.permissions().contains(PosixFilePermission.OTHERS_READ)) {
+        // The group's bits may be the mask of an ACL, which Java transfers only in a copy.
+        Files.copy(path, partialFile, StandardCopyOption.COPY_ATTRIBUTES);
+        Files.setPosixFilePermissions(partialFile, PosixFilePermissions.fromString("rw-------"));
+      }
+      try (var channel = FileChannel.open(partialFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
         content.transferTo(Channels.newOutputStream(channel));
         if (previous != null) {
           copyAttributes(previous, partialFile);
@@ -54,6 +61,7 @@ record OutputFile(Path path) {
       Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
+      Files.delete(directory);
     }
   }
 
