@@ -90,7 +90,6 @@ final class CatalogPoller {
     try {
       PollResponse response = readHead(known, sentAt);
       state.confirmStoreReached(sentAt);
-      state.guardTracker.recordPoll(response.guard, response.head, sentAt, Timestamp.read(time));
       boolean isApplied =
           switch (response.head) {
             case ConditionalRead.Unchanged _ -> true;

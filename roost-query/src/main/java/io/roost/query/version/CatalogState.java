@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code confirmedAt}: the table holds everything that the catalog held at that poll;
  *   <li>a pointer read, for its own segment, while the catalog is unusable, does not know the
  *       segment's version, or has no room for it in the table (see {@link KnownVersions});
- *   <li>a poll without a usable head that extends one of those (see {@link GuardTracker});
  *   <li>a {@link Deferral}: the last poll that lacked a hot segment's new version. The old version
  *       is served for a while longer, so that every reader has warmed the new one before the first
  *       reply reveals it and clients demand it everywhere. Further versions do not extend it, but
@@ -56,7 +55,6 @@ final class CatalogState {
   private final TimeSource time;
   private final VersionListener listener;
   volatile Predicate<String> isHot = _ -> false;
-  final GuardTracker guardTracker = new GuardTracker();
   private final AtomicLong generation = new AtomicLong();
   private final AtomicLong identityGeneration = new AtomicLong();
 
@@ -220,14 +218,10 @@ final class CatalogState {
       VersionConstraint constraint, Timestamp now) {
     checkStoreReachable(now);
     String segment = constraint.segment();
-    Timestamp provenAt = known.getProvenAt(segment, confirmedAt);
-    String regression = known.findRegression(segment);
-    if (provenAt.getAgeMillis(now) >= FRESHNESS_MILLIS
-        && (regression != null
-            || confirmedAt.isYoungerThan(FRESHNESS_MILLIS, now)
-            || !guardTracker.isStillCurrent(known.getLatestEntry(segment), provenAt, now))) {
+    if (known.getProvenAt(segment, confirmedAt).getAgeMillis(now) >= FRESHNESS_MILLIS) {
       return null;
     }
+    String regression = known.findRegression(segment);
     if (regression != null) {
       throw new RoostException(ErrorCode.CORRUPT_DATA, regression);
     }
