@@ -107,17 +107,14 @@ def test_idle_readers_do_not_read_a_cached_segment_again(cluster: Cluster) -> No
 
 
 @known_issue
-def test_a_reader_without_a_head_and_its_guard_serves_all_segments(
-    cluster: Cluster, tmp_path: Path
-) -> None:
+def test_a_reader_without_a_head_serves_all_segments(cluster: Cluster, tmp_path: Path) -> None:
     segments = [f"segment-{index}" for index in range(1000)]
     (tmp_path / "inputs").mkdir()
     for segment in segments:
         (tmp_path / "inputs" / f"{segment}.txt").write_text("1\n")
     cluster.run_command("publish-all", str(tmp_path / "inputs"))
     (reader,) = cluster.start_readers(1)
-    for key in ("catalog/head", "guard/catalog-head"):
-        cluster.store.http.delete(f"/roost/{key}").raise_for_status()
+    cluster.store.http.delete("/roost/catalog/head").raise_for_status()
     time.sleep(3)
     with ThreadPoolExecutor(500) as executor:
         error_count = sum(executor.map(lambda segment: reader.send_checks(segment, [1]), segments))
