@@ -53,9 +53,9 @@ def test_a_reader_keeps_its_limit_through_a_native_allocation(
     with zipfile.ZipFile(tmp_path / "agent.jar", "w") as jar:
         jar.writestr("META-INF/MANIFEST.MF", f"Agent-Class: {agent.replace('/', '.')}\n")
         jar.write(REPOSITORY / f"roost-reader/target/test-classes/{agent}.class", f"{agent}.class")
-    # The agent allocates 160 MiB at once.
+    # The agent allocates 200 MiB at once.
     command = [f"{os.environ['JAVA_HOME']}/bin/jcmd", str(reader.process.pid), "JVMTI.agent_load"]
-    subprocess.run([*command, str(tmp_path / "agent.jar"), '"160,0"'], check=True)
+    subprocess.run([*command, str(tmp_path / "agent.jar"), '"200,0"'], check=True)
 
     (peak_kib,) = re.findall(
         r"VmHWM:\s*(\d+)", Path(f"/proc/{reader.process.pid}/status").read_text()
