@@ -5,7 +5,6 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerDamageException;
-import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -131,8 +130,11 @@ final class HistoryAudit {
         });
   }
 
-  /** Returns whether there was a fault. A version that has lost both its keys becomes lost. */
-  boolean repairFaults(ObjectStore store, Pointer pointer) {
+  /**
+   * Returns whether there was a fault. A version that has lost both its keys becomes lost. {@code
+   * ancestry} receives the resulting records.
+   */
+  boolean repairFaults(ObjectStore store, Pointer pointer, Ancestry ancestry) {
     AtomicBoolean hasWritten = new AtomicBoolean();
     Map<Long, Fault> lostRecords = new ConcurrentSkipListMap<>();
     Consumer<Fault> repairer =
@@ -143,7 +145,7 @@ final class HistoryAudit {
         };
     findFaults(
         pointer,
-        _ -> {},
+        ancestry::addRecord,
         fault -> {
           if (fault.expected().isLost()) {
             lostRecords.put(fault.expected().version(), fault);
@@ -157,6 +159,7 @@ final class HistoryAudit {
           copy -> {
             Fault fault = lostRecords.remove(copy.version());
             if (fault != null) {
+              ancestry.addRecord(copy);
               repairer.accept(new Fault(fault.key(), fault.description(), copy));
             }
           });
@@ -184,20 +187,14 @@ final class HistoryAudit {
         });
   }
 
-  /**
-   * Visits the whole records among the load keys. Every combined addition has a key, so this is
-   * slow.
-   */
+  /** Visits the record in each intact load key. */
   private void forEachCopy(ObjectStore store, Consumer<VersionRecord> visitor) {
     List<String> keys = new ArrayList<>();
     Runnable batchReader =
         () -> {
           forEachWithPermit(
-              keys,
-              key ->
-                  Optional.ofNullable(readRecord(key).record())
-                      .filter(copy -> !CombinedLoads.isShortCopy(copy))
-                      .ifPresent(visitor));
+              keys, key -> Optional.ofNullable(readRecord(key).record()).ifPresent(visitor));
+
           keys.clear();
         };
     store.forEachObject(

@@ -28,6 +28,8 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
@@ -35,7 +37,6 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -77,8 +78,6 @@ public final class PointerRepairer {
   /** The object key that selects a tombstone. */
   public static final String TOMBSTONE_KEY = "none";
 
-  private static final int MAX_CANDIDATE_COUNT = 10;
-
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
@@ -119,11 +118,40 @@ public final class PointerRepairer {
     } else if (repaired.getPointer().getVersion() > catalog.getVersion(segment)) {
       catalogWriter.announceEntries(List.of(repaired.stored().toCatalogEntry()));
     }
-    boolean hadHistoryFaults = repair.repairHistory(repaired);
+    Ancestry ancestry = new Ancestry();
+    repaired.getPointer().history().forEach(ancestry::addRecord);
+    boolean hadHistoryFaults = repair.repairHistory(repaired, ancestry);
     Outcome outcome = repair.resolveOutcome(repaired.getPointer());
+    if (repaired.getPointer().getData() != null
+        && ancestry.hasLoadAfterGap(repaired.getPointer().getVersion())) {
+      // With an objectKey, REPUBLISHED would claim that its ids were published.
+      return new RepairResult(
+          objectKey == null || outcome == Outcome.REPUBLISHED
+              ? Outcome.REPUBLISHED
+              : Outcome.RESTORED,
+          undoLoadIds(repaired.getPointer()));
+    }
     return new RepairResult(
         outcome == Outcome.INTACT && hadHistoryFaults ? Outcome.RESTORED : outcome,
         repaired.getPointer());
+  }
+
+  /**
+   * Publishes the current ids again without a parent, so that no earlier load counts as applied.
+   */
+  private Pointer undoLoadIds(Pointer repaired) {
+    String segment = repaired.segment();
+    try (Publisher publisher = new Publisher(store, environment)) {
+      publisher.publishAfterUpdates(
+          segment,
+          LoadOptions.DEFAULT
+              .withSource(VersionRecord.REPAIR_SOURCE)
+              .withStartVersion(repaired.getVersion())
+              .withAllowEmpty(true),
+          load ->
+              load.publishIds(load.readBase(), Map.of(VersionKind.ROLLBACK_NOTE, "0"), Map.of()));
+      return publisher.readPointer(segment);
+    }
   }
 
   private final class Repair {
@@ -181,12 +209,12 @@ public final class PointerRepairer {
     }
 
     /** Returns whether a record or load key before the short history had to be written. */
-    boolean repairHistory(VerifiedPointer verified) {
+    boolean repairHistory(VerifiedPointer verified, Ancestry ancestry) {
       if (audit.lacksRecentRecord(verified.getPointer())) {
         new EvidenceWriter(store, environment)
             .recordPointer(new VerifiedPointer(verified.stored(), false, true));
       }
-      return audit.repairFaults(store, verified.getPointer());
+      return audit.repairFaults(store, verified.getPointer(), ancestry);
     }
 
     /** Returns the pointer, with its evidence written, unless it or its object is damaged. */
@@ -287,7 +315,7 @@ public final class PointerRepairer {
       RepairPlan plan = new RepairPlan(damaged, announced, listing, archivedVersion, archived);
       boolean isRepublished = objectKey != null || plan.needsNewVersion();
       long lastVersion = plan.getLastUsedVersion();
-      SegmentVersion content = selectContent(plan, listing);
+      SegmentVersion content = selectContent(plan, listing, versions);
       SegmentObject ids = isRepublished && content != null ? loader.loadObject(content) : null;
       // The first record after the pointer stops its publishers, or loses to one and ends this
       // attempt before a later record can make that publisher's version look damaged.
@@ -324,7 +352,8 @@ public final class PointerRepairer {
     }
 
     /** Returns the object to publish again, or null if the latest version is a tombstone. */
-    private @Nullable SegmentVersion selectContent(RepairPlan plan, SegmentListing listing) {
+    private @Nullable SegmentVersion selectContent(
+        RepairPlan plan, SegmentListing listing, NavigableSet<Long> versions) {
       if (TOMBSTONE_KEY.equals(objectKey)) {
         return null;
       }
@@ -341,11 +370,12 @@ public final class PointerRepairer {
         return plan.getKnownData();
       }
       String candidates =
-          listing.objects().stream()
-              .sorted(Comparator.comparingLong(ObjectKey::version).reversed())
-              .limit(MAX_CANDIDATE_COUNT)
-              .map(ObjectKey::format)
-              .collect(Collectors.joining(", "));
+          RepairCandidates.formatCandidates(
+              listing.objects(),
+              version ->
+                  versions.contains(version)
+                      ? findIntactRecord(version).orElseGet(() -> plan.getRecord(version))
+                      : plan.getRecord(version));
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
           "the latest record of %s is version %d, but its object is missing or corrupt, or a later version has no record; %s"
@@ -391,12 +421,15 @@ public final class PointerRepairer {
     private long findParentVersion(@Nullable SegmentVersion source) {
       return source == null
           ? 0
-          : MetadataReader.ignoreCorruption(
-                  () -> metadata.findArchivedRecord(segment, source.version()))
-              .flatMap(Function.identity())
+          : findIntactRecord(source.version())
               .filter(record -> source.equals(record.data()))
               .map(VersionRecord::version)
               .orElse(0L);
+    }
+
+    private Optional<VersionRecord> findIntactRecord(long version) {
+      return MetadataReader.ignoreCorruption(() -> metadata.findArchivedRecord(segment, version))
+          .flatMap(Function.identity());
     }
 
     /** Returns empty for a missing object, and for one that two reads return equally corrupt. */

@@ -94,7 +94,8 @@ final class LoadKeyWriter {
             metadata.findArchivedRecord(segment, version).stream()
                 .flatMap(record -> CombinedLoads.splitRecord(record).stream())
                 .forEach(load ->
-                    putObject(VersionRecord.getLoadKey(segment, load.loadId()), load.encode())));
+                    putObject(
+                        VersionRecord.getAdditionKey(segment, load.loadId()), load.encode())));
   }
 
   private void putObject(String key, byte[] content) {

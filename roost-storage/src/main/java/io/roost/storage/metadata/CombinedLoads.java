@@ -3,7 +3,6 @@ package io.roost.storage.metadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -46,12 +45,6 @@ public final class CombinedLoads {
                 "",
                 Map.of(VersionKind.UPDATE_NOTE, match.group(2))))
         .toList();
-  }
-
-  /** Returns whether {@code record} has the form of a result of {@link #splitRecord}. */
-  public static boolean isShortCopy(VersionRecord record) {
-    return record.source().isEmpty()
-        && record.notes().keySet().equals(Set.of(VersionKind.UPDATE_NOTE));
   }
 
   /** Returns the load ids that {@code record} combines, which exclude its own. */

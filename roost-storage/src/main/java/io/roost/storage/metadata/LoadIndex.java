@@ -132,6 +132,10 @@ public final class LoadIndex {
     Queue<Long> candidates = new ConcurrentLinkedQueue<>();
     environment.runInParallel(
         () -> metadata.findLoad(pointer, loadId).ifPresent(found::add),
+        () ->
+            metadata
+                .resolveLoadKey(pointer, VersionRecord.getAdditionKey(segment, loadId))
+                .ifPresent(found::add),
         () -> candidates.addAll(listCandidateVersions(pointer, loadId)));
     return Optional.ofNullable(found.peek())
         .or(() ->

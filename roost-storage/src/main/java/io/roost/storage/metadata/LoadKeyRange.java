@@ -5,8 +5,8 @@ import java.util.function.Function;
 
 /**
  * The versions of a segment, from the first to before the end, all of whose combined load ids have
- * a {@linkplain VersionRecord#getLoadKey key}. Those keys are never deleted, so every stored range
- * stays true, and a write needs no condition.
+ * a {@linkplain VersionRecord#getAdditionKey key}. Those keys are never deleted, so every stored
+ * range stays true, and a write needs no condition.
  */
 public record LoadKeyRange(long firstVersion, long endVersion) {
   public static String getKey(String segment) {

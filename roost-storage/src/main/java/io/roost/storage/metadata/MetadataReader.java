@@ -177,7 +177,12 @@ public final class MetadataReader {
     if (recent.isPresent() || pointer.history().size() == pointer.getVersion()) {
       return recent;
     }
-    return readArchivedRecord(VersionRecord.getLoadKey(pointer.segment(), loadId))
+    return resolveLoadKey(pointer, VersionRecord.getLoadKey(pointer.segment(), loadId));
+  }
+
+  /** Returns the version that the copy of a record at {@code key} names, if it is valid. */
+  Optional<VersionRecord> resolveLoadKey(Pointer pointer, String key) {
+    return readArchivedRecord(key)
         .filter(record -> record.version() <= pointer.getVersion())
         .flatMap(copy -> confirmLoad(pointer, copy));
   }

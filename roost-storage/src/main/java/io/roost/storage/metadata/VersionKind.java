@@ -49,7 +49,8 @@ public enum VersionKind {
     };
   }
 
-  static OptionalLong findRollbackTarget(VersionRecord record) {
+  /** Returns the parent of a {@link #ROLLBACK}. */
+  public static OptionalLong findRollbackTarget(VersionRecord record) {
     if (record.isReconstructed() && !record.isSkipped()) {
       return OptionalLong.of(0); // Its parent is unknown.
     }

@@ -123,6 +123,11 @@ public record VersionRecord(
     return getLoadKeyPrefix(segment) + HexFormat.of().formatHex(hashLoadId(loadId));
   }
 
+  /** Returns the key of a combined load's {@linkplain CombinedLoads#splitRecord short copy}. */
+  public static String getAdditionKey(String segment, String loadId) {
+    return PREFIX + segment + "/additions/" + HexFormat.of().formatHex(hashLoadId(loadId));
+  }
+
   public static String getLoadKeyPrefix(String segment) {
     return PREFIX + segment + "/loads/";
   }
@@ -156,7 +161,8 @@ public record VersionRecord(
         RecordDecoder.decode(
             Format.HISTORY, key, bytes, decoder -> read(decoder, decoder.readString()));
     if (!key.equals(getKey(record.segment, record.version))
-        && !key.equals(getLoadKey(record.segment, record.loadId))) {
+        && !key.equals(getLoadKey(record.segment, record.loadId))
+        && !key.equals(getAdditionKey(record.segment, record.loadId))) {
       throw RecordDecoder.createCorruptionError(
           key, "it holds the record of " + record.segment + "@" + record.version);
     }

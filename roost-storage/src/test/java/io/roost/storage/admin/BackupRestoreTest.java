@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Follows the manual's restore procedure for backups that were copied during additions. */
 class BackupRestoreTest extends DamageFixture {
-  private static final Pattern FIRST_CANDIDATE = Pattern.compile("--object: (data/[^,]+)");
+  private static final Pattern FIRST_CANDIDATE = Pattern.compile("--object: (data/[^ ,]+)");
 
   enum KeyOrder {
     ASCENDING,

@@ -12,6 +12,7 @@ import io.roost.storage.admin.StoreInspector.HistoryEntry;
 import io.roost.storage.admin.StoreInspector.VersionState;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
@@ -26,6 +27,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -330,20 +333,24 @@ class PointerRepairerTest extends DamageFixture {
   }
 
   @Test
-  void doesNotTakeTheKeyOfACombinedLoadForItsVersionsRecord() {
-    publishVersions(12);
+  void readsNoKeyOfACombinedLoad() {
+    publishVersions(260);
     VersionRecord original = metadata.findArchivedRecord("vip", 2).orElseThrow();
     Map<String, String> notes =
         Map.of(CombinedLoads.NOTE, CombinedLoads.formatEntry("event", "+1:00000000"));
-    VersionRecord copy =
-        CombinedLoads.splitRecord(
-                new VersionRecord("vip", 2, original.data(), "load-2", Instant.EPOCH, "", notes))
-            .getFirst();
-    store.put(VersionRecord.getLoadKey("vip", "event"), copy.encode(), WriteCondition.NONE);
+    store.put(
+        original.getKey(),
+        new VersionRecord("vip", 2, original.data(), "load-2", Instant.EPOCH, "", notes).encode(),
+        WriteCondition.NONE);
+    store.put(LoadIndex.getMarkerKey("vip"), new byte[0], WriteCondition.NONE);
+    runCollections(1);
+    String additionKey = VersionRecord.getAdditionKey("vip", "event");
+    assertThat(store.get(additionKey)).isPresent();
     store.delete(original.getKey());
     store.delete(VersionRecord.getLoadKey("vip", "load-2"));
 
-    assertRepair(Outcome.RESTORED, 12, 12);
+    new PointerRepairer(interceptAll(Operation.GET, additionKey, _ -> throwTimeout()), environment)
+        .repairPointer("vip", null);
 
     assertThat(metadata.findArchivedRecord("vip", 2)).contains(VersionRecord.createLost("vip", 2));
   }
@@ -364,6 +371,54 @@ class PointerRepairerTest extends DamageFixture {
     publisher.updatePolicy("vip", _ -> SegmentPolicy.DEFAULT);
     publishVersions(1);
     assertVerifies();
+  }
+
+  @Test
+  void listsPublishedObjectsBeforeOtherUploads() {
+    publishVersions(3);
+    List<String> keys = listKeys(ObjectKey.PREFIX);
+    store.delete(keys.getLast());
+    String loser = new ObjectKey("vip", 3, 0, 0).format();
+    String unrecorded = new ObjectKey("vip", 4, 0, 0).format();
+    List.of(loser, unrecorded).forEach(key -> store.put(key, new byte[1], WriteCondition.NONE));
+
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .message()
+        .containsSubsequence(
+            "--object: " + keys.get(1),
+            keys.getFirst(),
+            unrecorded + " (no record",
+            loser + " (from a failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayAcrossAGapInTheHistoryAppliesTheLaterLoadsToo(boolean isPointerMissing) {
+    publishVersions(1);
+    Consumer<Publisher> loads =
+        target -> {
+          target.publishSegment(
+              "vip",
+              IdSet.of(2),
+              LoadOptions.DEFAULT.withLoadId("replacement").withAllowRemovals(true));
+          for (int id = 3; id <= 12; id++) {
+            target.addIds("vip", IdSet.of(id), LoadOptions.DEFAULT.withLoadId("event-" + id));
+          }
+        };
+    loads.accept(publisher);
+    store.delete(VersionRecord.getKey("vip", 2));
+    listKeys("history/vip/").stream()
+        .filter(key -> !key.contains("/versions/"))
+        .forEach(store::delete);
+    if (isPointerMissing) {
+      store.delete(POINTER_KEY);
+    }
+    repairer.repairPointer("vip", null);
+
+    loads.accept(new Publisher(store, environment));
+
+    assertContent("vip", IntStream.rangeClosed(2, 12).toArray());
+    assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(Outcome.INTACT);
   }
 
   @Test
