@@ -10,6 +10,9 @@ and 64 connections could receive 1.5 MiB each.
 4 MiB before it is received. Its notes, which no query needs, are removed before the reservation ends. A limit on
 concurrent reads was rejected, because a few lost responses would then block all small pointers.
 
+**A regression.** The first version also removed `roost.links`, without which the verifier lists all retained versions. An
+independent model tester measured checks of up to 16.2 s. That note now stays.
+
 **Test.** `CompactMetadataStoreTest`.
 
 **Cost.** Each record is decoded twice. A large pointer can wait for others, and its query gets `store_unavailable` if

@@ -1,5 +1,6 @@
 package io.roost.query.version;
 
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -85,6 +86,8 @@ public final class CompactMetadataStore extends InterceptingObjectStore {
   }
 
   private static VersionRecord removeNotes(VersionRecord record) {
+    // Without this short note, the verifier lists all retained versions.
+    String links = record.notes().get(HistoryLinks.NOTE);
     return new VersionRecord(
         record.segment(),
         record.version(),
@@ -92,6 +95,6 @@ public final class CompactMetadataStore extends InterceptingObjectStore {
         record.loadId(),
         record.publishedAt(),
         record.source(),
-        Map.of());
+        links == null ? Map.of() : Map.of(HistoryLinks.NOTE, links));
   }
 }

@@ -3,6 +3,8 @@ package io.roost.query.version;
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InMemoryObjectStore;
@@ -65,6 +67,22 @@ class CompactMetadataStoreTest {
 
       assertThat((measureUsedHeap() - initialBytes) / SEGMENTS.size()).isLessThan(NOTE_BYTES / 3);
     }
+  }
+
+  @Test
+  void keepsTheNoteThatSparesTheVerifierAListing() {
+    var record =
+        new VersionRecord(
+            "vip", 1, null, "load", Instant.EPOCH, "", Map.of(HistoryLinks.NOTE, "0 0"));
+    bucket.put(
+        Pointer.getKey("vip"),
+        Pointer.createInitial("vip").withVersion(record).encode(),
+        WriteCondition.NONE);
+
+    Pointer pointer =
+        new MetadataReader(new CompactMetadataStore(bucket)).readPointer("vip").pointer();
+
+    assertThat(pointer.history().getLast().mayHaveUnrecordedSuccessor()).isFalse();
   }
 
   @Test
