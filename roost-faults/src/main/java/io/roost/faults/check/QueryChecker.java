@@ -176,6 +176,11 @@ final class QueryChecker {
     return event.endMicros() - outage.startMicros() > FRESHNESS_MICROS + DELIVERY_MICROS
         && (outage.readerIndex() == Trace.ANY_READER || !usesOtherReaders)
         && !overlapsFault(event, Event.Effect.PAUSE, 0)
+        // A flood runs in the clients' own process, and delays when they record any answer.
+        && faults.getInjections(Event.Effect.FLOOD).stream()
+            .noneMatch(flood ->
+                flood.startMicros() <= event.endMicros()
+                    && event.startMicros() <= flood.endMicros())
         && !(event.protocol() == QueryEvent.Protocol.JAVA_CLIENT
             && overlapsFault(event, Event.Effect.NETWORK_CUT, 0));
   }

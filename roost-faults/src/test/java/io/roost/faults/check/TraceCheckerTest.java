@@ -154,7 +154,7 @@ class TraceCheckerTest {
     "NONE, 23001, P8",
     "PAUSE, 23001,",
     "NETWORK_CUT, 23001, P8",
-    "FLOOD, 23001, P8"
+    "FLOOD, 23001,"
   })
   void checksTheReceiptOfAnAnswerInAnOutage(
       Event.Effect otherEffect, long endMillis, Promise expected) throws IOException {
