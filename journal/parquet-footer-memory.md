@@ -8,7 +8,7 @@ Suspected by an independent model tester, from reading.
 
 **Fix.** The footer's length is read first. Eight times that is leased from a `BufferLimit`, which limits the parts of one
 load and reports their peak to the memory budget. The factor is an estimate. A footer that would take over half of the heap
-is refused, as is such a page.
+is refused. large-parquet-page-refused.md gives the limit for a page.
 
 A page over 4 MiB must also fit its column chunk's declared length, by which the decoder's memory is reserved. The first
 version of `ParquetBatch` copied a dictionary entry for every row, so one long repeated string could exhaust the heap.

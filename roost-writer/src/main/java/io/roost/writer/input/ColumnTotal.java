@@ -10,11 +10,25 @@ final class ColumnTotal {
   private long sum;
   private long rowCount;
   private long previousId;
+  private long ambiguousSum;
+  private long ambiguousRowCount;
 
   void addId(long id) {
     sum += id;
     rowCount++;
     previousId = id;
+  }
+
+  boolean isRepeatedId(long id) {
+    return rowCount > 0 && id == previousId;
+  }
+
+  /**
+   * Records that the row with {@code id} may be data or a total, so a later total may exclude it.
+   */
+  void markAmbiguousRow(long id) {
+    ambiguousSum += id;
+    ambiguousRowCount++;
   }
 
   long getRowCount() {
@@ -23,7 +37,10 @@ final class ColumnTotal {
 
   /** Returns whether {@code id} is the sum or number of the earlier ids. */
   boolean isTotal(long id) {
-    return id == sum || id == rowCount;
+    return id == sum
+        || id == rowCount
+        || id == sum - ambiguousSum
+        || id == rowCount - ambiguousRowCount;
   }
 
   /** Returns whether consecutive ids, such as 0, 1, 2, could have reached {@code id}. */

@@ -77,11 +77,12 @@ public final class InputReader {
                 options,
                 requireNonNull(collectorsByPart.get(part)),
                 row -> firstRows.put(part, row)));
+    var partitionKeys = new PartitionKeys(parts);
     for (Input input : inputs) {
       for (InputPart part : input.parts()) {
         FirstRow row = firstRows.get(part);
         if (row != null) {
-          PartitionKeys.checkPart(input, part, row, options.column());
+          partitionKeys.checkPart(input, part, row, options.column());
         }
       }
       FirstRow.checkParts(

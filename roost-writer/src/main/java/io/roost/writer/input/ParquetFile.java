@@ -8,11 +8,15 @@ import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -22,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the footer of a Parquet part, and checks that it describes the whole part. */
 record ParquetFile(SeekablePart part) {
-  /** The limit for a parsed footer, and for a decoded page with its dictionary. */
-  static final long MAX_DECODED_BYTES = Runtime.getRuntime().maxMemory() / 2;
+  /** The limit for a parsed footer. */
+  private static final long MAX_DECODED_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
   private static final int TRAILER_LENGTH = 8;
   private static final int SCAN_LENGTH = 1 << 20;
@@ -33,6 +37,10 @@ record ParquetFile(SeekablePart part) {
   /** An estimate of the heap that a footer takes while it is parsed, per stored byte. */
   private static final int FOOTER_EXPANSION = 8;
 
+  private static final int SCHEMA_FIELD_ID = 2;
+  private static final int REPETITION_FIELD_ID = 3;
+  private static final byte BOOLEAN_TRUE = 1;
+  private static final byte BOOLEAN_FALSE = 2;
   private static final int ROW_GROUPS_FIELD_ID = 4;
   private static final byte EMPTY_STRUCT_LIST = 0x0C;
 
@@ -119,6 +127,7 @@ record ParquetFile(SeekablePart part) {
   /** fastparquet omits the element type of an empty list of row groups, which Hardwood requires. */
   private static FileMetaData parseFooter(ByteBuffer bytes) {
     var reader = new ThriftCompactReader(bytes.duplicate());
+    int schemaOffset = -1;
     for (int field = reader.readFieldHeader();
         field != ThriftCompactReader.STOP_FIELD;
         field = reader.readFieldHeader()) {
@@ -128,9 +137,62 @@ record ParquetFile(SeekablePart part) {
         }
         break;
       }
+      if (ThriftCompactReader.fieldId(field) == SCHEMA_FIELD_ID) {
+        schemaOffset = reader.getBytesRead();
+      }
       reader.skipField(ThriftCompactReader.fieldType(field));
     }
-    return FileMetaDataReader.read(new ThriftCompactReader(bytes));
+    FileMetaData footer = FileMetaDataReader.read(new ThriftCompactReader(bytes.duplicate()));
+    return schemaOffset < 0
+        ? footer
+        : new FileMetaData(
+            footer.version(),
+            convertBooleanRepetitions(footer.schema(), bytes.position(schemaOffset).slice()),
+            footer.numRows(),
+            footer.rowGroups(),
+            footer.keyValueMetadata(),
+            footer.createdBy(),
+            footer.columnOrders());
+  }
+
+  /**
+   * With {@code has_nulls="infer"}, fastparquet writes {@code repetition_type} as a boolean, which
+   * Hardwood skips. {@code bytes} start with the serialized {@code elements}.
+   */
+  private static List<SchemaElement> convertBooleanRepetitions(
+      List<SchemaElement> elements, ByteBuffer bytes) {
+    var listReader = new ThriftCompactReader(bytes.duplicate());
+    listReader.readListHeader();
+    int offset = listReader.getBytesRead();
+    List<SchemaElement> converted = new ArrayList<>();
+    for (SchemaElement element : elements) {
+      var reader = new ThriftCompactReader(bytes.slice(offset, bytes.limit() - offset));
+      RepetitionType repetition = element.repetitionType();
+      for (int field = reader.readFieldHeader();
+          field != ThriftCompactReader.STOP_FIELD;
+          field = reader.readFieldHeader()) {
+        byte type = ThriftCompactReader.fieldType(field);
+        if (ThriftCompactReader.fieldId(field) == REPETITION_FIELD_ID
+            && (type == BOOLEAN_TRUE || type == BOOLEAN_FALSE)) {
+          repetition = type == BOOLEAN_TRUE ? RepetitionType.OPTIONAL : RepetitionType.REQUIRED;
+        }
+        reader.skipField(type);
+      }
+      offset += reader.getBytesRead();
+      converted.add(
+          new SchemaElement(
+              element.name(),
+              element.type(),
+              element.typeLength(),
+              repetition,
+              element.numChildren(),
+              element.convertedType(),
+              element.scale(),
+              element.precision(),
+              element.fieldId(),
+              element.logicalType()));
+    }
+    return converted;
   }
 
   /** Returns the offset after the last byte that {@code footer} refers to. */

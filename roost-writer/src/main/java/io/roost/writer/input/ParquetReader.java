@@ -33,6 +33,9 @@ final class ParquetReader {
   /** Parquet's metadata is at its end, so a stream is first copied to a temporary file. */
   private static final long MAX_STREAM_LENGTH = 8L << 30;
 
+  /** A JSON tree takes many times its text's length. pandas describes one column in about 1 KiB. */
+  private static final int MAX_PANDAS_METADATA_LENGTH = 256 << 10;
+
   private final String name;
   private final ParquetFile file;
   private final ParquetIdColumn idColumn;
@@ -92,7 +95,7 @@ final class ParquetReader {
       checkRangeIndex(name, metadata, columnName);
     }
     int columnIndex = idColumn.getSchema().columnIndex();
-    checkScale(metadata, idColumn.getSchema());
+    checkSchemaElement(metadata, idColumn.getSchema());
     checkRowGroups(metadata, columnIndex);
     int batchSize = Math.clamp(metadata.numRows(), 1, IdSetBuilder.BATCH_SIZE);
     try (var _ =
@@ -109,6 +112,11 @@ final class ParquetReader {
     String json = metadata.keyValueMetadata().get("pandas");
     if (json == null) {
       return;
+    }
+    if (json.length() > MAX_PANDAS_METADATA_LENGTH) {
+      throw Arguments.createError(
+          "%s: pandas metadata over %d characters is not searched for an index; select the id column with --column"
+              .formatted(name, MAX_PANDAS_METADATA_LENGTH));
     }
     for (JsonNode index : JsonMapper.shared().readTree(json).path("index_columns")) {
       long start = index.path("start").asLong(0);
@@ -127,14 +135,22 @@ final class ParquetReader {
     }
   }
 
-  /** Hardwood ignores an invalid DECIMAL annotation, which would multiply every id. */
-  private static void checkScale(FileMetaData metadata, ColumnSchema column) throws IOException {
-    Integer scale =
+  /**
+   * Hardwood guesses a missing repetition type, and ignores an invalid DECIMAL annotation. Either
+   * would change the ids.
+   */
+  private static void checkSchemaElement(FileMetaData metadata, ColumnSchema column)
+      throws IOException {
+    SchemaElement element =
         metadata.schema().stream()
             .filter(SchemaElement::isPrimitive)
             .toList()
-            .get(column.columnIndex())
-            .scale();
+            .get(column.columnIndex());
+    if (element.repetitionType() == null) {
+      throw new IOException(
+          "the id column has no repetition_type; the file is damaged, so export it again");
+    }
+    Integer scale = element.scale();
     if (scale != null && scale > 0 && column.logicalType() == null) {
       throw new IOException(
           "the id column has the scale %d, but no valid DECIMAL type; export an integer column"
@@ -153,17 +169,10 @@ final class ParquetReader {
     }
   }
 
-  /** Some writers put a row group's whole column chunk in one page. */
   private static long estimateDecoderBytes(FileMetaData metadata, int columnIndex) {
     return metadata.rowGroups().stream()
         .map(group -> group.columns().get(columnIndex).metaData())
-        .mapToInt(chunk ->
-            Math.clamp(
-                chunk.totalCompressedSize()
-                    + 2 * chunk.totalUncompressedSize()
-                    + chunk.numValues() * Integer.BYTES,
-                0,
-                Integer.MAX_VALUE))
+        .mapToInt(ParquetPages::estimateDecoderBytes)
         .max()
         .orElse(0);
   }

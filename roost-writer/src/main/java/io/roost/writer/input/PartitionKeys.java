@@ -1,6 +1,11 @@
 package io.roost.writer.input;
 
 import io.roost.protocol.Arguments;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +17,26 @@ final class PartitionKeys {
   /** A column with this name holds the ids, even beside a key such as {@code campaign_id}. */
   private static final Pattern USER_ID_NAME = Pattern.compile("(?i)(u|user[ _-]?)ids?");
 
-  private PartitionKeys() {}
+  /** The keys that have several values among the parts of one read, as after a wildcard. */
+  private final Set<String> varyingKeys = new HashSet<>();
+
+  PartitionKeys(List<InputPart> parts) {
+    Map<String, String> firstValues = new HashMap<>();
+    for (InputPart part : parts) {
+      for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
+        String firstValue = firstValues.putIfAbsent(partition.group(1), partition.group(2));
+        if (firstValue != null && !firstValue.equals(partition.group(2))) {
+          varyingKeys.add(partition.group(1));
+        }
+      }
+    }
+  }
 
   /**
    * Throws if a partition key of {@code part} could be the ids, instead of the column in {@code
    * row}.
    */
-  static void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
+  void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
     for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
       String key = partition.group(1);
       if (key.equalsIgnoreCase(column)) {
@@ -26,9 +44,9 @@ final class PartitionKeys {
             "%s: the column %s is a partition key, so the part does not contain it; export without partitioning by it"
                 .formatted(part.getName(), Arguments.quoteValue(key)));
       }
-      // A key in the input's own path selects the input.
+      // A key with one value in the input's own path selects the input.
       if (column == null
-          && partition.start() >= input.name().length()
+          && (partition.start() >= input.name().length() || varyingKeys.contains(key))
           && Fields.isIdName(key)
           && Fields.isId(partition.group(2))
           && !USER_ID_NAME.matcher(row.value()).matches()) {

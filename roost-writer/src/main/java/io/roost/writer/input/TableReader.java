@@ -112,6 +112,10 @@ final class TableReader {
     }
     suspectedTotal = null;
     if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
+      if (total.isRepeatedId(id)) {
+        total.markAmbiguousRow(id); // The set is the same either way.
+        return;
+      }
       suspectedTotal = new SuspectedTotal(id, rows.getLineNumber(0));
       if (!total.canBeInSequence(id)) {
         throw suspectedTotal.createError(rows);

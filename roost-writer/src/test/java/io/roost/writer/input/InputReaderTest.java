@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +159,23 @@ class InputReaderTest {
 
     Files.writeString(part, "user_id\n5\n");
     assertThat(readDirectory()).containsExactly(5);
+  }
+
+  @Test
+  void aPartitionKeyThatDiffersBetweenInputsMayBeTheIdColumn() throws IOException {
+    Path first = Files.createDirectory(directory.resolve("customer_id=701"));
+    Path second = Files.createDirectory(directory.resolve("customer_id=702"));
+    Path firstPart = Files.writeString(first.resolve("a.csv"), "5\n");
+    Path siblingPart = Files.writeString(first.resolve("b.csv"), "6\n");
+    Path secondPart = Files.writeString(second.resolve("a.csv"), "7\n");
+    assertInvalid(() -> countRows(first, second), "or the partition key 'customer_id'");
+    assertInvalid(() -> countRows(firstPart, secondPart), "or the partition key 'customer_id'");
+    assertThat(countRows(firstPart, siblingPart)).isEqualTo(2);
+  }
+
+  private static long countRows(Path... paths) {
+    List<Input> inputs = Stream.of(paths).map(InputResolver::resolvePath).toList();
+    return InputReader.readInputs(inputs, InputOptions.DEFAULT, _ -> {}).rowCount();
   }
 
   private static byte[] compressText(String text, String extension) throws IOException {

@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.stream.LongStream;
 import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,67 @@ class ParquetReaderTest {
   void refusesALongRepeatedValueWithoutCopyingItForEveryRow() throws IOException {
     byte[] table = readFixture("long-entry");
     assertInvalid(() -> readIds(table, "parquet", null), "row 1: the id must be");
+  }
+
+  /** fastparquet wrote one padded page of 544 MB, over a quarter of the tests' heap. */
+  @Test
+  void readsAPageOf68MillionValues() throws IOException {
+    assertThat(readIds(readFixture("fastparquet-large-page"), "parquet", null))
+        .containsExactly(7, 9);
+  }
+
+  /** With {@code has_nulls="infer"}, only the column {@code number} has no definition levels. */
+  @ParameterizedTest
+  @ValueSource(strings = {"number", "object", "text"})
+  void readsTheBooleanRepetitionTypesOfFastparquet(String column) throws IOException {
+    assertThat(readIds(readFixture("fastparquet-infer"), "parquet", column))
+        .containsExactly(4, 266, 300, 400, 500);
+  }
+
+  @Test
+  void refusesAColumnWithoutARepetitionType() throws IOException {
+    // The field repetition_type becomes type_length.
+    byte[] damaged = replaceBytes(readFixture("decimal"), "250218026964", "150228026964");
+    assertInvalid(() -> readIds(damaged, "parquet", null), "has no repetition_type");
+  }
+
+  /** The 1,000 values of {@code long} share a prefix of 100,000 spaces. */
+  @Test
+  void limitsTheExpansionOfSharedPrefixes() throws IOException {
+    byte[] table = readFixture("shared-prefix");
+    assertThat(readIds(table, "parquet", "short")).containsExactly(4000000007L, 4000000009L);
+    assertInvalid(() -> readIds(table, "parquet", "long"), "DELTA_BYTE_ARRAY page are too long");
+  }
+
+  @Test
+  void doesNotParseLongPandasMetadata() throws IOException {
+    byte[] table = IOUtils.resourceToByteArray("/parquet/long-metadata.parquet.gz");
+    assertInvalid(() -> readIds(table, "parquet", null), "pandas metadata over 262144 characters");
+    assertThat(readIds(table, "parquet", "id")).containsExactly(7);
+  }
+
+  /** The column is DECIMAL(5, 2), and stores 7.00 as the INT32 700. */
+  @Test
+  void refusesAScaleWithAnInvalidDecimalType() throws IOException {
+    byte[] intact = readFixture("decimal");
+    assertThat(readIds(intact, "parquet", null)).containsExactly(7);
+    // Both precision fields become 21, which an INT32 cannot hold.
+    byte[] damaged = replaceBytes(intact, "1504150a", "1504152a");
+    assertInvalid(() -> readIds(damaged, "parquet", null), "the scale 2, but no valid DECIMAL");
+  }
+
+  @Test
+  void refusesAPageThatDeclaresMoreBytesThanItsColumnChunk() throws IOException {
+    byte[] intact = readFixture("long-page");
+    assertThat(readIds(intact, "parquet", null)).containsExactly(7);
+    // The page's uncompressed_page_size grows from 8 MiB to 16 MiB.
+    byte[] damaged = replaceBytes(intact, "15001592808008", "15001592808010");
+    assertInvalid(() -> readIds(damaged, "parquet", null), "extends beyond its column chunk");
+  }
+
+  private static byte[] replaceBytes(byte[] bytes, String targetHex, String replacementHex) {
+    return HexFormat.of()
+        .parseHex(HexFormat.of().formatHex(bytes).replace(targetHex, replacementHex));
   }
 
   private static byte[] readFixture(String name) throws IOException {

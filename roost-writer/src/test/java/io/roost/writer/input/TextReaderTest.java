@@ -159,6 +159,8 @@ class TextReaderTest {
             "n,id\na,11\nb,22\nTotal,33\n\n", "id", "line 4: the row is labelled as a total"),
         Arguments.of(
             "n,id\na,11\nb,22\nCount:,2\n", "id", "line 4: the row is labelled as a total"),
+        Arguments.of(
+            "n,id\na,4711\nSum,4711\nCount,1\n", "id", "line 4: the row is labelled as a total"),
         Arguments.of("n,id\nTotal,0\n", "id", "line 2: the row is labelled as a total"),
         Arguments.of("n,id\nSubtotal,0\na,7\n", "id", "line 2: the row is labelled as a total"),
         Arguments.of("n,id\na,4711\nCount,1\n\n", "id", "line 3: the row is labelled as a total"),
@@ -219,6 +221,12 @@ class TextReaderTest {
         .isEqualTo(-1);
     byte[] invalid = (text + "-1\n".repeat(1 << 20)).getBytes(UTF_8);
     assertInvalid(() -> readIds(invalid, "text", null), "line 800001: ");
+  }
+
+  @Test
+  void aRepeatedIdLoadsBesideANameLikeATotal() throws IOException {
+    byte[] table = "id,metric\n1001,count\n1001,sum\n1007,count\n1007,sum\n".getBytes(UTF_8);
+    assertThat(readIds(table, "csv", "id")).containsExactly(1001, 1007);
   }
 
   @Test
