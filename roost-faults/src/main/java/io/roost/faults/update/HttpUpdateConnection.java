@@ -52,6 +52,10 @@ final class HttpUpdateConnection implements Closeable {
     }
   }
 
+  ManagedProcess getWriter() {
+    return writer;
+  }
+
   /** Runs a call that began with this connection, and so includes its TLS handshake. */
   Event.UpdateCall executeUpdate(Update update, Duration timeout) {
     return sendUpdate(update, connectMicros).finishCall(timeout);

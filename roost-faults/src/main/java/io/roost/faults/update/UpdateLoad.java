@@ -50,7 +50,9 @@ public final class UpdateLoad {
    * Runs each directed sequence once more, so that a short run reaches every case, and records the
    * histories. Call it after the faults and the tasks of {@link #startUpdates} have ended.
    */
-  public void finishUpdates() {
+  public void finishUpdates() throws IOException, InterruptedException {
+    pauseAndAbandon(Event.LoadKind.REMOVE);
+    pauseAndAbandon(Event.LoadKind.ROLLBACK);
     try (var calls = new TaskGroup()) {
       for (int index = 0; index < sequences.size(); index++) {
         calls.startTask("updates", sequences.get(index).listDirectedSequences().get(index));
@@ -58,6 +60,26 @@ public final class UpdateLoad {
     }
     try (var reads = new TaskGroup()) {
       recorders.forEach(recorder -> reads.startTask("update-history", recorder::recordHistory));
+    }
+  }
+
+  /** A fault's pause can follow a restart so closely that no connection precedes it. */
+  private void pauseAndAbandon(Event.LoadKind kind) throws IOException, InterruptedException {
+    try (HttpUpdateConnection connection = clients.openConnection(0)) {
+      ManagedProcess writer = connection.getWriter();
+      writer.pause();
+      try {
+        long startMicros = clients.trace().getTimeMicros();
+        sequences
+            .getFirst()
+            .abandonRequest(kind, connection, clients.writers().indexOf(writer) + 1);
+        clients
+            .trace()
+            .writeEvent(
+                new Event.Pause(writer.getName(), startMicros, clients.trace().getTimeMicros()));
+      } finally {
+        writer.resume();
+      }
     }
   }
 
