@@ -20,6 +20,9 @@ an outage, during a batch flood. The five examples were Java checks with a timeo
 which points to a delay in the test's own process, where the flood runs. That was inferred, not traced. The rule on
 receipt now exempts floods; the rule on a query's start does not.
 
+The trace also records the test process's own stalls of over 250 ms, which exempt a late receipt, and when a broken RESP
+connection last worked, which bounds the faults that can explain it.
+
 **Tests.** `SlowClientTest.exportProducesNoDataDuringAStoreOutage`, and `checksTheReceiptOfAnAnswerInAnOutage` and
 `acceptsADisconnectionOnlyWithAFault` in `TraceCheckerTest`.
 

@@ -29,7 +29,7 @@ final class QueryChecker {
   /** The time from a reader's last test of the store until the client has parsed the answer. */
   private static final long DELIVERY_MICROS = 1_000_000;
 
-  /** A RESP client finds its connection closed with its next query, at least one every 2 s. */
+  /** An HTTP pool may still hold a closed connection. A RESP client records its own interval. */
   private static final long RECONNECT_MICROS = 3_000_000;
 
   private final Report report;
@@ -176,6 +176,7 @@ final class QueryChecker {
     return event.endMicros() - outage.startMicros() > FRESHNESS_MICROS + DELIVERY_MICROS
         && (outage.readerIndex() == Trace.ANY_READER || !usesOtherReaders)
         && !overlapsFault(event, Event.Effect.PAUSE, 0)
+        && !overlapsFault(event, Event.Effect.CLIENT_STALL, 0)
         // A flood runs in the clients' own process, and delays when they record any answer.
         && faults.getInjections(Event.Effect.FLOOD).stream()
             .noneMatch(flood ->
@@ -187,7 +188,9 @@ final class QueryChecker {
 
   private void checkDisconnection(QueryEvent event) {
     if (Stream.of(Event.Effect.RESTART, Event.Effect.STARTUP, Event.Effect.FLOOD)
-        .anyMatch(effect -> overlapsFault(event, effect, RECONNECT_MICROS))) {
+        .anyMatch(effect ->
+            overlapsFault(
+                event, effect, Math.max(RECONNECT_MICROS, event.response().value() * 1000)))) {
       return;
     }
     Query.Kind kind = event.query().kind();

@@ -26,6 +26,7 @@ public final class QueryLoad {
   private static final Duration RECOVERY_UNDER_FAULTS_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int BATCH_FLOOD_CONNECTION_COUNT = 600;
+  private static final long MIN_STALL_MICROS = 250_000;
 
   /** One batch per 99 single checks. */
   private static final List<Query.Kind> CHECK_KINDS =
@@ -68,6 +69,7 @@ public final class QueryLoad {
    * readers to switch and would hide a reader that stays stale.
    */
   public void startChecks(TaskGroup tasks, int checksPerSecond, QueryGenerator.Mix mix) {
+    tasks.startTask("stall-recorder", () -> recordStalls(tasks));
     var unconstrained = new QueryGenerator.Mix(mix.coldShare(), 0);
     startClient(
         tasks, connectToFleet(false), CHECK_KINDS, unconstrained, 0.84 * checksPerSecond, 16_384);
@@ -108,6 +110,25 @@ public final class QueryLoad {
             }
           }
         });
+  }
+
+  private void recordStalls(TaskGroup tasks) throws InterruptedException {
+    long startMicros = trace.getTimeMicros();
+    while (!tasks.awaitStop(Duration.ofMillis(20))) {
+      // Virtual threads receive most responses.
+      Thread.startVirtualThread(() -> {}).join();
+      long endMicros = trace.getTimeMicros();
+      if (endMicros - startMicros > MIN_STALL_MICROS) {
+        trace.writeEvent(
+            new Event.Injection(
+                "client-stall",
+                Event.Effect.CLIENT_STALL,
+                Trace.ANY_READER,
+                startMicros,
+                endMicros));
+      }
+      startMicros = endMicros;
+    }
   }
 
   /** Starts scans, explanations and cursors that pause for up to {@code maxPagePause}. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class RespTransport implements Transport {
   private final URI reader;
   private final @Nullable String token;
   private Socket socket = new Socket();
+
+  /** When this connection was opened, or its last answered query was sent. */
+  private AtomicLong lastAliveNanos = new AtomicLong();
+
   private InputStream input = InputStream.nullInputStream();
 
   /** Replies arrive in order, so each is read once the previous one is complete. */
@@ -49,24 +54,38 @@ final class RespTransport implements Transport {
 
   @Override
   public CompletableFuture<Response> sendQuery(Query query) {
+    long sentNanos = System.nanoTime();
     try {
       writeCommand(query);
     } catch (IOException failure) {
-      return CompletableFuture.completedFuture(Response.ofException(failure));
+      return CompletableFuture.completedFuture(createDisconnection(failure, lastAliveNanos));
     }
     InputStream replyInput = input;
+    AtomicLong aliveNanos = lastAliveNanos;
     CompletableFuture<Response> reply =
         previousReply.thenCompose(_ ->
             Transport.callAsync(() -> {
               try {
-                return readReply(query, replyInput);
-              } catch (IOException | RuntimeException failure) {
+                Response response = readReply(query, replyInput);
+                aliveNanos.set(sentNanos);
+                return response;
+              } catch (IOException failure) {
+                replyInput.close();
+                return createDisconnection(failure, aliveNanos);
+              } catch (RuntimeException failure) {
                 replyInput.close();
                 throw failure;
               }
             }));
     previousReply = reply;
     return reply;
+  }
+
+  private static Response createDisconnection(IOException failure, AtomicLong aliveNanos) {
+    return Response.ofError(
+        Outcome.DISCONNECTED,
+        Math.ceilDiv(System.nanoTime() - aliveNanos.get(), 1_000_000),
+        failure.toString());
   }
 
   private void writeCommand(Query query) throws IOException {
@@ -87,6 +106,7 @@ final class RespTransport implements Transport {
   }
 
   private void openConnection() throws IOException {
+    lastAliveNanos = new AtomicLong(System.nanoTime());
     socket = ClusterAccess.openSocket(reader);
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);

@@ -145,6 +145,8 @@ public sealed interface Event {
     FLOOD,
     /** A reader was paused, possibly between computing a reply and sending it. */
     PAUSE,
+    /** The test's own process stalled, so its clients recorded responses late. */
+    CLIENT_STALL,
     /** Proxies may have held the bytes of Java clients and peers. */
     NETWORK_CUT,
     /** Store requests failed or were slow, or a clock jump made a reader's last poll look old. */

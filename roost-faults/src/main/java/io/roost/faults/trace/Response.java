@@ -8,7 +8,8 @@ import java.util.List;
  * What a client received.
  *
  * @param versions the version of each operand of an answered query
- * @param value a query's answer, a publish's version, or a refusal's retry hint in milliseconds
+ * @param value a query's answer, a publish's version, a refusal's retry hint in milliseconds, or
+ *     the milliseconds since a broken RESP connection was last known to work
  */
 public record Response(Outcome outcome, List<Long> versions, long value, String message) {
   public static Response ofSuccess(List<Long> versions, long value) {

@@ -153,6 +153,7 @@ class TraceCheckerTest {
     "NONE, 23000,",
     "NONE, 23001, P8",
     "PAUSE, 23001,",
+    "CLIENT_STALL, 23001,",
     "NETWORK_CUT, 23001, P8",
     "FLOOD, 23001,"
   })
@@ -188,6 +189,18 @@ class TraceCheckerTest {
         startMillis,
         isExport ? Query.createExport(Formula.SINGLE, batch.operands()) : batch,
         Response.ofError(Outcome.DISCONNECTED, 0, ""));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000,", "19999, P9"})
+  void acceptsADisconnectionOfAConnectionThatWasIdleSinceARestart(long idleMillis, Promise expected)
+      throws IOException {
+    writeFault(Event.Effect.RESTART, 0);
+    writeQuery(
+        50_000,
+        createQuery(Operand.Constraint.NONE, 0),
+        Response.ofError(Outcome.DISCONNECTED, idleMillis, ""));
     assertViolation(expected);
   }
 
