@@ -9,4 +9,4 @@ An independent model tester found that `verify` and `rollback` failed for a 140 
 | `describeObject` read the whole object with one metadata GET | It lists the length and reads the last 1 MiB, which holds any directory | `ObjectLoaderTest` |
 
 Metadata reads keep their total timeout, because a late poll is useless. A reader's data reads keep that of its fetch scheduler.
-The cost is that a command waits for a connection that trickles, however slowly.
+A slow response is [continued on another connection](slow-response-blocks-additions.md).

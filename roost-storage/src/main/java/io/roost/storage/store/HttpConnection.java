@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -113,41 +114,47 @@ final class HttpConnection implements AutoCloseable {
         : new IdentityInputStream(inputBuffer, input);
   }
 
-  /** Fills {@code destination} from the body. Plaintext reaches native memory without a copy. */
-  void readBody(long contentLength, MemorySegment destination, Runnable progressListener)
+  /** As {@link #readWhile}, from the body. Plaintext reaches native memory without a copy. */
+  long readBody(long contentLength, MemorySegment destination, BooleanSupplier shouldContinue)
       throws IOException {
     if (isEncrypted || !destination.isNative() || contentLength != destination.byteSize()) {
-      readFully(openBody(contentLength), destination, progressListener);
-      return;
+      return readWhile(openBody(contentLength), destination, shouldContinue);
     }
     long bufferedLength = Math.min(inputBuffer.length(), contentLength);
-    readFully(openBody(contentLength), destination.asSlice(0, bufferedLength));
+    readWhile(openBody(contentLength), destination.asSlice(0, bufferedLength), () -> true);
     ByteBuffer remainder = destination.asByteBuffer().position((int) bufferedLength);
     while (remainder.hasRemaining()) {
       if (channel.read(remainder) < 0) {
         throw createTruncationError(remainder.position(), contentLength);
       }
-      progressListener.run();
+      if (!shouldContinue.getAsBoolean()) {
+        break;
+      }
     }
+    return remainder.position();
   }
 
-  static void readFully(InputStream body, MemorySegment destination) throws IOException {
-    readFully(body, destination, () -> {});
-  }
-
-  private static void readFully(
-      InputStream body, MemorySegment destination, Runnable progressListener) throws IOException {
+  /**
+   * Fills {@code destination} unless {@code shouldContinue}, which is called after each read,
+   * returns false. Returns the number of bytes read.
+   */
+  static long readWhile(InputStream body, MemorySegment destination, BooleanSupplier shouldContinue)
+      throws IOException {
     long length = destination.byteSize();
     byte[] buffer = new byte[(int) Math.min(length, COPY_BUFFER_LENGTH)];
-    for (long position = 0; position < length; ) {
+    long position = 0;
+    while (position < length) {
       int count = body.read(buffer, 0, (int) Math.min(buffer.length, length - position));
       if (count < 0) {
         throw createTruncationError(position, length);
       }
       MemorySegment.copy(buffer, 0, destination, ValueLayout.JAVA_BYTE, position, count);
       position += count;
-      progressListener.run();
+      if (!shouldContinue.getAsBoolean()) {
+        break;
+      }
     }
+    return position;
   }
 
   private static EOFException createTruncationError(long position, long length) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocketFactory;
@@ -76,6 +77,20 @@ final class RangeClient implements AutoCloseable {
    * @param isBodyDeferred whether the caller may wait before it reads the body
    */
   RangeResponse openRange(String key, long offset, long length, boolean isBodyDeferred) {
+    return startExchange(key, offset, length, isBodyDeferred);
+  }
+
+  /**
+   * Reads a range as {@link HttpConnection#readWhile} does, and returns the number of bytes read.
+   */
+  long readRangeWhile(
+      String key, long offset, MemorySegment destination, BooleanSupplier shouldContinue) {
+    try (Exchange exchange = startExchange(key, offset, destination.byteSize(), false)) {
+      return exchange.readBodyWhile(destination, shouldContinue);
+    }
+  }
+
+  private Exchange startExchange(String key, long offset, long length, boolean isBodyDeferred) {
     String range = offset + "-" + (offset + length - 1);
     try {
       String request = signer.createRequest(key, range);
@@ -140,10 +155,22 @@ final class RangeClient implements AutoCloseable {
 
     @Override
     public void readBody(MemorySegment destination) {
+      var _ = readBodyWhile(destination, () -> true);
+    }
+
+    long readBodyWhile(MemorySegment destination, BooleanSupplier shouldContinue) {
       Future<?> timer = startTimer();
       try {
-        connection.readBody(contentLength, destination, this::recordProgress);
-        isBodyConsumed = contentLength == destination.byteSize();
+        long byteCount =
+            connection.readBody(
+                contentLength,
+                destination,
+                () -> {
+                  recordProgress();
+                  return shouldContinue.getAsBoolean();
+                });
+        isBodyConsumed = contentLength == byteCount;
+        return byteCount;
       } catch (IOException failure) {
         throw createTransportError(failure);
       } finally {

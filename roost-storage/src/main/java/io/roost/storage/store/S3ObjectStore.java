@@ -13,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -133,21 +134,28 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void getRange(String key, long offset, MemorySegment destination) {
-    if (rangeClient == null) {
-      getRangeWithSdk(key, offset, destination);
-      return;
-    }
-    try (var response =
-        rangeClient.openRange(toAbsoluteKey(key), offset, destination.byteSize(), false)) {
-      response.readBody(destination);
+    // A slow response may have a degraded connection or share a slow link. Its bytes are kept, and
+    // the remainder is requested on another connection, which makes progress in both cases.
+    for (long position = 0; position < destination.byteSize(); ) {
+      MemorySegment remainder = destination.asSlice(position);
+      long deadlineNanos =
+          System.nanoTime()
+              + S3Clients.extendTimeout(requestTimeout, remainder.byteSize()).toNanos();
+      BooleanSupplier isBeforeDeadline = () -> System.nanoTime() - deadlineNanos < 0;
+      position +=
+          rangeClient == null
+              ? getRangeWithSdk(key, offset + position, remainder, isBeforeDeadline)
+              : rangeClient.readRangeWhile(
+                  toAbsoluteKey(key), offset + position, remainder, isBeforeDeadline);
     }
   }
 
-  private void getRangeWithSdk(String key, long offset, MemorySegment destination) {
+  private long getRangeWithSdk(
+      String key, long offset, MemorySegment destination, BooleanSupplier shouldContinue) {
     long length = destination.byteSize();
     String range = offset + "-" + (offset + length - 1);
     GetObjectRequest request = createGet(key, length).range("bytes=" + range).build();
-    translateFailures(
+    return translateFailures(
         "GET",
         key,
         () -> {
@@ -155,8 +163,11 @@ final class S3ObjectStore implements ObjectStore {
               openBody(
                   request, reply -> S3Replies.checkRange(reply.contentRange(), offset, length));
           try (body) {
-            HttpConnection.readFully(body, destination);
-            return true;
+            long byteCount = HttpConnection.readWhile(body, destination, shouldContinue);
+            if (byteCount < length) {
+              body.abort();
+            }
+            return byteCount;
           } catch (IOException failure) {
             throw new UncheckedIOException(failure);
           }

@@ -29,6 +29,7 @@ class StalledTransferTest {
   private final Set<InetSocketAddress> clients = ConcurrentHashMap.newKeySet();
   private final Set<InetSocketAddress> deadClients = ConcurrentHashMap.newKeySet();
   private final AtomicInteger lostRequestCount = new AtomicInteger();
+  private final AtomicInteger slowResponseCount = new AtomicInteger(Integer.MAX_VALUE);
   private HttpServer server;
   @AutoClose ObjectStore store;
 
@@ -54,13 +55,18 @@ class StalledTransferTest {
       return;
     }
     clients.add(exchange.getRemoteAddress());
-    int lastOffset = Integer.parseInt(exchange.getRequestHeaders().getFirst("Range").substring(8));
+    String range = exchange.getRequestHeaders().getFirst("Range").substring("bytes=".length());
+    int firstOffset = Integer.parseInt(range.substring(0, range.indexOf('-')));
+    int lastOffset = Integer.parseInt(range.substring(range.indexOf('-') + 1));
+    boolean isSlow = slowResponseCount.getAndDecrement() > 0;
     try (exchange) {
-      exchange.getResponseHeaders().add("Content-Range", "bytes 0-" + lastOffset + "/1000");
-      exchange.sendResponseHeaders(206, lastOffset + 1L);
-      for (int offset = 0; offset <= lastOffset; offset++) {
-        TimeSource.SYSTEM.sleep(BYTE_INTERVAL);
-        exchange.getResponseBody().write(1);
+      exchange.getResponseHeaders().add("Content-Range", "bytes " + range + "/100000");
+      exchange.sendResponseHeaders(206, lastOffset - firstOffset + 1L);
+      for (int offset = firstOffset; offset <= lastOffset; offset++) {
+        if (isSlow) {
+          TimeSource.SYSTEM.sleep(BYTE_INTERVAL);
+        }
+        exchange.getResponseBody().write(offset);
         exchange.getResponseBody().flush();
       }
     }
@@ -75,7 +81,27 @@ class StalledTransferTest {
   @ValueSource(strings = {"bucket", "sdk--ol-s3"})
   void rangeThatProgressesOutlastsTheTimeout(String bucket) throws IOException {
     startServer(bucket);
-    assertThat(readWithRetries(75)).containsOnly(1);
+    assertRangeIsIntact(75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bucket", "sdk--ol-s3"})
+  void slowResponseIsContinuedOnAnotherConnection(String bucket) throws IOException {
+    startServer(bucket);
+    assertRangeIsIntact(1);
+    clients.clear();
+    slowResponseCount.set(1);
+
+    assertRangeIsIntact(1000);
+    assertThat(clients).hasSizeGreaterThan(1);
+  }
+
+  private void assertRangeIsIntact(int length) {
+    byte[] expected = new byte[length];
+    for (int offset = 0; offset < length; offset++) {
+      expected[offset] = (byte) offset;
+    }
+    assertThat(readWithRetries(length)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -85,7 +111,7 @@ class StalledTransferTest {
     ParallelRequests.callAll(8, _ -> readWithRetries(10));
     deadClients.addAll(clients);
 
-    assertThat(readWithRetries(1)).containsOnly(1);
+    assertRangeIsIntact(1);
     assertThat(lostRequestCount).hasValueLessThanOrEqualTo(1);
   }
 }
