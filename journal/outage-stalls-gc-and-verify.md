@@ -11,8 +11,7 @@ and an addition 184 s. The documented time is 30 s.
 
 Two simpler designs for the last row were rejected on reading. Stopping at the first unavailable segment would let one unreadable key
 end every collection before it announces pointers. Counting failed segments is too late, because a segment's ranges queue for shared
-permits and each starts its own 30 s. So the breaker works on requests. It opens once a key has failed for 30 s, and either a probe
-fails too or eight keys have failed as long.
+permits and each starts its own 30 s. So the breaker works on requests. It opens once a key has failed for 30 s, and a probe
+fails too. Opening it at eight failed keys as well [hid damage](verify-discards-report.md).
 
-`RetryBudgetTest` measures each case on a manual clock. The cost is that eight unreadable keys count as an outage, and that a command
-which an outage ends prints no partial report.
+`RetryBudgetTest` measures each case on a manual clock. The cost is that a collection which an outage ends prints no partial report.

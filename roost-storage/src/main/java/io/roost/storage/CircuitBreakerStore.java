@@ -6,19 +6,18 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an operation on many segments one retry timeout for an outage. Thread-safe.
  *
- * <p>The circuit opens when a key has failed for the retry timeout, and either the store fails a
- * probe too or several other keys have failed as long. Every later request then fails at once. A
- * single unreadable key leaves it closed, so that the operation continues with other segments.
+ * <p>The circuit opens when a key has failed for the retry timeout and the store fails a probe too.
+ * Every later request then fails at once. Unreadable keys in a store that answers the probe leave
+ * it closed, so that the operation continues with other segments.
  */
 public final class CircuitBreakerStore extends InterceptingObjectStore {
-  private static final int OUTAGE_KEY_COUNT = 8;
-
   private final ObjectStore store;
   private final StorageEnvironment environment;
 
@@ -35,9 +34,16 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
 
   /** Runs the only operation that uses this store now, and then closes the circuit. */
   public <T> T runOperation(Supplier<T> operation) {
+    return runOperation(operation, _ -> false);
+  }
+
+  /** As above, but returns a result that satisfies {@code hasFindings} even after an outage. */
+  public <T> T runOperation(Supplier<T> operation, Predicate<T> hasFindings) {
     try {
       T result = operation.get();
-      checkCircuit();
+      if (outage != null && !hasFindings.test(result)) {
+        checkCircuit();
+      }
       return result;
     } finally {
       failureStartNanos.clear();
@@ -77,9 +83,6 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
   }
 
   private boolean isOutage() {
-    if (failureStartNanos.values().stream().filter(this::hasTimedOut).count() >= OUTAGE_KEY_COUNT) {
-      return true;
-    }
     try {
       var _ = store.get(HeadGuard.KEY);
       return false;

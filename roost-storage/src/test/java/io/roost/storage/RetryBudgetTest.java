@@ -69,12 +69,27 @@ class RetryBudgetTest extends StorageFixture {
     assertFailsWithin(1, () -> verifySegments(startOutageAt(Pointer.PREFIX)));
   }
 
-  /** The fixture visits one segment at a time, so the eight keys fail one after another. */
   @Test
-  void outageOfAPrefixEndsThemAfterEightKeys() {
+  void everyUnreadableKeyOfAReachableStoreIsReported() {
     ObjectStore failing = interceptAll(Operation.GET, Pointer.PREFIX, _ -> throwTimeout());
-    assertFailsWithin(8, createCollector(failing)::collectGarbage);
-    assertFailsWithin(8, () -> verifySegments(failing));
+
+    assertThat(createCollector(failing).collectGarbage().problems())
+        .filteredOn(problem -> problem.startsWith("segment "))
+        .hasSize(SEGMENT_COUNT);
+    assertThat(verifySegments(failing).errors()).hasSize(SEGMENT_COUNT);
+  }
+
+  @Test
+  void verificationReportsTheDamageThatItFoundBeforeAnOutage() {
+    listKeys(ObjectKey.PREFIX).stream()
+        .filter(key -> key.contains("/segment-0/"))
+        .forEach(store::delete);
+    long startMillis = time.currentTimeMillis();
+
+    assertThat(verifySegments(startOutageAt(Pointer.getKey("segment-5"))).errors())
+        .anyMatch(error -> error.startsWith("segment segment-0:") && error.contains("missing"))
+        .anyMatch(error -> error.startsWith("segment segment-9: not verified"));
+    assertThat(time.currentTimeMillis() - startMillis).isLessThan(32_000L);
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 
 /** Lists and verifies a store's segments. It writes nothing. */
 public final class StoreInspector {
+  private static final String UNAVAILABLE_PREFIX = "not verified: store_unavailable: ";
   private static final int PARALLELISM = 64;
 
   private final ObjectStore store;
@@ -153,7 +154,9 @@ public final class StoreInspector {
    */
   public synchronized VerificationReport verifySegments(Collection<String> names) {
     names.forEach(SegmentNames::checkName);
-    return circuitBreaker.runOperation(() -> runVerification(names));
+    return circuitBreaker.runOperation(
+        () -> runVerification(names),
+        report -> report.errors().stream().anyMatch(error -> !error.contains(UNAVAILABLE_PREFIX)));
   }
 
   private VerificationReport runVerification(Collection<String> names) {
@@ -184,8 +187,7 @@ public final class StoreInspector {
                     entry, !names.isEmpty(), errorListener, warnings::add));
           } catch (RoostException failure) {
             boolean isUnavailable = failure.getCode() == ErrorCode.STORE_UNAVAILABLE;
-            errorListener.accept(
-                (isUnavailable ? "not verified: store_unavailable: " : "") + failure.getMessage());
+            errorListener.accept((isUnavailable ? UNAVAILABLE_PREFIX : "") + failure.getMessage());
           }
         });
     return new VerificationReport(
