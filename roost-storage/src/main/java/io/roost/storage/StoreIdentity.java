@@ -11,6 +11,7 @@ import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -147,7 +148,7 @@ public final class StoreIdentity implements AutoCloseable {
     List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
     boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
     boolean isCopied = !isConfirmed && !selectRandomNonces(fields).equals(fields);
-    List<String> stored = isCopied ? List.of() : selectRandomNonces(fields);
+    List<String> stored = isCopied ? List.of() : selectOwnNonces(fields, fingerprint);
     List<String> known = getRandomNonces();
     if (isConfirmed
         && lastFingerprint != null
@@ -216,6 +217,23 @@ public final class StoreIdentity implements AutoCloseable {
     return nonces.stream().filter(nonce -> !nonce.startsWith(FINGERPRINT_PREFIX)).toList();
   }
 
+  /**
+   * Returns the nonces in {@code fields}, except those whose next fingerprint is another store's. A
+   * server that takes fingerprints for nonces concatenates the sets of an original and its copy.
+   */
+  private static List<String> selectOwnNonces(List<String> fields, @Nullable String fingerprint) {
+    List<String> nonces = new ArrayList<>();
+    boolean isOwn = true;
+    for (String field : fields.reversed()) {
+      if (field.startsWith(FINGERPRINT_PREFIX)) {
+        isOwn = field.equals(fingerprint);
+      } else if (isOwn) {
+        nonces.addFirst(field);
+      }
+    }
+    return nonces;
+  }
+
   private static List<String> appendFingerprint(List<String> nonces, @Nullable String fingerprint) {
     return fingerprint == null ? nonces : mergeNonces(nonces, List.of(fingerprint));
   }
@@ -251,7 +269,7 @@ public final class StoreIdentity implements AutoCloseable {
     return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
-  private static byte[] encodeNonces(List<String> nonces) {
+  static byte[] encodeNonces(List<String> nonces) {
     String text = String.join(" ", nonces);
     return (text + " " + computeChecksum(text)).getBytes(UTF_8);
   }

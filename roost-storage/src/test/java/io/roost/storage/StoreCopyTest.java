@@ -9,6 +9,7 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,6 +42,24 @@ class StoreCopyTest extends StorageFixture {
     assertThat(startServer().getIds())
         .isEqualTo(startServer().getIds())
         .doesNotContainAnyElementsOf(original.getIds());
+  }
+
+  @Test
+  void idsThatAnOlderServerMergesIntoACopyAreIgnored() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    List<String> originalIds = startServer().getIds();
+    replaceStoreWithCopy();
+    StoreIdentity copy = startServer();
+    List<String> expectedIds = copy.getIds();
+    List<String> mergedNonces =
+        Stream.concat(originalIds.stream(), expectedIds.stream())
+            .map(id -> id.substring(0, id.indexOf('-')))
+            .toList();
+    store.put(StoreIdentity.KEY, StoreIdentity.encodeNonces(mergedNonces), WriteCondition.NONE);
+
+    copy.refreshIds();
+
+    assertThat(copy.getIds()).isEqualTo(expectedIds).isEqualTo(startServer().getIds());
   }
 
   @Test
