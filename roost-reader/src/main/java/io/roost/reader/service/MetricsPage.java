@@ -63,6 +63,11 @@ final class MetricsPage {
         versions.regressionCount());
 
     addFetchStatistics(statistics.fetches());
+    // An alert uses this counter, so every reader has it.
+    addCounter(
+        "roost_disk_check_reads",
+        "Disk reads that checks waited for",
+        statistics.disk() == null ? 0 : statistics.disk().checkReadCount());
     if (statistics.disk() != null) {
       addDiskStatistics(statistics.disk());
     }
@@ -128,8 +133,6 @@ final class MetricsPage {
         "Versions and reads that the fill has yet to finish",
         disk.backlogCount());
     addCounter("roost_disk_reads", "Reads that the disk served", disk.readCount());
-    addCounter(
-        "roost_disk_check_reads", "Disk reads that checks waited for", disk.checkReadCount());
     addCounter("roost_disk_read_bytes", "Bytes that the disk served", disk.readBytes());
     addCounter("roost_disk_written_bytes", "Bytes written to disk", disk.writtenBytes());
     addCounters(
