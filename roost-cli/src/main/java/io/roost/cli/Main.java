@@ -4,6 +4,7 @@ import io.roost.cli.query.ExportCommand;
 import io.roost.cli.query.QueryCommand;
 import io.roost.cli.query.StandardOutput;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
@@ -204,7 +205,17 @@ public final class Main {
   private static int reportFailure(Exception failure, CommandLine command) {
     RoostException error = RoostException.from(failure);
     if (!StandardOutput.STREAM.isPipeClosed() || !(failure instanceof IOException)) {
-      command.getErr().println("roost: " + describeFailure(failure, error));
+      // After "--token= SECRET", the invalid argument may be the token.
+      boolean mayQuoteToken =
+          error.getCode() == ErrorCode.INVALID_ARGUMENT
+              && command.getParseResult().originalArgs().contains("--token=");
+      command
+          .getErr()
+          .println(
+              "roost: "
+                  + (mayQuoteToken
+                      ? "an argument is invalid, and --token= has no value"
+                      : describeFailure(failure, error)));
     }
     if (System.getenv("ROOST_DEBUG") != null) {
       failure.printStackTrace(command.getErr());

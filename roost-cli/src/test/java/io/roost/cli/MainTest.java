@@ -27,7 +27,7 @@ import picocli.CommandLine;
 
 class MainTest {
   private static final String FIRST_CHUNK =
-      "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n7\n\r\n";
+      "HTTP/1.1 200 OK\r\nRoost-Versions: {}\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n7\n\r\n";
 
   private final StringWriter errors = new StringWriter();
 
@@ -71,6 +71,7 @@ class MainTest {
         "count,a,-tsecret",
         "count,a,--token secret",
         "count,a,--token=,secret",
+        "contains,a,1,--token=,secret",
         "count,a,--token,Bearer,secret",
         "count,a,--reader,--token=secret",
         "count,a,--reader,--tokn=secret",
