@@ -95,13 +95,14 @@ def test_a_denied_reader_of_b050df6_accepts_the_client_of_a_new_one(
 
 
 @known_issue
-def test_an_outage_of_one_prefix_ends_a_verification(cluster: Cluster, tmp_path: Path) -> None:
+def test_unreadable_objects_share_one_retry_timeout(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "inputs").mkdir()
     for index in range(200):
         (tmp_path / "inputs" / f"segment-{index}.txt").write_text("1\n")
     cluster.run_command("publish-all", str(tmp_path / "inputs"))
-    rule = {"fault": "INTERNAL_ERROR", "key_prefix": "data/"}
-    cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
+    for digit in range(16):
+        rule = {"fault": "INTERNAL_ERROR", "key_prefix": f"data/{digit:x}"}
+        cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
     process = subprocess.Popen([LAUNCHER, "verify"], env=cluster.environment)
     cluster.processes.append(process)
     with suppress(subprocess.TimeoutExpired):
