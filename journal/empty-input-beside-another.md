@@ -10,4 +10,7 @@ Found by an independent model tester, on b050df6.
 
 **Tests.** `PublishCommandTest.refusesAnEmptyInputBesideAnother`.
 
-**Cost.** A shell glob that matches an empty part, or a day without removals, needs `--allow-empty`.
+**Cost.** A shell glob that matches an empty part without a header, or a day without removals, needs `--allow-empty`.
+
+**Found in review.** `part-*` with a valid empty part was refused. A part with the header or Parquet id column of an input
+that has ids now passes. Test: `InputReaderTest.anEmptyInputIsValidWithTheColumnsOfAnother`.

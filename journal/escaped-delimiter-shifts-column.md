@@ -12,3 +12,6 @@ then discarded for having too few fields.
 **Test.** `TextReaderTest.anEscapedDelimiterInEveryRowIsAmbiguous`.
 
 **Cost.** Such a file needs the option.
+
+**Found in review.** Literal quotes in the first two rows also changed the field count, and hid a row. A first row whose
+lines all have one field count and an id without quoting now needs `--quoting`. Test: `literalQuotesInTheFirstRowsHideNoRow`.

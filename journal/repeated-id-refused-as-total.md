@@ -12,3 +12,7 @@ compared both with and without that row, so `Count,1` below `Ann,4711` and `Sum,
 **Test.** `TextReaderTest.aRepeatedIdLoadsBesideANameLikeATotal` and `anUnclearTableFails`.
 
 **Cost.** Such a total counts as a row.
+
+**Found in review.** The ids 1, 2, 3 were refused if the last row had a name such as `Total Wine`. That row now needs an
+exact label or one like `Sum of ids`, so `Total users,3` there loads, as in b050df6. Test:
+`theThirdIdIsATotalOnlyWithAnExactLabel`.

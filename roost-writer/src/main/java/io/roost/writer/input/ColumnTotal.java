@@ -5,7 +5,9 @@ import java.util.regex.Pattern;
 
 /** Recognises a spreadsheet's total row from the ids above it. Not thread-safe. */
 final class ColumnTotal {
-  private static final Pattern LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum|count)\\b.*");
+  private static final String LABEL_WORDS = "(?i)(grand |sub)?(totals?|sum|count)\\b";
+  private static final Pattern LABEL = Pattern.compile(LABEL_WORDS + ".*");
+  private static final Pattern EXACT_LABEL = Pattern.compile(LABEL_WORDS + "( of .*|\\W*)");
 
   private long sum;
   private long rowCount;
@@ -48,7 +50,11 @@ final class ColumnTotal {
     return rowCount <= 1 || id == previousId + 1;
   }
 
-  static boolean hasLabel(List<String> fields) {
-    return fields.stream().anyMatch(LABEL.asMatchPredicate());
+  /**
+   * The third id of any table numbered from 1 is a sum, so there a label's prefix does not suffice.
+   */
+  boolean hasLabel(long id, List<String> fields) {
+    Pattern label = id == 3 && rowCount == 2 && previousId == 2 ? EXACT_LABEL : LABEL;
+    return fields.stream().anyMatch(label.asMatchPredicate());
   }
 }

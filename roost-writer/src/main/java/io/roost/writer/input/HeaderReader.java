@@ -61,6 +61,9 @@ final class HeaderReader {
           declaredDelimiter = line.charAt(declaration.start(1));
         }
       } else if (!Fields.trimSpaces(line).isEmpty()) {
+        if (options.quoting() == Quoting.ESCAPED) {
+          rows.detectLiteralReturns();
+        }
         String delimiters = findDelimiters(line);
         Row row = peekRow(0, delimiters);
         if (row.fields().size() == 1 || row.countValues() > 0) {
@@ -161,6 +164,7 @@ final class HeaderReader {
     }
     if (!isHeader && !delimiters.isEmpty()) {
       checkEscapedDelimiters(row, delimiters.charAt(0), columnIndex);
+      checkLiteralQuotes(row, delimiters.charAt(0), columnIndex);
     }
     boolean isConfirmed = declaredHeader != null || Fields.isIdName(value);
     OtherColumns unselected =
@@ -219,6 +223,31 @@ final class HeaderReader {
         return;
       }
     }
+  }
+
+  /**
+   * Throws if the lines of the first row are rows with another field count when quotes are ordinary
+   * characters.
+   */
+  private void checkLiteralQuotes(Row row, char delimiter, int columnIndex) throws IOException {
+    Row first = rows.peekRow(0, delimiter, Quoting.NONE, Integer.MAX_VALUE);
+    if (options.quoting() != null || first == null || first.end() >= row.end()) {
+      return;
+    }
+    int fieldCount = first.fields().size();
+    if (fieldCount <= columnIndex || fieldCount == row.fields().size()) {
+      return;
+    }
+    for (int offset = 0; offset < row.end(); offset = rows.findNextLine(offset)) {
+      Row line = rows.peekRow(offset, delimiter, Quoting.NONE, Integer.MAX_VALUE);
+      if (line == null
+          || line.fields().size() != fieldCount
+          || !Fields.isId(line.fields().get(columnIndex))) {
+        return;
+      }
+    }
+    throw rows.createError(
+        0, "a field includes lines that could be rows; " + TableReader.QUOTING_HINT);
   }
 
   private int selectColumn(Row row) {

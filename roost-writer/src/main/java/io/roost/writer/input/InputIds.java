@@ -7,7 +7,7 @@ import java.util.List;
  * The content of an input.
  *
  * @param rowCount the number of ids read, including duplicates
- * @param emptyInputNames the inputs that have no ids
+ * @param emptyInputNames the inputs that have no ids, except valid empty parts of an export
  */
 public record InputIds(IdSet ids, long rowCount, List<String> emptyInputNames) {
   public InputIds(IdSet ids, long rowCount) {

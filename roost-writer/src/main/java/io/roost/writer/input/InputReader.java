@@ -14,10 +14,12 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +69,7 @@ public final class InputReader {
       input.parts().forEach(part -> collectorsByPart.put(part, view));
     }
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
+    Map<InputPart, List<String>> columnNames = new ConcurrentHashMap<>();
     BlockWorkers.processEach(
         parts,
         MAX_OPEN_PARTS,
@@ -76,7 +79,8 @@ public final class InputReader {
                 part,
                 options,
                 requireNonNull(collectorsByPart.get(part)),
-                row -> firstRows.put(part, row)));
+                row -> firstRows.put(part, row),
+                names -> columnNames.put(part, names)));
     var partitionKeys = new PartitionKeys(parts);
     for (Input input : inputs) {
       for (InputPart part : input.parts()) {
@@ -90,7 +94,32 @@ public final class InputReader {
     }
     InputIds union = collector.build();
     collectorsByName.values().removeIf(view -> view.getRowCount() > 0);
-    return new InputIds(union.ids(), union.rowCount(), List.copyOf(collectorsByName.keySet()));
+    return new InputIds(
+        union.ids(),
+        union.rowCount(),
+        filterEmptyInputs(inputs, collectorsByName.keySet(), columnNames));
+  }
+
+  /**
+   * Returns {@code emptyNames} without an export's valid empty parts, which a wildcard makes
+   * inputs. They have the header or Parquet id column of an input with ids.
+   */
+  private static List<String> filterEmptyInputs(
+      List<Input> inputs, Set<String> emptyNames, Map<InputPart, List<String>> columnNames) {
+    Set<List<String>> expectedNames =
+        inputs.stream()
+            .filter(input -> !emptyNames.contains(input.name()))
+            .flatMap(input -> input.parts().stream())
+            .flatMap(part -> Stream.ofNullable(columnNames.get(part)))
+            .collect(Collectors.toSet());
+    return inputs.stream()
+        .filter(input -> emptyNames.contains(input.name()))
+        .filter(input ->
+            input.parts().size() != 1
+                || !expectedNames.contains(
+                    columnNames.getOrDefault(input.parts().getFirst(), List.of())))
+        .map(Input::name)
+        .toList();
   }
 
   /** Collects a query's result, of which no id has been read. */
@@ -116,7 +145,8 @@ public final class InputReader {
       InputPart part,
       InputOptions options,
       IdCollector collector,
-      Consumer<FirstRow> firstRowConsumer) {
+      Consumer<FirstRow> firstRowConsumer,
+      Consumer<List<String>> columnNamesConsumer) {
     InputFormat format = options.getFormat(part);
     String name = part.getName();
     openContent(
@@ -125,14 +155,20 @@ public final class InputReader {
         collector.zstdWindows,
         (content, isCompressed) -> {
           switch (format) {
-            case TEXT, CSV, TSV ->
-                TextReader.readIds(part, content, options, collector, firstRowConsumer);
+            case TEXT, CSV, TSV -> {
+              Header header =
+                  TextReader.readIds(part, content, options, collector, firstRowConsumer);
+              if (header != null) {
+                columnNamesConsumer.accept(header.fields());
+              }
+            }
             case ROARING -> RoaringDecoder.decode(content, collector);
             case PARQUET -> {
               String columnName =
                   !isCompressed && part instanceof SeekablePart seekable
                       ? ParquetReader.readFile(name, seekable, options.column(), collector)
                       : ParquetReader.readStream(name, content, options.column(), collector);
+              columnNamesConsumer.accept(List.of(columnName));
               if (options.column() == null) {
                 firstRowConsumer.accept(new FirstRow(name, FirstRow.Kind.SCHEMA, columnName));
               }

@@ -99,15 +99,18 @@ final class RowBuffer {
   }
 
   /**
-   * MySQL does not escape a CR within a field. If an unescaped LF shows that rows end in LF, a CR
-   * by itself no longer ends a row with backslash escapes.
+   * MySQL does not escape a CR within a field. If the first row ends in LF or CRLF, a CR by itself
+   * no longer ends a row with backslash escapes. In that row, only a CR before an escaped LF is
+   * data, since no field count could reveal that rows were joined.
    */
   void detectLiteralReturns() throws IOException {
-    int end = findByte(0, '\n', '\n', '\n');
-    while (hasByte(end) && isEscaped(0, end)) {
-      end = findByte(end + 1, '\n', '\n', '\n');
+    int end = findLineEnd(0);
+    while (hasByte(end)
+        && (isEscaped(0, end)
+            || (peekByte(end) == '\r' && peekByte(end + 1) == '\\' && peekByte(end + 2) == '\n'))) {
+      end = findLineEnd(end + 1);
     }
-    hasLiteralReturns = hasByte(end);
+    hasLiteralReturns = peekByte(end) == '\n' || peekByte(end + 1) == '\n';
   }
 
   /** Returns the number of the line that starts at {@code offset}, which was already scanned. */

@@ -111,7 +111,7 @@ final class TableReader {
       throw suspectedTotal.createError(rows);
     }
     suspectedTotal = null;
-    if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
+    if (total.isTotal(id) && total.hasLabel(id, row.fields())) {
       if (total.isRepeatedId(id)) {
         total.markAmbiguousRow(id); // The set is the same either way.
         return;

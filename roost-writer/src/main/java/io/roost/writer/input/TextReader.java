@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads text, CSV and TSV. The number of columns selects {@link LineReader} or {@link TableReader}.
@@ -17,7 +18,8 @@ import org.apache.commons.io.input.ReaderInputStream;
 final class TextReader {
   private TextReader() {}
 
-  static void readIds(
+  /** Returns the part's header, if it has one. */
+  static @Nullable Header readIds(
       InputPart part,
       InputStream content,
       InputOptions options,
@@ -34,19 +36,17 @@ final class TextReader {
           "the body is form data without a line break, as `curl -d` sends after joining all lines;"
               + " use `curl -T FILE`, end the line with a line break, or send Content-Type: text/plain");
     }
-    if (options.text().quoting() == Quoting.ESCAPED) {
-      rows.detectLiteralReturns();
-    }
     TableLayout layout =
         new HeaderReader(rows, options.getFormat(part), options, firstRowConsumer).readLayout();
     if (layout == null) {
-      return;
+      return null;
     }
     if (layout.columnCount() == 1) {
       LineReader.readIds(rows, layout, collector);
     } else {
       new TableReader(layout, options.text().listQuotings(), collector).readRows(rows);
     }
+    return layout.header();
   }
 
   private static InputStream convertToUtf8(InputStream input) throws IOException {

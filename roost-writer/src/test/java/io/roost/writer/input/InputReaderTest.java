@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +173,20 @@ class InputReaderTest {
     assertInvalid(() -> countRows(first, second), "or the partition key 'customer_id'");
     assertInvalid(() -> countRows(firstPart, secondPart), "or the partition key 'customer_id'");
     assertThat(countRows(firstPart, siblingPart)).isEqualTo(2);
+  }
+
+  @Test
+  void anEmptyInputIsValidWithTheColumnsOfAnother() throws IOException {
+    List<Input> inputs = new ArrayList<>();
+    for (String text : List.of("number\n1\n", "number\n", "", "Invalid user id\n")) {
+      inputs.add(
+          InputResolver.resolvePath(
+              Files.writeString(directory.resolve(inputs.size() + ".csv"), text)));
+    }
+    byte[] parquet = IOUtils.resourceToByteArray("/parquet/fastparquet-empty.parquet");
+    inputs.add(InputResolver.resolvePath(Files.write(directory.resolve("4.parquet"), parquet)));
+    assertThat(InputReader.readInputs(inputs, InputOptions.DEFAULT, _ -> {}).emptyInputNames())
+        .containsExactly(inputs.get(2).name(), inputs.get(3).name());
   }
 
   private static long countRows(Path... paths) {

@@ -230,6 +230,28 @@ class TextReaderTest {
   }
 
   @Test
+  void theThirdIdIsATotalOnlyWithAnExactLabel() throws IOException {
+    assertThat(readIds("id,n\n1,a\n2,b\n3,Total Wine\n".getBytes(UTF_8), "csv", "id"))
+        .containsExactly(1, 2, 3);
+    assertInvalid(
+        () -> readIds("id,n\n1,a\n2,b\n3,Total:\n".getBytes(UTF_8), "csv", "id"),
+        "labelled as a total");
+  }
+
+  @Test
+  void literalQuotesInTheFirstRowsHideNoRow() {
+    byte[] table = "108268\t\t\"\n973124\t\"\t\n".getBytes(UTF_8);
+    assertInvalid(() -> readIds(table, "tsv", "1"), "pass --quoting");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"11,a\r22,b\r33,c\n", "\n11,a\r22,b\r33,c\r\n"})
+  void aFinalLineFeedDoesNotJoinRowsThatEndInReturns(String table) throws IOException {
+    assertThat(TestInputs.readTable(table, "1", new TextOptions(null, null, Quoting.ESCAPED, 0)))
+        .containsExactly(11, 22, 33);
+  }
+
+  @Test
   void aNameLikeATotalLoadsWithinConsecutiveIds() throws IOException {
     byte[] table = "n,id\nTotal Wine,0\nb,1\nCount Basie,2\nd,3\n".getBytes(UTF_8);
     assertThat(readIds(table, "csv", "id")).containsExactly(0, 1, 2, 3);
