@@ -68,10 +68,10 @@ class MinioContractTest extends ObjectStoreContract {
                 .open()) {
       client.put("key", FIRST, WriteCondition.NONE);
       assertThatThrownBy(() -> client.put("key", damaged, WriteCondition.NONE))
-          .hasMessageContaining("x-amz-content-sha256")
+          .hasMessageContaining("Content-Md5")
           .hasFieldOrPropertyWithValue("transient", true);
       assertThatThrownBy(() -> client.uploadPart("multipart", uploadId, 1, damaged, 2))
-          .hasMessageContaining("x-amz-content-sha256");
+          .hasMessageContaining("Content-Md5");
     }
     assertThat(store.get("key").orElseThrow().content()).isEqualTo(FIRST);
   }
