@@ -17,11 +17,9 @@ version.
 
 **A rule that was loosened after a failure.** One of three runs on 4 busy cores reported 23 late answers, up to 4.3 s into
 an outage, during a batch flood. The five examples were Java checks with a timeout of 5 s that were recorded after 10 s,
-which points to a delay in the test's own process, where the flood runs. That was inferred, not traced. The rule on
-receipt now exempts floods; the rule on a query's start does not.
-
-The trace also records the test process's own stalls of over 250 ms, which exempt a late receipt, and when a broken RESP
-connection last worked, which bounds the faults that can explain it.
+which points to a delay in the test's own process, where the flood runs. Exempting every flood was reverted, because an
+independent model tester found it too weak. The trace instead records the test process's own stalls of over 250 ms, which exempt a late receipt.
+It also records when a broken RESP connection last worked, which bounds the faults that can explain it.
 
 **Tests.** `SlowClientTest.exportProducesNoDataDuringAStoreOutage`, and `checksTheReceiptOfAnAnswerInAnOutage` and
 `acceptsADisconnectionOnlyWithAFault` in `TraceCheckerTest`.

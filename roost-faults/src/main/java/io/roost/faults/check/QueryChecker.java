@@ -177,11 +177,6 @@ final class QueryChecker {
         && (outage.readerIndex() == Trace.ANY_READER || !usesOtherReaders)
         && !overlapsFault(event, Event.Effect.PAUSE, 0)
         && !overlapsFault(event, Event.Effect.CLIENT_STALL, 0)
-        // A flood runs in the clients' own process, and delays when they record any answer.
-        && faults.getInjections(Event.Effect.FLOOD).stream()
-            .noneMatch(flood ->
-                flood.startMicros() <= event.endMicros()
-                    && event.startMicros() <= flood.endMicros())
         && !(event.protocol() == QueryEvent.Protocol.JAVA_CLIENT
             && overlapsFault(event, Event.Effect.NETWORK_CUT, 0));
   }

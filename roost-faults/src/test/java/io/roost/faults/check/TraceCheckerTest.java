@@ -155,7 +155,7 @@ class TraceCheckerTest {
     "PAUSE, 23001,",
     "CLIENT_STALL, 23001,",
     "NETWORK_CUT, 23001, P8",
-    "FLOOD, 23001,"
+    "FLOOD, 23001, P8"
   })
   void checksTheReceiptOfAnAnswerInAnOutage(
       Event.Effect otherEffect, long endMillis, Promise expected) throws IOException {
