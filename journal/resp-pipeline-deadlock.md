@@ -13,6 +13,11 @@ nothing for 60 s, `RespSession` only counts the remaining commands, and each get
 **A failed attempt** refused after 10 s, without a backlog. An independent model tester showed that a client which read
 1,000 replies a second then had 1.92 of 3 million checks refused: its TCP window reopened only every 16 s or more.
 
+**A wrong answer in the second attempt,** also found by an independent model tester: a connection with a backlog was not
+marked as closing after a fatal refusal, so pending replies followed that refusal, each one position late. It is now marked
+at once, and any failure discards the backlog and closes
+(`ConnectionLimitsTest.sendsNoReplyAfterAFatalErrorThatWaitsInTheReplyBacklog`).
+
 **Tests.** `answersAPipelineWhoseRepliesExceedTheSocketBuffers` and
 `pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand` in `SlowClientTest`.
 

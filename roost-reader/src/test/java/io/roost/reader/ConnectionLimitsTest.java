@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.roost.client.connection.Transports;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -161,6 +163,21 @@ class ConnectionLimitsTest {
   }
 
   @Test
+  void sendsNoReplyAfterAFatalErrorThatWaitsInTheReplyBacklog() throws Exception {
+    var lateReplyHandled = new CompletableFuture<Void>();
+    try (var listener = createListener(new Listener.Settings(1, 1 << 30, null));
+        var socket = new TextSocket(new HostPort("127.0.0.1", listener.getPort()))) {
+      listener.startAccepting(
+          () -> (connection, _) -> new BackloggedSession(connection, lateReplyHandled), () -> {});
+      socket.sendText("ab");
+      lateReplyHandled.get();
+
+      assertThat(socket.readLine().length()).isEqualTo(BackloggedSession.REPLY_BYTES);
+      assertThat(socket.readRemainingLines()).isEqualTo("OVERLOADED");
+    }
+  }
+
+  @Test
   void replacesPartialReplyWithRefusalWhenAllocationFails() throws Exception {
     try (var socket = new TextSocket(startListener(new Listener.Settings(1, 1 << 20, null)))) {
       socket.sendText("!");
@@ -226,6 +243,50 @@ class ConnectionLimitsTest {
         }
       };
     }
+  }
+
+  /** Fills the socket for the request "a", and fails at the next one while a reply is pending. */
+  private record BackloggedSession(Connection connection, CompletableFuture<Void> lateReplyHandled)
+      implements Session {
+    static final int REPLY_BYTES = 32 << 20;
+
+    @Override
+    public void decode(ByteBuf input) {
+      if (input.readByte() == 'a') {
+        connection.getOutput().writeZero(REPLY_BYTES).writeByte('\n');
+        return;
+      }
+      connection.execute(
+          () -> {
+            connection.getOutput().writeCharSequence(" late reply", UTF_8);
+            lateReplyHandled.complete(null);
+          },
+          () -> lateReplyHandled.complete(null));
+      throw new RoostException(ErrorCode.OVERLOADED, "injected refusal");
+    }
+
+    @Override
+    public boolean needsReplyBacklog() {
+      return true;
+    }
+
+    @Override
+    public boolean isBlocked() {
+      return false;
+    }
+
+    @Override
+    public int getRetainedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeFatalError(RoostException error) {
+      connection.getOutput().writeCharSequence(error.getCode().name(), UTF_8);
+    }
+
+    @Override
+    public void close() {}
   }
 
   /** Fails an allocation after it has echoed an exclamation mark. */

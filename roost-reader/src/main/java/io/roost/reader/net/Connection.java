@@ -104,9 +104,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
         && (output == null || output.writerIndex() < MAX_UNSENT_BYTES)
         && (replyBacklog == null
             ? channel.isWritable()
-            : !closesAfterReplyBacklog
-                && replyBacklog.hasCapacity()
-                && shared.budget().isMostlyFree());
+            : replyBacklog.hasCapacity() && shared.budget().isMostlyFree());
   }
 
   /**
@@ -167,11 +165,15 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
       return;
     }
     writeOutput();
-    if (replyBacklog != null) {
-      closesAfterReplyBacklog = true;
-      return;
-    }
+    // No later reply may follow a fatal error, which takes the position of an unanswered request.
     isClosing = true;
+    closesAfterReplyBacklog = replyBacklog != null;
+    if (!closesAfterReplyBacklog) {
+      flushAndClose();
+    }
+  }
+
+  private void flushAndClose() {
     var flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     var _ =
         (tls == null ? flushed : tls.closeOutbound())
@@ -362,6 +364,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     shared.failureLog().logFailure(channel.remoteAddress(), failure);
     isClosing = true;
+    replyBacklog = null;
     var _ = channel.close();
   }
 
@@ -370,6 +373,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
    * connection. The client gets a refusal if {@code failure} is a failed allocation.
    */
   public void handleFailure(Throwable failure) {
+    if (replyBacklog != null) {
+      // The backlog may have lost a block, so nothing more may be sent.
+      exceptionCaught(channel.pipeline().context(this), failure);
+    }
     if (isClosing) {
       return;
     }
@@ -426,7 +433,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private boolean isRefusingBacklog() {
-    return !isClosing && !closesAfterReplyBacklog && session != null && session.isRefusingBacklog();
+    return !isClosing && session != null && session.isRefusingBacklog();
   }
 
   private void finishEvent() {
@@ -467,11 +474,13 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   }
 
   private void writeReplyBacklog() {
-    while (replyBacklog != null && !isClosing && channel.isWritable()) {
+    while (replyBacklog != null
+        && (!isClosing || closesAfterReplyBacklog)
+        && channel.isWritable()) {
       if (replyBacklog.isEmpty()) {
         replyBacklog = null;
         if (closesAfterReplyBacklog) {
-          closeAfterFlush();
+          flushAndClose();
         }
       } else if (requireNonNull(session).canSendDelayedReplies()) {
         write(Unpooled.wrappedBuffer(replyBacklog.removeReplies()));
