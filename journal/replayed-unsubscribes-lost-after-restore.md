@@ -11,6 +11,9 @@ Afterwards, nothing tells that from a replacement whose caller never saw the ids
 **Fix.** The difference is recorded when it is known. A replacement or deletion verifies its base's object. If that is missing or corrupt, its record gets
 `rollback_of=0`: it derives from no earlier version. Replayed additions then apply again, and other repeats get `conflict`, as after a rollback.
 
+**Wrong guess.** Four corrupt reads in a row seemed to prove a corrupt object. The fault test, which damages up to half of all responses, then marked an intact one, and redeliveries
+were applied twice. The mark now needs eight failed verifications of four reads each, over 2 s, two of which fail alike.
+
 **Rejected.** Refusing the replacement would leave no remedy for a segment without any readable object. Naming the last readable version instead of 0
 would still lose additions between the export and that version.
 

@@ -4,8 +4,13 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -17,6 +22,8 @@ import java.util.stream.IntStream;
 public final class ObjectVerifier {
   private static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
   private static final int MAX_RANGE_COUNT = 16;
+  private static final int DAMAGE_CONFIRMATION_COUNT = 8;
+  private static final Duration DAMAGE_CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
   private final ObjectLoader loader;
   private final StorageEnvironment environment;
@@ -58,6 +65,40 @@ public final class ObjectVerifier {
           SegmentObject.verifyFooter(object, bytes);
           return directory;
         });
+  }
+
+  /**
+   * Returns whether the stored object is missing or corrupt, and false if it was collected. Bytes
+   * that are damaged in transit can fail several reads too, but not all, and not twice in the same
+   * way.
+   *
+   * @param readsPages whether to verify more than the directory
+   */
+  public boolean isDamaged(SegmentVersion version, boolean readsPages) {
+    Set<String> messages = new HashSet<>();
+    for (int count = 1; ; count++) {
+      try {
+        if (readsPages) {
+          verifyObject(version);
+        } else {
+          var _ = verifyDirectory(version);
+        }
+        return false;
+      } catch (RoostException failure) {
+        if (failure.getCode() == ErrorCode.VERSION_EXPIRED) {
+          return false;
+        }
+        messages.add(String.valueOf(failure.getMessage()));
+        if (failure.getCode() != ErrorCode.CORRUPT_DATA
+            || messages.size() == DAMAGE_CONFIRMATION_COUNT) {
+          throw failure;
+        }
+      }
+      if (count == DAMAGE_CONFIRMATION_COUNT) {
+        return true;
+      }
+      environment.time().sleep(DAMAGE_CONFIRMATION_INTERVAL);
+    }
   }
 
   /** The first range includes the object's header. */

@@ -224,18 +224,8 @@ final class PointerTransaction {
       return notes;
     }
     Map<String, String> marked = new HashMap<>(notes);
-    try {
-      if (links.mayHaveAdditions(getPointer())) {
-        verifier.verifyObject(data);
-      } else {
-        var _ = verifier.verifyDirectory(data);
-      }
-    } catch (RoostException failure) {
-      switch (failure.getCode()) {
-        case CORRUPT_DATA -> marked.put(VersionKind.ROLLBACK_NOTE, "0");
-        case VERSION_EXPIRED -> {} // The base has a successor, so the CAS will fail.
-        default -> throw failure;
-      }
+    if (verifier.isDamaged(data, links.mayHaveAdditions(getPointer()))) {
+      marked.put(VersionKind.ROLLBACK_NOTE, "0");
     }
     return marked;
   }

@@ -8,9 +8,11 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,23 @@ class RepeatAfterRestoreTest extends StorageFixture {
 
     assertThat(publisher.publishSegment("a", IdSet.of(0)).notes())
         .doesNotContainKey(VersionKind.ROLLBACK_NOTE);
+    assertThat(addId(publisher, 1)).isEqualTo(2);
+    assertContent("a", 0);
+  }
+
+  @Test
+  void responsesThatAreDamagedInTransitUndoNothing() {
+    addId(publisher, 1);
+    var readCount = new AtomicInteger();
+    // A skipped read leaves zeros in its buffer.
+    var damaging =
+        interceptAll(
+            Operation.GET_RANGE,
+            "data/",
+            request -> readCount.incrementAndGet() <= 20 ? true : request.get());
+
+    new Publisher(damaging, environment).publishSegment("a", IdSet.of(0), ALLOW_REMOVALS);
+
     assertThat(addId(publisher, 1)).isEqualTo(2);
     assertContent("a", 0);
   }
