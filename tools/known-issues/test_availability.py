@@ -2,10 +2,15 @@
 
 import os
 import random
+import re
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
+
+import httpx
 
 from cluster import REPOSITORY, Cluster, Service, check_promise, known_issue, wait_until
 
@@ -131,3 +136,34 @@ def test_an_idle_fleet_does_not_keep_rewriting_one_key(cluster: Cluster) -> None
         time.sleep(0.5)
 
     check_promise(len(etags) <= 2, f"the planner's lease had {len(etags)} versions in 10 s")
+
+
+@known_issue
+def test_a_small_scan_is_answered_or_refused_beside_long_ones(cluster: Cluster) -> None:
+    cluster.publish_ids("vip", range(0, 2**32, 701))
+    writer = cluster.launch_service("writer")
+    wait_until(writer.is_ready)
+    names = [f"large-{index}" for index in range(48)]
+    with ThreadPoolExecutor(4) as executor:
+        paths = [f"/v1/segments/{name}/freeze" for name in ("eu", *names)]
+        for response in executor.map(lambda path: writer.http.post(path, json={"q": "vip"}), paths):
+            response.raise_for_status()
+    (reader,) = cluster.start_readers(1)
+    listing = cluster.store.http.get("/roost?list-type=2&prefix=data/").text
+    for key in re.findall("<Key>([^<]*/large-[^<]*)</Key>", listing):
+        rule = {"fault": "SLOW_RESPONSE", "key_prefix": key, "delay_millis": 1500}
+        cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
+    statuses = []
+    with ExitStack() as stack, suppress(httpx.TimeoutException):
+        for index in range(7):
+            request = f"GET /v1/split?q={'+AND+'.join(names)}&parts=4&from={index} HTTP/1.1\r\n\r\n"
+            stack.enter_context(socket.create_connection(("127.0.0.1", reader.port))).sendall(
+                request.encode()
+            )
+        time.sleep(4)
+        for _ in range(10):
+            statuses.append(
+                reader.http.get("/v1/split?q=vip+AND+eu&parts=4", timeout=15).status_code
+            )
+
+    check_promise(len(statuses) == 10, f"ten splits with a timeout of 15 s got {statuses}")
