@@ -94,3 +94,14 @@ clocks, separate clocks beside eight busy loops, and one clock beside eight busy
 
 A replacement, removal, rollback or deletion reads the pointer once more. Each writer sends one conditional GET a second. Each record has a
 note of about 50 bytes. [load-order.md](../docs/load-order.md) lists the faults in which a load conflicts without a competitor.
+
+`bin/roost bench-unsubscribe --seed 42` ran alternately on b050df6 and 54a5fae, three times each, on 32 cores. This is the cost of all fixes between them;
+it was not divided among them. No run lost an update.
+
+| | b050df6 | 54a5fae |
+| --- | --- | --- |
+| Addition acknowledged, p50 | 1.45-1.54 s | 1.79-1.87 s |
+| Addition acknowledged, p99 | 2.52-3.11 s | 4.74-5.31 s |
+| Addition on every reader, p99 | 4.01-4.50 s | 6.21-6.77 s |
+| Slowest removal | 1.91-2.68 s | 3.34-3.66 s |
+| CPU time of all processes | 371-406 s | 427-476 s |
