@@ -178,8 +178,14 @@ public final class VersionResolver implements AutoCloseable {
       return CompletableFuture.failedFuture(refusal);
     }
     return CompletableFuture.allOf(versions.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> versions.stream().map(CompletableFuture::join).toArray(SegmentVersion[]::new))
+        .handle((_, failure) -> {
+          // That error is an answer too, and may have waited for another operand's read.
+          if (failure != null
+              && RoostException.from(failure).getCode() == ErrorCode.SEGMENT_NOT_FOUND) {
+            checkStoreReachable();
+          }
+          return versions.stream().map(CompletableFuture::join).toArray(SegmentVersion[]::new);
+        })
         .thenApply(resolved -> new ResolvedVersions(resolved, null));
   }
 

@@ -60,6 +60,21 @@ class VersionResolverTest {
     assertThat(resolution.resultNow().getVersion(0).version()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsNoMissingSegmentAfterAWaitThatEndsInAnOutage(boolean isOutage) {
+    fixture.publishIds("vip", 2);
+    var resolution = startResolution("unknown@>=1 OR vip@>=2");
+    fixture.pendingReads.remove().run();
+    assertThat(resolution).isNotDone();
+
+    fixture.advanceMillis(isOutage ? 2000 : 0);
+    fixture.runPendingReads();
+
+    assertThat(resolution.exceptionNow())
+        .hasFieldOrPropertyWithValue("code", isOutage ? STORE_UNAVAILABLE : SEGMENT_NOT_FOUND);
+  }
+
   @Test
   void switchesARarelyUsedSegmentAtTheNextPoll() {
     assertThat(resolveVersion("vip")).isEqualTo(1);
