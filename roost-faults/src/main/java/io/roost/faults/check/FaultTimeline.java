@@ -39,6 +39,14 @@ final class FaultTimeline {
                 && startMicros <= fault.endMicros());
   }
 
+  long sumOverlapMicros(Event.Effect effect, long startMicros, long endMicros) {
+    return getInjections(effect).stream()
+        .mapToLong(fault ->
+            Math.min(fault.endMicros(), endMicros) - Math.max(fault.startMicros(), startMicros))
+        .filter(micros -> micros > 0)
+        .sum();
+  }
+
   /** Returns the start of the first damage that was unrepaired at or after {@code timeMicros}. */
   long findPointerDamageStart(int segmentIndex, long timeMicros) {
     return pointerDamages.stream()

@@ -173,10 +173,12 @@ final class QueryChecker {
   private boolean isReceivedLate(QueryEvent event, Event.Injection outage) {
     boolean usesOtherReaders =
         event.query().kind() == Query.Kind.PAGES || event.query().kind() == Query.Kind.SLOW_PAGES;
-    return event.endMicros() - outage.startMicros() > FRESHNESS_MICROS + DELIVERY_MICROS
+    long deadlineMicros = outage.startMicros() + FRESHNESS_MICROS;
+    long stallMicros =
+        faults.sumOverlapMicros(Event.Effect.CLIENT_STALL, deadlineMicros, event.endMicros());
+    return event.endMicros() - stallMicros > deadlineMicros + DELIVERY_MICROS
         && (outage.readerIndex() == Trace.ANY_READER || !usesOtherReaders)
         && !overlapsFault(event, Event.Effect.PAUSE, 0)
-        && !overlapsFault(event, Event.Effect.CLIENT_STALL, 0)
         && !(event.protocol() == QueryEvent.Protocol.JAVA_CLIENT
             && overlapsFault(event, Event.Effect.NETWORK_CUT, 0));
   }

@@ -175,6 +175,15 @@ class TraceCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"23500,", "23501, P8"})
+  void clientStallExcusesOnlyItsOwnLength(long endMillis, Promise expected) throws IOException {
+    writer.writeEvent(
+        new Event.Injection(
+            "stall", Event.Effect.CLIENT_STALL, Trace.ANY_READER, 22_000_000, 22_500_000));
+    checksTheReceiptOfAnAnswerInAnOutage(Event.Effect.NONE, endMillis, expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "RESTART, 0, 33000, false,", "RESTART, 0, 33001, false, P9", "RESTART, 1, 25000, false, P9",
     "FLOOD, 0, 25000, false,", "OUTAGE, 0, 25000, false, P9", "PAUSE, 0, 25000, false, P9",

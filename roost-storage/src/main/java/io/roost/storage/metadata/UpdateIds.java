@@ -38,16 +38,26 @@ public final class UpdateIds {
 
   /** Returns the ids that the update of {@code record} added, or empty if they were not kept. */
   public static Optional<int[]> readAddedIds(MetadataReader metadata, VersionRecord record) {
+    return readIds(metadata, record, false);
+  }
+
+  /** As {@link #readAddedIds}, for the removed ids. */
+  public static Optional<int[]> readRemovedIds(MetadataReader metadata, VersionRecord record) {
+    return readIds(metadata, record, true);
+  }
+
+  private static Optional<int[]> readIds(
+      MetadataReader metadata, VersionRecord record, boolean selectsRemoved) {
     if (!record.notes().containsKey(HistoryLinks.NOTE)) {
       return Optional.empty(); // Release b4ced8b wrote neither.
     }
     String key = getKey(record.segment(), record.version(), requireNonNull(record.data()).nonce());
     return metadata
-        .readObject(key, object -> decodeAddedIds(key, object.content()))
+        .readObject(key, object -> decodeIds(key, object.content(), selectsRemoved))
         .orElseThrow(() -> RecordDecoder.createCorruptionError(key, "it is missing"));
   }
 
-  private static Optional<int[]> decodeAddedIds(String key, byte[] bytes) {
+  private static Optional<int[]> decodeIds(String key, byte[] bytes, boolean selectsRemoved) {
     return RecordDecoder.decode(
         Format.UPDATE_IDS,
         key,
@@ -55,8 +65,8 @@ public final class UpdateIds {
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
           Optional<int[]> added = readList(decoder);
-          var _ = readList(decoder);
-          return added;
+          Optional<int[]> removed = readList(decoder);
+          return selectsRemoved ? removed : added;
         });
   }
 

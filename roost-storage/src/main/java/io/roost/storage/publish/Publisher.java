@@ -123,6 +123,17 @@ public final class Publisher implements AutoCloseable {
     return addition.awaitResult();
   }
 
+  /** Returns whether a version after {@code version} may have removed one of {@code ids}. */
+  public boolean mayHaveRemoved(String segment, long version, IdSet ids) {
+    SegmentPublisher publisher = getSegment(segment);
+    return publisher.rules.mayHaveRemoved(publisher.readStartPointer(), version, ids);
+  }
+
+  /** Returns the latest version that this process has read or published, or 0. */
+  public long getObservedVersion(String segment) {
+    return timeline.findObservedVersion(segment, environment.time().nanoTime());
+  }
+
   /** Returns the current version. It may be a tombstone, and is 0 for a new segment. */
   public long readVersion(String segment) {
     return getSegment(segment).readStartPointer().getVersion();

@@ -7,6 +7,7 @@ import io.roost.storage.metadata.VersionRecord;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Selects a load's start version: the latest one whose loads were all sent before the load arrived.
@@ -16,8 +17,8 @@ import java.util.function.LongUnaryOperator;
  * version without a proof counts as later, which can cost a conflict but no data. Wall clocks
  * decide only for an addition, which undoes nothing if it starts late, and where no proof can
  * exist: the version has no {@link SendTime} or a very short one, or the process had not observed
- * the segment before the load. Unless the store answered promptly, its own clock must then confirm
- * the version's age.
+ * the segment before the load. The store's own clock must then agree with them, and unless the
+ * store answered promptly, it must confirm the order by itself.
  */
 final class StartSelector {
   /** A read that takes longer has met a fault or a pause. */
@@ -93,15 +94,26 @@ final class StartSelector {
 
   /** Returns a time by which {@code version} had committed, unless the store's clock has jumped. */
   private long readCommitNanos(long version) {
-    String key = VersionRecord.getKey(publisher.segment, version);
-    Duration age =
-        publisher
-            .metadata
-            .readObject(
-                key,
-                record -> Duration.between(record.lastModified(), publisher.store.getStoreTime()))
-            .orElse(Duration.ZERO);
+    Duration age = readStoredAge(VersionRecord.getKey(publisher.segment, version));
     return publisher.getNanoTime() - age.minus(STORE_TIME_ERROR).toNanos();
+  }
+
+  /** Returns false if wall clocks call {@code record} older than the store's clock allows. */
+  private boolean matchesStoreTime(VersionRecord record) {
+    Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
+    // Both keys were last written at or after the commit.
+    return minAge.isNegative()
+        || Stream.of(record.getKey(), Pointer.getKey(publisher.segment))
+            .anyMatch(key -> readStoredAge(key).compareTo(minAge) >= 0);
+  }
+
+  /** Returns zero if {@code key} is missing. */
+  private Duration readStoredAge(String key) {
+    return publisher
+        .metadata
+        .readObject(
+            key, object -> Duration.between(object.lastModified(), publisher.store.getStoreTime()))
+        .orElse(Duration.ZERO);
   }
 
   private StartQuery.Result findStart(StartQuery query, Pointer pointer, long readStartNanos) {
@@ -119,16 +131,25 @@ final class StartSelector {
           if (query.isAddition()) {
             return estimatedNanos;
           }
+          // A command compares the commit time, so a skew below the load's duration does no harm.
+          Duration minAge =
+              Duration.ofNanos(isPromptCommand ? publisher.getNanoTime() - query.callNanos() : 0);
           boolean acceptsEstimate =
-              !publisher.timeline.isFromTheFuture(record)
+              publisher.timeline.estimateAge(record).compareTo(minAge) >= 0
                   && (isPromptCommand
                       || SendTime.parseNote(record).map(SendTime::ageNanos).orElse(0L)
                           < MIN_USEFUL_AGE_NANOS);
-          long sentNanos =
-              acceptsEstimate
-                  ? publisher.timeline.estimateSentNanos(
-                      record, isPromptCommand ? query.callNanos() : promptNanos)
-                  : publisher.timeline.getSentNanos(record);
+          long sentNanos = publisher.timeline.getSentNanos(record);
+          if (acceptsEstimate) {
+            long wallNanos =
+                publisher.timeline.estimateSentNanos(
+                    record, isPromptCommand ? query.callNanos() : promptNanos);
+            if (wallNanos < sentNanos
+                && wallNanos <= query.callNanos()
+                && matchesStoreTime(record)) {
+              return wallNanos;
+            }
+          }
           boolean needsStoreTime =
               observedVersion == 0
                   && sentNanos > query.callNanos()

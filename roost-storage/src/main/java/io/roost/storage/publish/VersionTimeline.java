@@ -10,6 +10,8 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ConditionalRead;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -136,7 +138,7 @@ final class VersionTimeline {
       return provenNanos;
     }
     long nowNanos = time.nanoTime();
-    long wallAgeMillis = time.currentTimeMillis() - record.publishedAt().toEpochMilli();
+    long wallAgeMillis = estimateAge(record).toMillis();
     // A time in the future shows that one of the clocks is wrong.
     long ageNanos =
         wallAgeMillis < 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(wallAgeMillis + 1);
@@ -144,9 +146,9 @@ final class VersionTimeline {
     return Math.min(provenNanos, swapNanos - sent.map(SendTime::ageNanos).orElse(0L));
   }
 
-  /** Returns whether {@code record} shows that its publisher's wall clock is ahead of this one. */
-  boolean isFromTheFuture(VersionRecord record) {
-    return record.publishedAt().toEpochMilli() > time.currentTimeMillis();
+  /** Returns the time since the commit of {@code record} by two wall clocks. That is no proof. */
+  Duration estimateAge(VersionRecord record) {
+    return Duration.between(record.publishedAt(), Instant.ofEpochMilli(time.currentTimeMillis()));
   }
 
   /** Returns a time by which the loads of {@code base} and all that have begun here were sent. */

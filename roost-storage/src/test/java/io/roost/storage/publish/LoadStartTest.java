@@ -12,6 +12,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.StartRecord;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
@@ -276,21 +277,48 @@ class LoadStartTest extends StorageFixture {
         .hasMessageContaining("base version 1 of a was replaced");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 3100, 86_400_000})
+  void commandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind(long skewMillis) {
+    assertFails(ErrorCode.CONFLICT, () -> removeBeforeAddition(Duration.ofMillis(skewMillis)));
+    assertContent("a", 1, 7);
+  }
+
   /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureCommandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind() {
-    ObjectStore slow =
-        interceptOnce(
-            Operation.GET,
-            "pointers/",
-            request -> {
-              time.sleep(SECOND);
-              publisher.addIds("a", IdSet.of(7), DEFAULT);
-              return request.get();
-            });
-    runLoad(Kind.REMOVE, createProcess(slow, 30, ""), DEFAULT);
+  void expectedFailureCommandUndoesNoLaterLoadWithASkewOfOneSecond() {
+    removeBeforeAddition(SECOND);
 
     assertThatThrownBy(() -> assertContent("a", 1, 7)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void writerUndoesNoShortLoadOfAMachineWhoseClockIsBehind() {
+    Publisher writer = createWriter(store, 30, "");
+    LoadOptions options = createArrivedOptions();
+    time.sleep(Duration.ofMillis(5));
+    publisher.addIds("a", IdSet.of(7), DEFAULT);
+
+    assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REMOVE, writer, options));
+  }
+
+  @Test
+  void commandReplacesAnOldVersionWhoseRecordIsMissing() {
+    store.delete(VersionRecord.getKey("a", 1));
+    LoadOptions options = createArrivedOptions();
+    time.sleep(SECOND);
+
+    assertThat(runLoad(Kind.REPLACE, createProcess(store, 0, ""), options)).isEqualTo(2);
+  }
+
+  @Test
+  void commandRemovesWhatAnotherMachineHasJustAdded() {
+    publisher.addIds("a", IdSet.of(7), DEFAULT);
+    time.sleep(Duration.ofMillis(10));
+    LoadOptions options = createArrivedOptions();
+    time.sleep(SECOND);
+
+    assertThat(runLoad(Kind.REMOVE, createProcess(store, 0, ""), options)).isEqualTo(3);
   }
 
   @Test
@@ -344,6 +372,23 @@ class LoadStartTest extends StorageFixture {
     assertContent("a", 1, 7, 8);
   }
 
+  /** The addition is sent 100 ms after the command began, and commits 400 ms later. */
+  private void removeBeforeAddition(Duration skew) {
+    var other =
+        new Publisher(
+            stallFirstPut("data/", () -> time.sleep(Duration.ofMillis(400))), environment);
+    ObjectStore slow =
+        interceptOnce(
+            Operation.GET,
+            "pointers/",
+            request -> {
+              time.sleep(Duration.ofMillis(100));
+              other.addIds("a", IdSet.of(7), DEFAULT);
+              return request.get();
+            });
+    runLoad(Kind.REMOVE, createProcess(slow, skew, ""), DEFAULT);
+  }
+
   private LoadOptions createArrivedOptions() {
     return DEFAULT.withOrigin(new LoadOrigin(time.nanoTime(), false));
   }
@@ -373,6 +418,10 @@ class LoadStartTest extends StorageFixture {
   }
 
   private Publisher createProcess(ObjectStore target, int skewDays, String clockId) {
+    return createProcess(target, Duration.ofDays(skewDays), clockId);
+  }
+
+  private Publisher createProcess(ObjectStore target, Duration skew, String clockId) {
     TimeSource skewed =
         new TimeSource() {
           @Override
@@ -387,7 +436,7 @@ class LoadStartTest extends StorageFixture {
 
           @Override
           public long currentTimeMillis() {
-            return time.currentTimeMillis() + Duration.ofDays(skewDays).toMillis();
+            return time.currentTimeMillis() + skew.toMillis();
           }
 
           @Override

@@ -26,6 +26,7 @@ import io.roost.writer.SegmentChange;
 import io.roost.writer.SegmentLoader;
 import io.roost.writer.SegmentQueues;
 import io.roost.writer.input.Input;
+import io.roost.writer.input.InputIds;
 import io.roost.writer.input.InputOptions;
 import io.roost.writer.input.InputReader;
 import io.roost.writer.input.TextOptions;
@@ -146,9 +147,9 @@ final class SegmentEndpoints {
       return isQueued() ? caller::checkConnection : caller::checkSession;
     }
 
-    /** Returns whether the load gets its id from {@link UnansweredRequests}. */
+    /** Returns whether only {@link UnansweredRequests} can recognize a copy of the request. */
     private boolean needsMarker() {
-      return parameters.getOptional("load_id") == null && !isPlainAddition() && !getFlag("dry_run");
+      return parameters.getOptional("load_id") == null && !getFlag("dry_run");
     }
 
     /** Returns whether the load is an addition that never conflicts. */
@@ -308,6 +309,18 @@ final class SegmentEndpoints {
         source ->
             executeLoad(
                 call, new LoadRequest(call.segment(), change.apply(source), options, rowCount));
+    if (call.needsMarker() && call.isPlainAddition()) {
+      var marker = unansweredRequests.new AdditionMarker(call.segment(), call.caller());
+      return marker.runLoad(() ->
+          load.apply(listener -> {
+            InputIds input =
+                SpooledBody.parseBody(
+                    new DigestInputStream(call.body(), call.digest()),
+                    content -> parser.apply(content).readIds(listener));
+            marker.claimRequest(call.digest().digest(), input.ids());
+            return input;
+          }));
+    }
     // A load whose id depends on its body begins after it. Any other may be refused before it.
     return call.needsMarker()
         ? SpooledBody.parseBody(
@@ -418,7 +431,7 @@ final class SegmentEndpoints {
       Function<LoadOptions, VersionRecord> load) {
     long startNanos = System.nanoTime();
     VersionRecord record =
-        call.needsMarker()
+        call.needsMarker() && !call.isPlainAddition()
             ? unansweredRequests.publishOnce(
                 new UnansweredRequests.Request(
                     call.segment(), call.digest().digest(), hasSameSources, call.caller()),

@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +84,9 @@ final class UnansweredRequests {
   /** Runs {@code load} with the {@code started} options and the load id of {@code request}. */
   VersionRecord publishOnce(
       Request request, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
-    String key = PREFIX + HexFormat.of().formatHex(request.digest());
+    String key = getKey(request.digest());
     String ownId = GeneratedLoadIds.formatId(UUID.randomUUID().toString(), started);
-    String loadId = claimMarker(key, ownId);
+    String loadId = claimMarker(key, ownId, true);
     // The caller is checked only in an attempt, which shows that the load id had not won by then.
     var hasAttempted = new AtomicBoolean();
     LoadOrigin origin = requireNonNull(started.origin());
@@ -105,14 +107,12 @@ final class UnansweredRequests {
     try {
       record = load.apply(options);
     } catch (RoostException failure) {
-      // Any other status invites a retry, for which the marker stays.
-      if (failure.getCode().getHttpStatus() < 500 && failure.getCode() != ErrorCode.OVERLOADED) {
+      if (isFinal(failure)) {
         scheduleDeletion(key, loadId, request.caller().watchDelivery());
       }
       throw failure;
     }
-    if (request.hasSameSources().test(record)
-        && (loadId.equals(ownId) || hasAttempted.get() || isCurrent(record))) {
+    if (request.hasSameSources().test(record) && (hasAttempted.get() || isCurrent(record))) {
       scheduleDeletion(key, loadId, request.caller().watchDelivery());
       return record;
     }
@@ -121,6 +121,64 @@ final class UnansweredRequests {
         ErrorCode.OUTCOME_UNKNOWN,
         "An identical request published %s@%d, and its response was not received. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
             .formatted(record.segment(), record.version()));
+  }
+
+  /**
+   * The marker of one addition that names no base. Not thread-safe.
+   *
+   * <p>A copy is published again, unless it would add a removed id back. It may be a new request,
+   * and sharing the original's version would expose it to a removal that was sent between them.
+   */
+  final class AdditionMarker {
+    private final String segment;
+    private final Caller caller;
+    private Runnable release = () -> {};
+
+    AdditionMarker(String segment, Caller caller) {
+      this.segment = segment;
+      this.caller = caller;
+    }
+
+    /** Runs {@code load}, which calls {@link #claimRequest} when it has read its input. */
+    <T> T runLoad(Supplier<T> load) {
+      try {
+        T result = load.get();
+        release.run();
+        return result;
+      } catch (RoostException failure) {
+        if (isFinal(failure)) {
+          release.run();
+        }
+        throw failure;
+      }
+    }
+
+    void claimRequest(byte[] digest, IdSet ids) {
+      String key = getKey(digest);
+      String ownId =
+          GeneratedLoadIds.formatId(
+              UUID.randomUUID().toString(),
+              LoadOptions.DEFAULT.withStartVersion(publisher.getObservedVersion(segment)));
+      Predicate<String> isAmbiguous =
+          loadId ->
+              !loadId.equals(ownId)
+                  && publisher.mayHaveRemoved(
+                      segment, GeneratedLoadIds.findStartVersion(loadId).orElse(0), ids);
+      // Later loads are queued behind this one, so it waits only before a refusal.
+      String loadId = claimMarker(key, ownId, false);
+      if (isAmbiguous.test(loadId)) {
+        loadId = claimMarker(key, ownId, true);
+        if (isAmbiguous.test(loadId)) {
+          scheduleDeletion(key, loadId, CompletableFuture.completedFuture(false));
+          throw new RoostException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The response to an identical addition to %s was not received, and its ids may have been removed since. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
+                  .formatted(segment));
+        }
+      }
+      String markerId = loadId;
+      release = () -> scheduleDeletion(key, markerId, caller.watchDelivery());
+    }
   }
 
   /** Waits until the markers of answered requests are gone, for at most {@code timeout}. */
@@ -144,7 +202,7 @@ final class UnansweredRequests {
   }
 
   /** Returns {@code ownId}, or the load id of an identical request that remains unanswered. */
-  private String claimMarker(String key, String ownId) {
+  private String claimMarker(String key, String ownId, boolean awaitsDeletion) {
     WriteCondition condition = WriteCondition.IF_ABSENT;
     String previousId = "";
     int pollCount = 0;
@@ -157,6 +215,7 @@ final class UnansweredRequests {
             || (pollCount == 0 && marker.lastModified().isBefore(readExpiryTime()))) {
           condition = WriteCondition.ifMatch(marker.etag());
         } else if (loadId.equals(ownId)
+            || !awaitsDeletion
             || (++pollCount > MAX_POLL_COUNT && loadId.equals(previousId))) {
           return loadId;
         }
@@ -174,6 +233,15 @@ final class UnansweredRequests {
     } catch (RoostException _) {
       return false;
     }
+  }
+
+  private static String getKey(byte[] digest) {
+    return PREFIX + HexFormat.of().formatHex(digest);
+  }
+
+  /** Any other status invites a retry, for which the marker stays. */
+  private static boolean isFinal(RoostException failure) {
+    return failure.getCode().getHttpStatus() < 500 && failure.getCode() != ErrorCode.OVERLOADED;
   }
 
   private Instant readExpiryTime() {

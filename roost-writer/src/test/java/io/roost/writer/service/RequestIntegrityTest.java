@@ -3,7 +3,6 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
@@ -17,6 +16,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -111,14 +111,46 @@ class RequestIntegrityTest {
     assertThat(readVersion()).isOne();
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureCopyOfAnAdditionIsNotAppliedAgain() throws Exception {
+  void copyOfAnAdditionSucceedsAfterUpdatesOfOtherIds() throws Exception {
     abandonRequest(formatRequest("PUT", "?mode=add", "8\n"), "pointers/");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("200 OK");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "9\n"))).contains("200 OK");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
 
-    assertThatThrownBy(() -> assertThat(readVersion()).isEqualTo(2))
-        .isInstanceOf(AssertionError.class);
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n")))
+        .contains("200 OK", "\"version\":5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?mode=remove, 8", "?allow_removals=true, 1"})
+  void copyOfAnAdditionAddsNoRemovedIdBack(String target, String id) throws Exception {
+    abandonRequest(formatRequest("PUT", "?mode=add", "8\n"), "pointers/");
+    assertThat(sendRequest(formatRequest("PUT", target, id + "\n"))).contains("200 OK");
+
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("outcome_unknown");
+    assertThat(readVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void requestWhoseLoadIdAnEarlierOneUsedIsNotAcknowledged() throws Exception {
+    String removal = formatRequest("PUT", "?mode=remove", "7\n");
+    stalledPrefix.set("requests/");
+    try (Socket first = writeRequest(removal)) {
+      while (stalledPrefix.get() != null) {
+        Thread.sleep(1);
+      }
+      try (Socket addition = writeRequest(formatRequest("PUT", "?mode=add", "7\n"))) {
+        waitUntilQueued(1);
+        try (Socket last = writeRequest(removal)) {
+          waitUntilQueued(2);
+          resumePermit.release();
+
+          assertThat(List.of(first, addition, last))
+              .map(socket -> new String(socket.getInputStream().readNBytes(12), UTF_8))
+              .containsExactly("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 503");
+        }
+      }
+    }
   }
 
   @Test
@@ -215,6 +247,13 @@ class RequestIntegrityTest {
     var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
+  }
+
+  private void waitUntilQueued(int loadCount) throws Exception {
+    String request = formatRequest("GET", "", "").replace("/v1/segments/a", "/metrics");
+    while (!sendRequest(request).contains("queued_loads " + loadCount)) {
+      Thread.sleep(5);
+    }
   }
 
   private long readVersion() {
