@@ -6,8 +6,11 @@ Found by an independent model tester, in the review of [the fix for file modes](
 
 **Cause.** With an ACL, a mode's group bits are its mask, and only the mode was copied.
 
-**Fix.** Java has no view of POSIX ACLs, but `Files.copy` transfers extended attributes. If the group may read the file and others may not, the replacement starts as a copy of it.
+**Failed attempt.** `Files.copy` transfers extended attributes, so the replacement of a file that was not public started as a copy of it. A second
+tester showed that a public file still lost its ACL, and that a file without one gained its directory's default ACL.
 
-**Test.** `QueryCommandTest.exportKeepsTheExtendedAttributesOfAFileThatIsNotPublic`. The tester's script checked a real ACL.
+**Fix.** `AccessControlLists` copies the ACL, or its absence, with `getxattr` and `setxattr`.
 
-**Cost.** Such an export first copies the old file.
+**Test.** `OutputFileTest`. The tester's script also checked a default ACL.
+
+**Cost.** Up to three system calls for an export.

@@ -40,6 +40,12 @@ The review found two more faults. A `published_at` in the future counted as old,
 addition. Both now need the store's confirmation. And on a store without latency, 12 of 12 first requests of a new writer conflicted with another
 machine's previous load, which had taken a few milliseconds. Wall clocks now order a load of under 100 ms if the writer reads it within 1.5 s.
 
+That left a loss for any clock that is behind. Two rules narrow it. A command compares the version's commit time, not its send time, so a skew below
+the duration of that version's load is harmless. And the store's clock must agree with the wall clocks to within 2 s, which detects every skew of over 3 s.
+That costs a GET and a LIST when a command replaces another machine's version, and a conflict for about 3 s after a segment's keys were copied.
+A skew between the two bounds remains an expected failure in `LoadStartTest`. Closing that gap needs either a conflict for every command
+that follows another machine's load within 3 s, or a delay of every commit by 1.5 s.
+
 An addition falls back on wall clocks too. Its start only decides whether a deletion refuses it, and without a proof an old deletion would refuse unsubscribes.
 
 ## Repeats
@@ -62,7 +68,11 @@ The review found two faults here too. A freeze got the result of a slow identica
 operand versions, and must be current unless this request attempted it. And a marker outlived a graceful restart, so a drain now waits for deletions,
 and markers expire.
 
-Additions get no marker. After a writer's crash, hundreds of retried unsubscribes would be refused as ambiguous, while a second copy can only add an id back.
+Additions first had no marker, so a copy could add a removed id back. They now have one, at the cost of a PUT before each addition without a load id,
+and a GET and a DELETE after it. A copy is published again unless the history shows a removal of its ids, so the retries after a writer's crash succeed.
+
+**Wrong guess: a copy of an addition can share the original's load id,** as other copies do. That was built first. But the copy may be a new
+request. It then got the original's version, and a removal that had been sent between the two erased it without a conflict.
 
 ## What no design can fix
 

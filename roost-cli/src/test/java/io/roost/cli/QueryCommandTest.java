@@ -2,7 +2,6 @@ package io.roost.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
@@ -219,20 +218,6 @@ class QueryCommandTest {
 
     assertThat(file).hasContent("1");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo(mode);
-  }
-
-  /** Linux stores an ACL as an extended attribute, and Java can set only those of users. */
-  @Test
-  void exportKeepsTheExtendedAttributesOfAFileThatIsNotPublic() throws IOException {
-    Path file = Files.writeString(directory.resolve("ids.txt"), "2\n3\n");
-    assumeTrue(Files.getFileStore(file).supportsFileAttributeView("user"));
-    Files.setAttribute(file, "user:label", new byte[] {7});
-    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
-
-    runCommand(0, "export", "vip@1", "--output=" + file);
-
-    assertThat(file).hasContent("1");
-    assertThat(Files.getAttribute(file, "user:label")).isEqualTo(new byte[] {7});
   }
 
   @Test

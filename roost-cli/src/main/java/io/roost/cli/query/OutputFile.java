@@ -1,7 +1,6 @@
 package io.roost.cli.query;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.roost.protocol.Arguments;
@@ -20,7 +19,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
-/** A file that is replaced atomically, and keeps its mode, group and owner. */
+/** A file that is replaced atomically, and keeps its mode, group, owner and Linux ACL. */
 record OutputFile(Path path) {
   OutputFile {
     path = path.toAbsolutePath();
@@ -44,16 +43,10 @@ record OutputFile(Path path) {
     try {
       PosixFileAttributes previous =
           Files.exists(path) ? Files.readAttributes(path, PosixFileAttributes.class) : null;
-      if (previous != null
-          && previous.permissions().contains(PosixFilePermission.GROUP_READ)
-          && !previous.permissions().contains(PosixFilePermission.OTHERS_READ)) {
-        // The group's bits may be the mask of an ACL, which Java transfers only in a copy.
-        Files.copy(path, partialFile, StandardCopyOption.COPY_ATTRIBUTES);
-        Files.setPosixFilePermissions(partialFile, PosixFilePermissions.fromString("rw-------"));
-      }
-      try (var channel = FileChannel.open(partialFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      try (var channel = FileChannel.open(partialFile, CREATE, WRITE)) {
         content.transferTo(Channels.newOutputStream(channel));
         if (previous != null) {
+          AccessControlLists.writeAcl(partialFile, AccessControlLists.readAcl(path));
           copyAttributes(previous, partialFile);
         }
         channel.force(true);
