@@ -45,9 +45,16 @@ final class ArrivalSorter {
   private final Map<SocketObserver, Upload> uploads = new HashMap<>();
 
   private long watermarkNanos;
+  private long heartbeatNanos = System.nanoTime();
+
+  /** The sum of the intervals in which the loop missed a heartbeat. */
+  private long loopStallNanos;
 
   ArrivalSorter(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            this::recordHeartbeat, 0, MAX_TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** Observes one connection's reads, as the first handler of its pipeline. */
@@ -59,9 +66,12 @@ final class ArrivalSorter {
     private long stallNanos;
 
     private long currentStallNanos;
+    private long initialLoopStallNanos;
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      recordHeartbeat();
+      initialLoopStallNanos = loopStallNanos;
       recordRead(context.channel());
       // Until a socket has sent data, Linux reports the time of its handshake as the last send.
       connectNanos =
@@ -81,8 +91,12 @@ final class ArrivalSorter {
      * cannot send it while its TLS handshake waits for the loop.
      */
     long getRequestNanos() {
-      return Math.min(
-          System.nanoTime(), Math.max(connectNanos, receiveNanos - stallNanos) + MAX_TICK_NANOS);
+      // The socket shows no stall before a reply, nor one in which more bytes arrived.
+      recordHeartbeat();
+      long requestNanos =
+          Math.min(
+              receiveNanos - stallNanos, heartbeatNanos - (loopStallNanos - initialLoopStallNanos));
+      return Math.min(heartbeatNanos, Math.max(connectNanos, requestNanos) + MAX_TICK_NANOS);
     }
 
     void watchUpload(Channel channel, RequestBody body) {
@@ -110,6 +124,14 @@ final class ArrivalSorter {
       currentStallNanos = getStallNanos(receiveNanos);
       watermarkNanos = Math.min(watermarkNanos, receiveNanos);
     }
+  }
+
+  private void recordHeartbeat() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - heartbeatNanos > 2 * MAX_TICK_NANOS) {
+      loopStallNanos += nowNanos - heartbeatNanos;
+    }
+    heartbeatNanos = nowNanos;
   }
 
   private static long getStallNanos(long eventNanos) {

@@ -177,6 +177,23 @@ class ArrivalOrderTest {
     assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
   }
 
+  /** The kernel reports only the receive time of the latest bytes. */
+  @Test
+  void requestWhoseBodyArrivesLaterInTheStallUndoesNoLaterLoad() throws Exception {
+    Socket socket = openTlsSocket();
+    stallEventLoop();
+    writeText(socket, formatRequest("PUT", "", "1\n").stripTrailing());
+    Thread.sleep(REQUEST_INTERVAL.multipliedBy(4));
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("a", IdSet.of(1, 3));
+    }
+    Thread.sleep(HANDSHAKE_TIMEOUT);
+    writeText(socket, "\n");
+    acceptPermit.release();
+
+    assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
+  }
+
   @Test
   void requestDoesNotOvertakeAnUploadWhoseReadsAreSuspended() throws Exception {
     Socket addition = openTlsSocket();
