@@ -4,13 +4,9 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,14 +18,20 @@ import java.util.stream.IntStream;
 public final class ObjectVerifier {
   private static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
   private static final int MAX_RANGE_COUNT = 16;
-  private static final int DAMAGE_CONFIRMATION_COUNT = 8;
-  private static final Duration DAMAGE_CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
+  private final ObjectStore store;
   private final ObjectLoader loader;
   private final StorageEnvironment environment;
-  private final Semaphore rangePermits = new Semaphore(MAX_RANGE_COUNT, true);
+  private final Semaphore rangePermits;
 
   public ObjectVerifier(ObjectStore store, StorageEnvironment environment) {
+    this(store, environment, new Semaphore(MAX_RANGE_COUNT, true));
+  }
+
+  private ObjectVerifier(
+      ObjectStore store, StorageEnvironment environment, Semaphore rangePermits) {
+    this.rangePermits = rangePermits;
+    this.store = store;
     this.loader = new ObjectLoader(store, environment);
     this.environment = environment;
   }
@@ -68,36 +70,27 @@ public final class ObjectVerifier {
   }
 
   /**
-   * Returns whether the stored object is missing or corrupt, and false if it was collected. Bytes
-   * that are damaged in transit can fail several reads too, but not all, and not twice in the same
-   * way.
+   * Returns whether the stored object is missing or corrupt by {@link CorruptionCheck#EXTENDED},
+   * and false if it was collected.
    *
    * @param readsPages whether to verify more than the directory
    */
   public boolean isDamaged(SegmentVersion version, boolean readsPages) {
-    Set<String> messages = new HashSet<>();
-    for (int count = 1; ; count++) {
-      try {
-        if (readsPages) {
-          verifyObject(version);
-        } else {
-          var _ = verifyDirectory(version);
-        }
-        return false;
-      } catch (RoostException failure) {
-        if (failure.getCode() == ErrorCode.VERSION_EXPIRED) {
-          return false;
-        }
-        messages.add(String.valueOf(failure.getMessage()));
-        if (failure.getCode() != ErrorCode.CORRUPT_DATA
-            || messages.size() == DAMAGE_CONFIRMATION_COUNT) {
-          throw failure;
-        }
+    ObjectVerifier verifier =
+        new ObjectVerifier(store, environment.withExtendedCorruptionCheck(), rangePermits);
+    try {
+      if (readsPages) {
+        verifier.verifyObject(version);
+      } else {
+        var _ = verifier.verifyDirectory(version);
       }
-      if (count == DAMAGE_CONFIRMATION_COUNT) {
-        return true;
-      }
-      environment.time().sleep(DAMAGE_CONFIRMATION_INTERVAL);
+      return false;
+    } catch (RoostException failure) {
+      return switch (failure.getCode()) {
+        case CORRUPT_DATA -> true;
+        case VERSION_EXPIRED -> false;
+        default -> throw failure;
+      };
     }
   }
 

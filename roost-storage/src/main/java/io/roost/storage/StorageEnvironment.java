@@ -21,9 +21,14 @@ import java.util.random.RandomGenerator;
  * @param random a thread-safe source of nonces, load ids and jitter
  * @param executor runs catalog maintenance and parallel requests
  * @param retryTimeout how long one step is retried before its failure is reported
+ * @param corruptionCheck decides when reads that fail verification count as {@code corrupt_data}
  */
 public record StorageEnvironment(
-    TimeSource time, RandomGenerator random, Executor executor, Duration retryTimeout) {
+    TimeSource time,
+    RandomGenerator random,
+    Executor executor,
+    Duration retryTimeout,
+    CorruptionCheck corruptionCheck) {
   public static final StorageEnvironment SYSTEM =
       new StorageEnvironment(
           TimeSource.SYSTEM,
@@ -31,13 +36,27 @@ public record StorageEnvironment(
           Thread::startVirtualThread,
           Duration.ofSeconds(30));
 
+  public StorageEnvironment(
+      TimeSource time, RandomGenerator random, Executor executor, Duration retryTimeout) {
+    this(time, random, executor, retryTimeout, CorruptionCheck.IMMEDIATE);
+  }
+
   public StorageEnvironment withRetryTimeout(Duration timeout) {
-    return new StorageEnvironment(time, random, executor, timeout);
+    return new StorageEnvironment(time, random, executor, timeout, corruptionCheck);
+  }
+
+  public StorageEnvironment withExtendedCorruptionCheck() {
+    return new StorageEnvironment(time, random, executor, retryTimeout, CorruptionCheck.EXTENDED);
   }
 
   /** Returns a retrier that waits on this environment's clock. */
   public StoreRetrier createRetrier() {
     return new StoreRetrier() {
+      @Override
+      public <T> T readVerified(Supplier<T> read) {
+        return corruptionCheck.readVerified(StorageEnvironment.this, () -> call(read));
+      }
+
       @Override
       public <T> T call(Supplier<T> request) {
         Backoff backoff = new Backoff(StorageEnvironment.this);

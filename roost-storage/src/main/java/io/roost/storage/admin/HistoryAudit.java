@@ -15,7 +15,6 @@ import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -213,17 +212,10 @@ final class HistoryAudit {
   private boolean repairFault(ObjectStore store, Fault fault) {
     String key = fault.key();
     StoredObject stored = metadata.readObject(key, object -> object).orElse(null);
-    if (stored != null && key.equals(fault.expected().getKey())) {
-      if (MetadataReader.ignoreCorruption(() -> VersionRecord.decode(key, stored.content()))
-          .isPresent()) {
-        return false;
-      }
-      if (!metadata
-          .readObject(key, second -> Arrays.equals(second.content(), stored.content()))
-          .orElse(false)) {
-        throw new RoostException(
-            ErrorCode.STORE_UNAVAILABLE, key + " changed during the repair; repeat the command");
-      }
+    if (stored != null
+        && key.equals(fault.expected().getKey())
+        && readRecord(key).record() != null) {
+      return false;
     }
     var _ =
         store.tryPut(

@@ -32,11 +32,9 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
-import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -88,10 +86,11 @@ public final class PointerRepairer {
   public PointerRepairer(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
-    this.metadata = new MetadataReader(store, environment.createRetrier());
+    StorageEnvironment extended = environment.withExtendedCorruptionCheck();
+    this.metadata = new MetadataReader(store, extended.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
-    this.loader = new ObjectLoader(store, environment);
-    this.objectVerifier = new ObjectVerifier(store, environment);
+    this.loader = new ObjectLoader(store, extended);
+    this.objectVerifier = new ObjectVerifier(store, extended);
   }
 
   /**
@@ -105,7 +104,7 @@ public final class PointerRepairer {
    */
   public RepairResult repairPointer(String segment, @Nullable String objectKey) {
     SegmentNames.checkName(segment);
-    CatalogTable catalog = new CatalogTable(metadata);
+    CatalogTable catalog = new CatalogTable(new MetadataReader(store, environment.createRetrier()));
     CatalogEntry announced =
         catalog.refreshEntries().isPresent()
             ? catalog.getEntry(segment)
@@ -432,21 +431,16 @@ public final class PointerRepairer {
           .flatMap(Function.identity());
     }
 
-    /** Returns empty for a missing object, and for one that two reads return equally corrupt. */
+    /** Returns empty for a missing or corrupt object. */
     private <T> Optional<T> readIntact(String key, Function<byte[], T> decoder) {
-      StoredObject object = metadata.readObject(key, stored -> stored).orElse(null);
-      if (object == null) {
-        return Optional.empty();
-      }
-      conditions.put(key, WriteCondition.ifMatch(object.etag()));
-      Optional<T> value = MetadataReader.ignoreCorruption(() -> decoder.apply(object.content()));
-      if (value.isEmpty()
-          && !metadata
-              .readObject(key, second -> Arrays.equals(second.content(), object.content()))
-              .orElse(false)) {
-        throw createRetryableError(key);
-      }
-      return value;
+      return MetadataReader.ignoreCorruption(() ->
+              metadata.readObject(
+                  key,
+                  object -> {
+                    conditions.put(key, WriteCondition.ifMatch(object.etag()));
+                    return decoder.apply(object.content());
+                  }))
+          .flatMap(Function.identity());
     }
 
     /** Ensures that all evidence was read while {@code key} had the content that was read first. */

@@ -92,7 +92,8 @@ public final class StoreInspector {
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
     this.circuitBreaker = new CircuitBreakerStore(store, environment);
-    this.segmentVerifier = new SegmentVerifier(circuitBreaker, environment);
+    this.segmentVerifier =
+        new SegmentVerifier(circuitBreaker, environment.withExtendedCorruptionCheck());
     this.catalog = new CatalogTable(metadata);
   }
 

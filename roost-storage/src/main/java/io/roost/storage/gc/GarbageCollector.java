@@ -105,7 +105,7 @@ public final class GarbageCollector {
     this.catalogWriter = new CatalogWriter(this.store, environment);
     this.catalog = new CatalogTable(metadata);
     this.verifier = new PointerVerifier(metadata, environment.executor());
-    this.objectVerifier = new ObjectVerifier(store, environment);
+    this.objectVerifier = new ObjectVerifier(store, environment.withExtendedCorruptionCheck());
     this.evidence = new EvidenceWriter(this.store, environment);
     this.loadKeyWriter = new LoadKeyWriter(store, environment);
   }

@@ -30,7 +30,6 @@ import java.util.function.Supplier;
  * verification on several reads in a row.
  */
 public final class MetadataReader {
-  private static final int MAX_CORRUPT_READ_COUNT = 4;
   private static final List<String> SEGMENT_PREFIXES =
       List.of(Pointer.PREFIX, PointerSettings.PREFIX, ObjectKey.PREFIX);
 
@@ -232,15 +231,7 @@ public final class MetadataReader {
 
   /** Runs a read that verifies its bytes, and repeats it in case they were damaged in transit. */
   public <T> T readVerified(Supplier<T> read) {
-    for (int readCount = 1; ; readCount++) {
-      try {
-        return retrier.call(read);
-      } catch (RoostException failure) {
-        if (failure.getCode() != ErrorCode.CORRUPT_DATA || readCount == MAX_CORRUPT_READ_COUNT) {
-          throw failure;
-        }
-      }
-    }
+    return retrier.readVerified(read);
   }
 
   private Optional<VersionRecord> readArchivedRecord(String key) {

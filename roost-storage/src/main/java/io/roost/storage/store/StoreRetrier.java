@@ -1,5 +1,7 @@
 package io.roost.storage.store;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -10,6 +12,8 @@ public interface StoreRetrier {
   /** Makes one attempt. */
   StoreRetrier NONE = Supplier::get;
 
+  int MAX_CORRUPT_READ_COUNT = 4;
+
   /** Returns the first successful result of {@code request}, or throws its last failure. */
   <T> T call(Supplier<T> request);
 
@@ -19,6 +23,19 @@ public interface StoreRetrier {
       request.run();
       return true;
     });
+  }
+
+  /** Like {@link #call}, and repeats a read whose bytes may have been damaged in transit. */
+  default <T> T readVerified(Supplier<T> read) {
+    for (int readCount = 1; ; readCount++) {
+      try {
+        return call(read);
+      } catch (RoostException failure) {
+        if (failure.getCode() != ErrorCode.CORRUPT_DATA || readCount == MAX_CORRUPT_READ_COUNT) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Returns a retrier on the system clock that starts no attempt after {@code timeout}. */

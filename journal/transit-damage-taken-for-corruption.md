@@ -1,0 +1,27 @@
+# Damage in transit was taken for a corrupt object
+
+The project's own notes had it as a lead, after the fault test showed [the same mistake in loads](replayed-unsubscribes-lost-after-restore.md).
+With 30 damaged responses from an intact store, `verify` reported a corrupt segment, and `repair --object` replaced its latest version with an older one.
+
+## Cause and fix
+
+Any four reads that failed verification counted as `corrupt_data`, although each could have other bytes. Publishers likewise ignored
+an intact history record or start record.
+
+`CorruptionCheck` now decides for every read of a publisher, collector or command, and counts only failures with the same message, which includes the checksum.
+Failures that keep differing end as `store_unavailable` after 30 s. `repair`, `verify`, a collection's check of the current object and a
+replacement's check of its base need 32 identical failures over 2 s. Other reads need four, so that a damaged catalog head is still rebuilt at once.
+
+Reusing the loads' earlier rule, eight failed verifications of the whole object, was rejected: an object of 128 ranges fails almost every
+verification if half of the responses are damaged. The check applies to each range.
+
+A path that changes the same bytes of every response for longer is indistinguishable from a corrupt disk. A repair then still deletes nothing,
+and the replaced version can be rolled back to during its retention time.
+
+## Test
+
+`TransitDamageTest`.
+
+## Cost
+
+Each check of a key that is really corrupt takes 2 s and 32 reads instead of 4. A repair checks it up to three times.

@@ -1,0 +1,62 @@
+package io.roost.storage;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.StoreException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Distinguishes corrupt stored bytes from responses that were damaged in transit. Stored bytes fail
+ * every read with the same message, which includes their checksum.
+ *
+ * @param readCount the number of identical failures that proves corruption
+ * @param interval the delay before a read is repeated
+ */
+public record CorruptionCheck(int readCount, Duration interval) {
+  public static final CorruptionCheck IMMEDIATE = new CorruptionCheck(4, Duration.ZERO);
+
+  /** For a result that can discard a version. It outlasts 2 s of identical damage in transit. */
+  public static final CorruptionCheck EXTENDED = new CorruptionCheck(32, Duration.ofMillis(65));
+
+  /** Tells an enclosing check not to repeat the read. */
+  private static final class ConfirmedCorruptionException extends RoostException {
+    ConfirmedCorruptionException(RoostException failure) {
+      super(ErrorCode.CORRUPT_DATA, failure.getMessage(), failure.getCause());
+    }
+  }
+
+  /** Fails with {@code store_unavailable} if the failures still differ after the retry timeout. */
+  <T> T readVerified(StorageEnvironment environment, Supplier<T> read) {
+    Backoff backoff = new Backoff(environment);
+    Map<String, Integer> failureCounts = new HashMap<>();
+    while (true) {
+      try {
+        return read.get();
+      } catch (RoostException failure) {
+        if (failure.getCode() != ErrorCode.CORRUPT_DATA
+            || failure instanceof ConfirmedCorruptionException) {
+          throw failure;
+        }
+        int failureCount = failureCounts.merge(failure.getMessage(), 1, Integer::sum);
+        // The store's own report of a missing or truncated object cannot come from damaged bytes.
+        boolean isStoreReport = failure.getCause() instanceof StoreException;
+        if (failureCount == (isStoreReport ? IMMEDIATE.readCount : readCount)) {
+          throw new ConfirmedCorruptionException(failure);
+        }
+        if (failureCount == 1 && failureCounts.size() >= IMMEDIATE.readCount) {
+          backoff.sleepOrThrow(
+              new StoreException(
+                  StoreException.Kind.UNAVAILABLE,
+                  "the store's responses are damaged in transit; the last read failed with: "
+                      + failure.getMessage(),
+                  failure));
+        } else if (interval.isPositive()) {
+          environment.time().sleep(interval);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.roost.storage.admin;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.DamageFixture;
+import io.roost.storage.admin.PointerRepairer.Outcome;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoredObject;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Damages the responses of an intact store. */
+class TransitDamageTest extends DamageFixture {
+  static final List<String> PREFIXES =
+      List.of("data/", "pointers/", "settings/", "history/vip/versions/2", "history/");
+
+  private String firstKey;
+
+  @BeforeEach
+  void publishHistory() {
+    publishVersions(1);
+    firstKey = readPointer().getData().getObjectKey();
+    publishVersions(11);
+  }
+
+  @ParameterizedTest
+  @FieldSource("PREFIXES")
+  void repairChangesNothingAfterABurstOfIdenticalDamage(String prefix) {
+    List<ObjectSummary> before = store.list("");
+
+    assertThat(
+            new PointerRepairer(damageFirstReads(prefix), environment)
+                .repairPointer("vip", firstKey)
+                .outcome())
+        .isEqualTo(Outcome.INTACT);
+
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @FieldSource("PREFIXES")
+  void repairFailsAndChangesNothingIfEveryReadHasOtherDamage(String prefix) {
+    List<ObjectSummary> before = store.list("");
+    var repairer = new PointerRepairer(damageReads(prefix, count -> count), environment);
+
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> repairer.repairPointer("vip", firstKey));
+
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @FieldSource("PREFIXES")
+  void verificationReportsNoDamageAfterABurst(String prefix) {
+    var damaged = new StoreInspector(damageFirstReads(prefix), environment);
+
+    assertThat(damaged.verifySegments(List.of()).errors()).isEmpty();
+  }
+
+  @Test
+  void collectionReportsNoCorruptObjectAfterABurst() {
+    runCollections(1);
+    time.sleep(Duration.ofHours(1));
+
+    assertThat(createCollector(damageFirstReads("data/")).collectGarbage().problems()).isEmpty();
+    assertThat(store.get(firstKey)).isEmpty();
+  }
+
+  @Test
+  void publisherIgnoresNoRecordWhoseReadsDiffer() {
+    var reader =
+        new MetadataReader(
+            damageReads("history/", count -> count <= 40 ? count : 0), environment.createRetrier());
+
+    assertThat(MetadataReader.ignoreCorruption(() -> reader.readRecord(readPointer(), 1)))
+        .isPresent();
+  }
+
+  private ObjectStore damageFirstReads(String prefix) {
+    return damageReads(prefix, count -> count <= 30 ? 1 : 0);
+  }
+
+  /** XORs 16 bits of each response under {@code prefix} with the mask for its 1-based number. */
+  private ObjectStore damageReads(String prefix, IntUnaryOperator masks) {
+    return new InterceptingObjectStore(store) {
+      private int readCount;
+
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        return request.get();
+      }
+
+      @Override
+      public Optional<StoredObject> get(String key) {
+        Optional<StoredObject> object = super.get(key);
+        object.ifPresent(read -> damageBytes(key, MemorySegment.ofArray(read.content())));
+        return object;
+      }
+
+      @Override
+      public void getRange(String key, long offset, MemorySegment destination) {
+        super.getRange(key, offset, destination);
+        damageBytes(key, destination);
+      }
+
+      private void damageBytes(String key, MemorySegment bytes) {
+        if (key.startsWith(prefix)) {
+          int mask = masks.applyAsInt(++readCount);
+          bytes.set(JAVA_BYTE, 0, (byte) (bytes.get(JAVA_BYTE, 0) ^ mask));
+          bytes.set(JAVA_BYTE, 1, (byte) (bytes.get(JAVA_BYTE, 1) ^ (mask >> 8)));
+        }
+      }
+    };
+  }
+}
