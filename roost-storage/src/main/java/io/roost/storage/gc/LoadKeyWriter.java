@@ -4,6 +4,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.LoadIndex;
+import io.roost.storage.metadata.LoadKeyAudit;
 import io.roost.storage.metadata.LoadKeyRange;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.VersionRecord;
@@ -11,9 +12,12 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -33,7 +37,7 @@ final class LoadKeyWriter {
   private final StoreRetrier retrier;
   private final MetadataReader metadata;
 
-  /** By segment, the version before which no key remains to be written. */
+  /** By segment, the version before which no key remains to be written or audited. */
   private final Map<String, Long> completedVersions = new ConcurrentHashMap<>();
 
   LoadKeyWriter(ObjectStore store, StorageEnvironment environment) {
@@ -45,6 +49,7 @@ final class LoadKeyWriter {
 
   /**
    * Extends the segment's {@link LoadKeyRange} toward {@code entry}'s version, and then toward 0.
+   * Its {@link LoadKeyAudit} follows.
    */
   void writeLoadKeys(CatalogEntry entry) {
     String segment = entry.segment();
@@ -59,32 +64,82 @@ final class LoadKeyWriter {
       return;
     }
     long deadlineNanos = environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos();
-    // A restored bucket can have the range of versions that it lost.
-    LoadKeyRange range =
+    // A restored bucket can have the ranges of versions that it lost.
+    Optional<LoadKeyAudit> storedAudit = LoadKeyAudit.readAudit(metadata, segment);
+    long pointerVersion = metadata.readPointer(segment).pointer().getVersion();
+    LoadKeyRange initial =
         stored
-            .filter(
-                keyed -> keyed.endVersion() <= metadata.readPointer(segment).pointer().getVersion())
+            .filter(range -> range.endVersion() <= pointerVersion)
             .orElse(new LoadKeyRange(endVersion, endVersion));
-    while (range.firstVersion() > 0 || range.endVersion() < endVersion) {
-      if (environment.time().nanoTime() - deadlineNanos > 0) {
-        return;
-      }
+    LoadKeyRange target = new LoadKeyRange(0, endVersion);
+    String key = LoadKeyRange.getKey(segment);
+    LoadKeyRange keyed =
+        extendRange(
+            initial,
+            target,
+            deadlineNanos,
+            (firstVersion, extended) -> {
+              writeStep(segment, firstVersion, false);
+              putObject(key, extended.encode(key));
+            });
+    Instant storeTime = retrier.call(store::getStoreTime);
+    LoadKeyAudit audit =
+        storedAudit.filter(found -> found.confirmed().endVersion() <= pointerVersion).orElse(null);
+    if (audit == null) {
+      LoadKeyRange empty = new LoadKeyRange(initial.endVersion(), initial.endVersion());
+      writeAudit(segment, new LoadKeyAudit(empty, keyed, storeTime));
+    } else if (audit.confirmed().coversRange(target)) {
+      completedVersions.put(segment, endVersion);
+    } else if (!keyed.coversRange(audit.pending())
+        || (audit.confirmed().coversRange(audit.pending()) && !keyed.equals(audit.pending()))) {
+      writeAudit(segment, new LoadKeyAudit(audit.confirmed(), keyed, storeTime));
+    } else if (Duration.between(audit.pendingTime(), storeTime).abs().compareTo(LoadKeyAudit.DELAY)
+        >= 0) {
+      var _ =
+          extendRange(
+              audit.confirmed(),
+              audit.pending(),
+              environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos(),
+              (firstVersion, extended) -> {
+                writeStep(segment, firstVersion, true);
+                writeAudit(
+                    segment, new LoadKeyAudit(extended, audit.pending(), audit.pendingTime()));
+              });
+    }
+  }
+
+  /**
+   * Extends {@code initial} to the end of {@code target}, then to its start, until the deadline.
+   *
+   * @param step receives its first version, and the range that includes it
+   */
+  private LoadKeyRange extendRange(
+      LoadKeyRange initial,
+      LoadKeyRange target,
+      long deadlineNanos,
+      BiConsumer<Long, LoadKeyRange> step) {
+    LoadKeyRange range = initial;
+    while (!range.coversRange(target) && environment.time().nanoTime() - deadlineNanos <= 0) {
       long firstVersion =
-          range.endVersion() < endVersion
+          range.endVersion() < target.endVersion()
               ? range.endVersion()
               : range.firstVersion() - VERSIONS_PER_STEP;
-      writeStep(segment, firstVersion);
       range =
           new LoadKeyRange(
               Math.min(range.firstVersion(), firstVersion),
               Math.max(range.endVersion(), firstVersion + VERSIONS_PER_STEP));
-      putObject(LoadKeyRange.getKey(segment), range.encode(LoadKeyRange.getKey(segment)));
+      step.accept(firstVersion, range);
     }
-    completedVersions.put(segment, endVersion);
+    return range;
+  }
+
+  private void writeAudit(String segment, LoadKeyAudit audit) {
+    String key = LoadKeyAudit.getKey(segment);
+    putObject(key, audit.encode(key));
   }
 
   /** One step runs at a time, which bounds the requests in flight. */
-  private synchronized void writeStep(String segment, long firstVersion) {
+  private synchronized void writeStep(String segment, long firstVersion, boolean isAudit) {
     environment.forEachInParallel(
         LongStream.range(Math.max(1, firstVersion), firstVersion + VERSIONS_PER_STEP)
             .boxed()
@@ -93,9 +148,16 @@ final class LoadKeyWriter {
         version ->
             metadata.findArchivedRecord(segment, version).stream()
                 .flatMap(record -> CombinedLoads.splitRecord(record).stream())
-                .forEach(load ->
-                    putObject(
-                        VersionRecord.getAdditionKey(segment, load.loadId()), load.encode())));
+                .forEach(load -> {
+                  String key = VersionRecord.getAdditionKey(segment, load.loadId());
+                  if (!isAudit
+                      || retrier
+                          .call(() -> store.get(key))
+                          .filter(object -> Arrays.equals(object.content(), load.encode()))
+                          .isEmpty()) {
+                    putObject(key, load.encode());
+                  }
+                }));
   }
 
   private void putObject(String key, byte[] content) {

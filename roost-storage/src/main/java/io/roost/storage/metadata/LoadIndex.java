@@ -241,14 +241,16 @@ public final class LoadIndex {
 
   /**
    * Requires both clocks to agree, so that a jump of one expires nothing. A block also waits for
-   * its load keys, unless it precedes the first collection that wrote any: such a backlog has no
-   * bound.
+   * the audit of its load keys, unless it precedes the first collection that wrote any: such a
+   * backlog has no bound.
    */
   private boolean isExpired(Range range, LoadIndexBlock block) {
     long expiryMillis = block.getLatestMillis() + RETENTION.toMillis();
     return environment.time().currentTimeMillis() > expiryMillis
         && environment.createRetrier().call(store::getStoreTime).toEpochMilli() > expiryMillis
-        && LoadKeyRange.readRange(metadata, segment)
+        && LoadKeyAudit.readAudit(metadata, segment)
+            .map(LoadKeyAudit::confirmed)
+            .or(() -> LoadKeyRange.readRange(metadata, segment))
             .filter(keyed -> keyed.endVersion() < range.getEndVersion())
             .isEmpty();
   }

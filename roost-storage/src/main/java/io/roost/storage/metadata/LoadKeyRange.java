@@ -6,7 +6,8 @@ import java.util.function.Function;
 /**
  * The versions of a segment, from the first to before the end, all of whose combined load ids have
  * a {@linkplain VersionRecord#getAdditionKey key}. Those keys are never deleted, so every stored
- * range stays true, and a write needs no condition.
+ * range stays true, and a write needs no condition. In a restored bucket, only {@link LoadKeyAudit}
+ * is reliable.
  */
 public record LoadKeyRange(long firstVersion, long endVersion) {
   public static String getKey(String segment) {
@@ -19,6 +20,10 @@ public record LoadKeyRange(long firstVersion, long endVersion) {
     return MetadataReader.ignoreCorruption(
             () -> metadata.readObject(key, object -> decode(key, object.content())))
         .flatMap(Function.identity());
+  }
+
+  public boolean coversRange(LoadKeyRange other) {
+    return firstVersion <= other.firstVersion && endVersion >= other.endVersion;
   }
 
   public byte[] encode(String key) {

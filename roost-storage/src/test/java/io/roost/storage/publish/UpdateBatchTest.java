@@ -228,6 +228,29 @@ class UpdateBatchTest extends StorageFixture {
   }
 
   @Test
+  void aBackupThatLacksTheLatestLoadKeysForgetsNoLoadId() {
+    addAll(publisher, 1, 2);
+    for (int index = 1; index <= 4200; index++) {
+      if (index == 4000) {
+        addAll(publisher, 3, 4);
+      }
+      publisher.publishSegment("a", IdSet.of(0), LoadOptions.DEFAULT.withAllowRemovals(true));
+      runCollections(index == 300 ? 1 : 0);
+    }
+    List<String> copiedKeys = listKeys("history/a/additions/");
+    runCollections(1);
+    List<String> allKeys = listKeys("history/a/additions/");
+    allKeys.stream().filter(key -> !copiedKeys.contains(key)).forEach(store::delete);
+    time.sleep(Duration.ofDays(2));
+
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(4002L);
+    runCollections(9);
+    assertThat(listKeys("history/a/additions/")).hasSize(4).isEqualTo(allKeys);
+    assertThat(addAll(new Publisher(store, environment), 1, 4)).containsExactly(2L, 4002L);
+    assertContent("a", 0);
+  }
+
+  @Test
   void aRunningProcessFindsTheLoadIdsOfARecordThatWasRestored() {
     addAll(publisher, 1, 2);
     IntStream.range(0, 30).forEach(_ -> publisher.addIds("a", IdSet.of(0), LoadOptions.DEFAULT));
