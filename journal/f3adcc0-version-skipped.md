@@ -12,16 +12,22 @@ The first attempt required it after any record. `StorageSimulationTest` failed, 
 they acknowledge, so an upload in flight would have made ordinary repairs ask a needless question.
 
 A pointer that is restored by one version, with the catalog lost, leaves exactly the keys and bytes of a publisher that was killed
-after its upload. Readers cannot tell, and serve the earlier version. Collections used to delete the object. They now keep it until
-the next publish, `verify` warns of it, and `repair --object` publishes it.
+after its upload. Readers used to serve the earlier version, and collections deleted the object. If the pointer's own version has no record either,
+as always with f3adcc0, that state now counts as damage until `repair --object` decides it. With a complete catalog it is no damage, and
+`rebuild-catalog` writes the missing records before it drops that catalog.
+
+One case remains: the pointer's version has a record from a later release, and f3adcc0 published after that. Every upload that b4ced8b abandoned
+looks the same and is kept, so refusing would fail healthy segments at each rebuild. Collections keep the object until the next publish, `verify` warns of it, and
+`repair --object` publishes it. `expectedFailureUnrecordedSuccessorOfARecordedVersionIsNotSkipped` shows it.
 
 Neither rule covers a publisher of f3adcc0 that follows one of b050df6 or later, which no supported upgrade has.
 
 ## Tests
 
-`PointerRepairerTest.lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog` and
+`PointerRepairerTest.lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog`, `restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog` and
 `lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog`.
 
 ## Cost
 
-Abandoned uploads on top of a version of those two releases stay until the segment's next publish.
+Abandoned uploads on top of a version of those two releases stay until the segment's next publish. If the catalog is lost before the first collection after an upgrade
+from f3adcc0, a segment with such an upload needs a repair.

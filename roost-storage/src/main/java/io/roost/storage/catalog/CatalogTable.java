@@ -10,6 +10,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.store.ObjectStore;
 import java.util.Collections;
 import java.util.Comparator;
@@ -79,6 +80,8 @@ public final class CatalogTable {
   /**
    * Copies the catalog's entries for damaged pointers to the history, before a rebuild drops them.
    * An object without a pointer or an entry gets initial settings, which show that it is no damage.
+   * An intact pointer of release f3adcc0 gets its records, so that an abandoned upload is none
+   * either.
    */
   static void preserveEvidence(ObjectStore store, StorageEnvironment environment) {
     MetadataReader metadata = new MetadataReader(store, environment.createRetrier());
@@ -89,12 +92,15 @@ public final class CatalogTable {
     Set<String> segments = metadata.listSegmentNames(() -> {});
     segments.addAll(catalog.entries.keySet());
     Map<String, String> etags = metadata.listPointerEtags();
+    Set<String> settingsKeys = Set.copyOf(metadata.listKeys(PointerSettings.PREFIX, Optional::of));
     PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     EvidenceWriter evidence = new EvidenceWriter(store, environment);
     environment.forEachInParallel(
         segments.stream()
             .map(catalog::getEntry)
-            .filter(entry -> !entry.matchesEtag(etags.get(entry.segment())))
+            .filter(entry ->
+                !entry.matchesEtag(etags.get(entry.segment()))
+                    || !settingsKeys.contains(PointerSettings.getKey(entry.segment())))
             .toList(),
         POINTER_READ_PARALLELISM,
         entry -> {
@@ -106,6 +112,12 @@ public final class CatalogTable {
             evidence.recordCatalogEntry(entry);
           } else if (verified.get().stored().isMissing()) {
             evidence.recordSettings(verified.get().getPointer());
+          } else if (!verified.get().areVersionsRecorded()) {
+            var _ =
+                MetadataReader.ignoreCorruption(() ->
+                    evidence.recordPointer(
+                        verifier.readPointer(
+                            entry.segment(), () -> entry, PointerVerifier.Scope.SETTINGS)));
           }
         });
   }

@@ -3,9 +3,11 @@ package io.roost.storage.evidence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
@@ -63,8 +65,35 @@ public final class PointerVerifier {
 
   /** Reads a pointer whose version may be served without a catalog. */
   public StoredPointer readServablePointer(String segment) {
-    return verifyServablePointer(
-        metadata.readPointer(segment), CatalogEntry.createUnknown(segment));
+    try {
+      return verifyServablePointer(
+          metadata.readPointer(segment), CatalogEntry.createUnknown(segment));
+    } catch (PointerDamageException failure) {
+      // Only a complete catalog shows that an upload of release f3adcc0 was abandoned.
+      CatalogEntry announced = findCatalogEntry(segment).orElseThrow(() -> failure);
+      return verifyServablePointer(metadata.readPointer(segment), announced);
+    }
+  }
+
+  /** Returns empty unless a complete catalog has the version of {@code segment}. */
+  private Optional<CatalogEntry> findCatalogEntry(String segment) {
+    List<CatalogEntry> entries = new ArrayList<>();
+    try {
+      metadata
+          .readHead()
+          .ifPresent(head ->
+              new CatalogFollower(metadata)
+                  .advance(
+                      head,
+                      entry -> {
+                        if (entry.segment().equals(segment)) {
+                          entries.add(entry);
+                        }
+                      }));
+    } catch (RoostException _) {
+      return Optional.empty();
+    }
+    return entries.stream().reduce(CatalogEntry::selectNewer).filter(entry -> !entry.isUnknown());
   }
 
   /**
@@ -222,7 +251,14 @@ public final class PointerVerifier {
             && !listing.objects().isEmpty()
             && evidence.announced().isUnknown()
             && evidence.settings().isEmpty();
+    // Release f3adcc0 recorded neither this version nor a successor that a restored pointer lacks.
+    boolean hasUnrecordedSuccessor =
+        evidence.announced().isUnknown()
+            && listing.objects().stream()
+                .anyMatch(key -> SegmentListing.mayBeUnrecordedVersion(key, pointer))
+            && !hasCurrentRecord(pointer, evidence.records());
     return hasOrphanedObject
+            || hasUnrecordedSuccessor
             || listing.provesReplacement(pointer.getVersion(), pointer.getData())
             || listing.getMaxEpoch() > pointer.epoch()
         ? Optional.of(

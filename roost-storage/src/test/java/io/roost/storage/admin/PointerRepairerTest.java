@@ -10,6 +10,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.admin.StoreInspector.HistoryEntry;
 import io.roost.storage.admin.StoreInspector.VersionState;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.LoadIndex;
@@ -269,6 +270,47 @@ class PointerRepairerTest extends DamageFixture {
 
     repairer.repairPointer("vip", key);
     assertContent("vip", 2);
+  }
+
+  @Test
+  void restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog() {
+    String key = publishUnrecordedSuccessor();
+    deleteEvidence();
+
+    catalogWriter.rebuildCatalog();
+
+    assertThat(readCatalog()).containsEntry("vip", CatalogEntry.createUnknown("vip").version());
+    assertThat(collector.collectGarbage().problems()).hasSize(1);
+    assertFails(
+        ErrorCode.CORRUPT_DATA, () -> publisher.addIds("vip", IdSet.of(3), LoadOptions.DEFAULT));
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", key);
+    repairer.repairPointer("vip", key);
+    assertContent("vip", 2);
+    assertVerifies();
+  }
+
+  @Test
+  void abandonedUploadOfAnEarlierReleaseIsNoDamageWithAnIntactCatalog() {
+    publishUnrecordedSuccessor();
+    catalogWriter.rebuildCatalog();
+    deleteEvidence();
+
+    assertThat(inspector.readHistory("vip", 10)).hasSize(1);
+    catalogWriter.rebuildCatalog();
+
+    assertThat(readCatalog()).containsEntry("vip", 1L);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureUnrecordedSuccessorOfARecordedVersionIsNotSkipped() {
+    publishUnrecordedSuccessor();
+
+    catalogWriter.rebuildCatalog();
+
+    assertThatThrownBy(() -> assertThat(readCatalog()).doesNotContainEntry("vip", 1L))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
