@@ -94,6 +94,15 @@ class AdminCommandTest {
   }
 
   @Test
+  void verifyFailsOnAnEmptyPrefixEvenAfterARebuild() {
+    store.list("").forEach(object -> store.delete(object.key()));
+
+    assertThat(runCommand(1, "verify")).contains(STORE_URL, "has no segments");
+    runCommand(0, "rebuild-catalog");
+    assertThat(runCommand(1, "verify")).contains("has no segments");
+  }
+
+  @Test
   void verifyReportsAMissingHeadAndAMissingObject() {
     store.delete(CatalogHead.KEY);
     assertThat(runCommand(0, "verify")).contains("warning:");

@@ -1,5 +1,7 @@
 package io.roost.cli.admin;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.store.ObjectStore;
@@ -19,6 +21,11 @@ final class VerifyCommand extends AdminCommand {
   protected int executeCommand(ObjectStore store) {
     StoreInspector.VerificationReport report =
         new StoreInspector(store, StorageEnvironment.SYSTEM).verifySegments(segments);
+    if (report.segmentCount() == 0 && report.errors().isEmpty()) {
+      throw new RoostException(
+          ErrorCode.SEGMENT_NOT_FOUND,
+          store.getUrl() + " has no segments to verify; check --store and --endpoint");
+    }
     report.warnings().forEach(warning -> printMessage("warning: " + warning));
     report.errors().forEach(error -> printMessage("error: " + error));
     printRow(
