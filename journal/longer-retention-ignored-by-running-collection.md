@@ -14,6 +14,10 @@ acknowledged by its repeat without one.
 One delete per collector can still follow the acknowledgement: the one whose pointer read came before the change. Its version
 had passed the earlier retention at that read. S3 cannot make a delete conditional on another key.
 
+No protocol can save that version, since a request that was sent may be applied at any later time. `If-Match` on the delete does not help: the ETag of an immutable object
+cannot be changed. The policy change could finish announced deletes itself before it acknowledges, but that loses the same version, only sooner.
+`expectedFailureLongerRetentionStopsADeleteThatWasSent` shows the remainder.
+
 ## Test
 
 `GarbageCollectorTest.longerRetentionStopsARunningCollection`.

@@ -8,5 +8,7 @@ A first publish now refuses both suffixes, on every store, since a bucket can mo
 non-empty object whose key ends in a slash as the suffixed name. Refusing the suffixes in the syntax of names would have made
 existing segments unreadable, and escaping them in keys would have needed a migration.
 
-`ReservedSuffixesTest` shows both parts. The cost is the two suffixes. On those two stores, the old versions of such an existing
-segment are still never collected, and a repair cannot list its objects.
+The old versions of such an existing segment were then still never collected. A real MinIO does list the keys if the prefix includes the whole component, as
+a repair's prefixes always did. Collections now list those segments that way too, with two more requests each. SeaweedFS was not tried.
+
+`ReservedSuffixesTest` shows all three parts. The cost is the two suffixes.

@@ -22,6 +22,11 @@ public final class ReservedSuffixes {
     }
   }
 
+  /** Returns whether only a listing of the segment's own prefix may show its keys. */
+  public static boolean isReserved(String segment) {
+    return segment.endsWith(MINIO_DIRECTORY) || segment.endsWith(SEAWEEDFS_VERSIONS);
+  }
+
   /** Returns the key of {@code object}. MinIO lists its suffix as a slash. */
   public static String restoreKey(ObjectSummary object) {
     String key = object.key();

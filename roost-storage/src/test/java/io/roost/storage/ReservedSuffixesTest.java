@@ -7,13 +7,15 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,17 +32,50 @@ class ReservedSuffixesTest extends StorageFixture {
 
   @Test
   void existingSegmentAcceptsLoadsAndSurvivesARebuildOnMinio() {
+    String segment = publishExistingSegment();
+
+    new CatalogWriter(createMinioStore(), environment).rebuildCatalog();
+
+    assertThat(readCatalog()).isEqualTo(Map.of(segment, 2L));
+  }
+
+  @Test
+  void replacedVersionsOfAnExistingSegmentAreCollectedOnMinio() {
+    String segment = publishExistingSegment();
+    publisher.publishSegment(segment, IdSet.of(2));
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(createCollector(createMinioStore()).collectGarbage().problems()).isEmpty();
+      time.sleep(Duration.ofHours(1));
+    }
+
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(1);
+    assertThat(listKeys("gc/")).isEmpty();
+    assertContent(segment, 2);
+  }
+
+  private String publishExistingSegment() {
     String segment = "vip__XLDIR__";
     var first = new VersionRecord(segment, 1, null, "first", Instant.EPOCH, "", Map.of());
     byte[] pointer = Pointer.createInitial(segment).withVersion(first).encode();
     store.put(Pointer.getKey(segment), pointer, WriteCondition.NONE);
     publisher.publishSegment(segment, IdSet.of(1));
-    ObjectStore minio =
-        interceptAll(Operation.LIST, "", request -> convertToMinioPage((ListPage) request.get()));
+    return segment;
+  }
 
-    new CatalogWriter(minio, environment).rebuildCatalog();
+  private ObjectStore createMinioStore() {
+    return new InterceptingObjectStore(store) {
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        return request.get();
+      }
 
-    assertThat(readCatalog()).isEqualTo(Map.of(segment, 2L));
+      @Override
+      public ListPage listPage(String prefix, String startAfter) {
+        ListPage page = super.listPage(prefix, startAfter);
+        return prefix.contains("__XLDIR__/") ? page : convertToMinioPage(page);
+      }
+    };
   }
 
   private static ListPage convertToMinioPage(ListPage page) {

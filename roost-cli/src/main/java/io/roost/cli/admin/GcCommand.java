@@ -31,8 +31,8 @@ final class GcCommand extends AdminCommand {
     }
     printMessage(
         "Collecting again in %d s, to confirm retention times that another machine started. Interrupting is safe."
-            .formatted(GarbageCollector.OBSERVATION_TIME.toSeconds()));
-    TimeSource.SYSTEM.sleep(GarbageCollector.OBSERVATION_TIME);
+            .formatted(GarbageCollector.CONFIRMATION_DELAY.toSeconds()));
+    TimeSource.SYSTEM.sleep(GarbageCollector.CONFIRMATION_DELAY);
     return printReport(collector.collectGarbage());
   }
 

@@ -11,6 +11,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.ClockLog;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
@@ -166,6 +167,11 @@ public final class StoreInspector {
     LongAdder byteCount = new LongAdder();
     boolean hasCatalog =
         catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
+    if (MetadataReader.ignoreCorruption(
+            () -> metadata.readObject(ClockLog.KEY, object -> ClockLog.decode(object.content())))
+        .isEmpty()) {
+      errors.add(ClockLog.KEY + " is corrupt; gc replaces it");
+    }
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {
       segments.addAll(metadata.listSegmentNames(() -> {}));

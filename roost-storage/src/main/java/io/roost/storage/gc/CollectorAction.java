@@ -18,7 +18,7 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
     ANNOUNCE_POINTER,
     START_RETENTION,
     RESTART_RETENTION,
-    /** No write: a deletion waits for up to {@link GarbageCollector#OBSERVATION_TIME}. */
+    /** No write: a deletion waits until monotonic clocks have measured the retention time. */
     AWAIT_RETENTION,
     FENCE_UPLOADS,
     FENCE_SNAPSHOTS,

@@ -7,7 +7,8 @@ import java.time.Duration;
 /**
  * A collector's settings.
  *
- * @param retention how long a replaced version is kept, unless its segment's policy is longer
+ * @param retention how long a replaced version is kept, unless its segment's policy or a writer's
+ *     is longer
  * @param gracePeriod the age at which an unpublished upload or an unused snapshot is fenced. Any
  *     value is safe; a short one makes slow publishers upload again.
  */

@@ -8,6 +8,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -28,6 +29,7 @@ import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,23 +50,31 @@ import org.jspecify.annotations.Nullable;
  * again. A delete may therefore be applied at any later time, and any number of collectors may run
  * at once. The reasons to delete are: another object won the version; the epoch that the object
  * needs has ended; or the catalog has shown a newer version for the retention time, by every {@link
- * RetentionClock clock}. A policy can revoke the last reason, so it is read again before each such
- * request. Objects are listed before the catalog and the pointers are read, so none is newer than
- * the state that it is judged by. Deleting a mark too early only restarts the retention time. No
- * object is deleted for a pointer that is missing or damaged, whose state has no evidence yet, or
- * whose current object fails verification.
+ * RetentionClock clock}. A policy or a {@link RetentionLease} can revoke the last reason, so they
+ * are read again before each such request. Objects are listed before the catalog and the pointers
+ * are read, so none is newer than the state that it is judged by. Deleting a mark too early only
+ * restarts the retention time. No object is deleted for a pointer that is missing or damaged, whose
+ * state has no evidence yet, or whose current object fails verification.
  */
 public final class GarbageCollector {
   /** How long an instance must have seen a mark from another machine before the mark can expire. */
   public static final Duration OBSERVATION_TIME =
       CollectorOptions.MIN_RETENTION.plus(SegmentPlanner.RETENTION_MARGIN);
 
+  /**
+   * How long a job waits after {@link Kind#AWAIT_RETENTION} before it collects again. A retention
+   * time above the default is confirmed by several jobs together.
+   */
+  public static final Duration CONFIRMATION_DELAY =
+      CollectorOptions.DEFAULT.retention().plus(SegmentPlanner.RETENTION_MARGIN.multipliedBy(2));
+
+  private static final Duration MAX_LEASE_LISTING_AGE = Duration.ofSeconds(1);
   private static final int PARALLELISM = 64;
   private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
   private final CircuitBreakerStore circuitBreaker;
   private final ObjectStore store;
-  private final CollectorOptions options;
+  private final CollectorOptions configuredOptions;
   private final StorageEnvironment environment;
   private final StoreRetrier retrier;
   private final MetadataReader metadata;
@@ -75,6 +85,8 @@ public final class GarbageCollector {
   private final EvidenceWriter evidence;
   private final LoadKeyWriter loadKeyWriter;
   private final MonotonicClock monotonicClock;
+
+  private record LeaseListing(long startNanos, Duration retention) {}
 
   private record EvidenceState(long pointerEtagHash, @Nullable String settingsEtag) {}
 
@@ -87,7 +99,7 @@ public final class GarbageCollector {
 
   public GarbageCollector(
       ObjectStore store, CollectorOptions options, StorageEnvironment environment) {
-    this(store, options, environment, MonotonicClock.SYSTEM_ID);
+    this(store, options, environment, TimeSource.SYSTEM.getClockId());
   }
 
   GarbageCollector(
@@ -95,10 +107,10 @@ public final class GarbageCollector {
       CollectorOptions options,
       StorageEnvironment environment,
       String clockId) {
-    this.monotonicClock = new MonotonicClock(environment.time(), clockId);
     this.circuitBreaker = new CircuitBreakerStore(target, environment);
     this.store = ConditionCheckingStore.wrapStore(circuitBreaker, environment);
-    this.options = options;
+    this.monotonicClock = new MonotonicClock(store, environment, clockId);
+    this.configuredOptions = options;
     this.environment = environment;
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
@@ -133,6 +145,13 @@ public final class GarbageCollector {
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
     private final Queue<CatalogEntry> unannounced = new ConcurrentLinkedQueue<>();
 
+    private volatile LeaseListing leases = retrier.call(this::listLeases);
+
+    private final CollectorOptions options =
+        new CollectorOptions(
+            Collections.max(List.of(configuredOptions.retention(), leases.retention())),
+            configuredOptions.gracePeriod());
+
     private volatile boolean hasRestoredPointer;
 
     Pass(boolean isDryRun) {
@@ -141,6 +160,7 @@ public final class GarbageCollector {
     }
 
     CollectionReport run() {
+      runStep("clock log", () -> monotonicClock.updateLog(isDryRun));
       Optional<CatalogHead> head = catalog.refreshEntries();
       if (head.isEmpty()) {
         applyAction(
@@ -323,8 +343,13 @@ public final class GarbageCollector {
       boolean isApplied =
           isDryRun
               || retrier.call(() -> {
+                if (environment.time().nanoTime() - leases.startNanos()
+                    > MAX_LEASE_LISTING_AGE.toNanos()) {
+                  leases = listLeases();
+                }
                 Pointer latest = new MetadataReader(store).readPointer(planned.segment()).pointer();
                 if (latest.revision() < planned.revision()
+                    || leases.retention().compareTo(options.retention()) > 0
                     || latest.policy().retention().compareTo(planned.policy().retention()) > 0) {
                   return false;
                 }
@@ -335,6 +360,11 @@ public final class GarbageCollector {
         actions.add(action);
       }
       return isApplied;
+    }
+
+    private LeaseListing listLeases() {
+      return new LeaseListing(
+          environment.time().nanoTime(), RetentionLease.readLongestRetention(store));
     }
 
     private VerifiedPointer verifyPointer(CatalogEntry entry) {

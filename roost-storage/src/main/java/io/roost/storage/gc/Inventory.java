@@ -1,6 +1,7 @@
 package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
+import io.roost.storage.ReservedSuffixes;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.ChangeSet;
@@ -61,7 +62,16 @@ final class Inventory {
     store.forEachObject(ObjectKey.PREFIX, retrier, this::addObject);
     store.forEachObject(RetentionMark.PREFIX, retrier, this::addMark);
     store.forEachObject(
-        PointerSettings.PREFIX, retrier, object -> settingsEtags.put(object.key(), object.etag()));
+        PointerSettings.PREFIX,
+        retrier,
+        object -> settingsEtags.put(ReservedSuffixes.restoreKey(object), object.etag()));
+    for (String key : settingsEtags.keySet()) {
+      String segment = key.substring(PointerSettings.PREFIX.length());
+      if (ReservedSuffixes.isReserved(segment)) {
+        store.forEachObject(ObjectKey.getSegmentPrefix(segment), retrier, this::addObject);
+        store.forEachObject(RetentionMark.getSegmentPrefix(segment), retrier, this::addMark);
+      }
+    }
     store.forEachObject(SnapshotReference.PREFIX, retrier, snapshots::add);
     snapshots.removeIf(snapshot -> !SnapshotReference.isKey(snapshot.key()));
     store.forEachObject(AnnouncementHint.PREFIX, retrier, hints::add);

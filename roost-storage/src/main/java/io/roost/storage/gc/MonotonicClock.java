@@ -1,36 +1,78 @@
 package io.roost.storage.gc;
 
+import io.roost.storage.Backoff;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.ClockLog;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.RetentionMark.StartTime;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * Bounds the age of retention marks by a clock that cannot jump. One thread calls {@link
  * #observeMarks}; between those calls any thread may use it.
  */
 final class MonotonicClock {
-  /** On Linux all processes share {@link System#nanoTime} until the next boot. */
-  static final String SYSTEM_ID = readSystemId();
-
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
   private final TimeSource time;
   private final String clockId;
 
   /** The time at which each listed mark was first listed. */
   private Map<ObjectSummary, Long> firstSeenNanos = Map.of();
 
-  MonotonicClock(TimeSource time, String clockId) {
-    this.time = time;
+  private ClockLog log = ClockLog.EMPTY;
+
+  MonotonicClock(ObjectStore store, StorageEnvironment environment, String clockId) {
+    this.store = store;
+    this.environment = environment;
+    this.time = environment.time();
     this.clockId = clockId;
+  }
+
+  /** Adds a reading to the store's {@link ClockLog}. A corrupt log is replaced. */
+  void updateLog(boolean isDryRun) {
+    log = ClockLog.EMPTY;
+    MetadataReader metadata = new MetadataReader(store, environment.createRetrier());
+    log =
+        Backoff.retryConditionalWrite(
+            environment,
+            () -> {
+              AtomicReference<WriteCondition> condition =
+                  new AtomicReference<>(WriteCondition.IF_ABSENT);
+              ClockLog stored =
+                  MetadataReader.ignoreCorruption(() ->
+                          metadata.readObject(
+                              ClockLog.KEY,
+                              object -> {
+                                condition.set(WriteCondition.ifMatch(object.etag()));
+                                return ClockLog.decode(object.content());
+                              }))
+                      .flatMap(Function.identity())
+                      .orElse(ClockLog.EMPTY);
+              Instant storeTime = store.getStoreTime();
+              ClockLog next = stored.withReading(clockId, time.nanoTime(), storeTime);
+              if (!isDryRun) {
+                store.put(ClockLog.KEY, next.encode(), Objects.requireNonNull(condition.get()));
+              }
+              return next;
+            });
+  }
+
+  /** Returns the time that all collectors together have measured since {@code storeTime}. */
+  Duration computeLoggedAge(Instant storeTime) {
+    return log.computeElapsedTime(storeTime);
   }
 
   StartTime getCurrentTime() {
@@ -56,13 +98,5 @@ final class MonotonicClock {
     // Clones of one virtual machine share an id, but not their readings.
     return Optional.of(Duration.ofNanos(time.nanoTime() - start.monotonicNanos()))
         .filter(age -> start.clockId().equals(clockId) && !age.isNegative());
-  }
-
-  private static String readSystemId() {
-    try {
-      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-    } catch (IOException _) {
-      return UUID.randomUUID().toString(); // Readings are then compared only within this process.
-    }
   }
 }

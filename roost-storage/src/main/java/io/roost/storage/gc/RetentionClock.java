@@ -13,7 +13,8 @@ import java.util.List;
  * Measures the age of retention marks in one collection. A mark's age is the smallest of its ages
  * on the store's clock, the collectors' wall clocks and a monotonic clock, so that no jump shortens
  * the retention. A mark from another monotonic clock must instead have been listed by this
- * collector for {@link GarbageCollector#OBSERVATION_TIME}.
+ * collector for {@link GarbageCollector#OBSERVATION_TIME}, and have reached the retention time in
+ * the log of all collectors' monotonic clocks.
  */
 final class RetentionClock {
   enum MarkState {
@@ -74,6 +75,8 @@ final class RetentionClock {
         .map(age -> classifyAge(age, retention))
         .orElse(
             observedAge.compareTo(GarbageCollector.OBSERVATION_TIME) >= 0
+                    && monotonicClock.computeLoggedAge(object.lastModified()).compareTo(retention)
+                        >= 0
                 ? MarkState.EXPIRED
                 : MarkState.UNCONFIRMED);
   }

@@ -2,6 +2,7 @@ package io.roost.storage.gc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
@@ -28,6 +29,7 @@ import io.roost.storage.store.WriteCondition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,7 +98,7 @@ class GarbageCollectorTest extends StorageFixture {
   }
 
   @Test
-  void collectorOnAnotherMachineObservesAnExpiredMarkForTenMinutes() {
+  void jumpOfBothWallClocksDoesNotShortenRetentionOnAnotherMachine() {
     startRetention();
     var remote =
         new GarbageCollector(store, CollectorOptions.DEFAULT, advanceWallClocks(), "remote");
@@ -104,7 +106,122 @@ class GarbageCollectorTest extends StorageFixture {
     assertThat(remote.collectGarbage().actions())
         .extracting(CollectorAction::kind)
         .containsExactly(Kind.AWAIT_RETENTION);
-    assertDeletionAtMinute(11, () -> remote);
+    assertDeletionAtMinute(16, () -> remote);
+  }
+
+  @Test
+  void retentionAddsUpAcrossMachinesWithoutTheJumpOrOverlaps() {
+    publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofMinutes(72)));
+    startRetention();
+    StorageEnvironment jumped = advanceWallClocks();
+    List<GarbageCollector> running = new ArrayList<>();
+    var minute = new AtomicInteger();
+
+    // A machine starts every 20 minutes, and runs for 40.
+    assertDeletionAtMinute(
+        73,
+        () -> {
+          if (minute.getAndIncrement() % 20 == 0) {
+            running.addFirst(
+                new GarbageCollector(store, CollectorOptions.DEFAULT, jumped, "machine-" + minute));
+          }
+          running.stream().limit(2).forEach(GarbageCollector::collectGarbage);
+          return running.getFirst();
+        });
+  }
+
+  @Test
+  void timeThatTheStoreClockRepeatsIsNotCountedTwice() {
+    runCollections(12);
+    storeClockOffset = Duration.ofHours(-12);
+    startRetention();
+    var remote =
+        new GarbageCollector(store, CollectorOptions.DEFAULT, advanceWallClocks(), "remote");
+
+    assertDeletionAtMinute(16, () -> remote);
+  }
+
+  @Test
+  void jobOnANewMachineDeletesAfterOneWaitDespiteACorruptClockLog() {
+    startRetention();
+    flipByte("collectors/clock-log", 6);
+    time.sleep(Duration.ofDays(1));
+    var job = new GarbageCollector(store, CollectorOptions.DEFAULT, environment, "remote");
+
+    assertThat(job.collectGarbage().actions())
+        .extracting(CollectorAction::kind)
+        .containsExactly(Kind.AWAIT_RETENTION);
+    time.sleep(GarbageCollector.CONFIRMATION_DELAY);
+    assertThat(job.collectGarbage().actions())
+        .extracting(CollectorAction::kind)
+        .containsExactly(Kind.DELETE_EXPIRED_VERSION);
+  }
+
+  @Test
+  void retentionOfAStoppedWriterBindsOtherCollectors() {
+    new RetentionLease(store, Duration.ofHours(3), environment).renewIfDue();
+    startRetention();
+
+    assertDeletionAtMinute(181, () -> collector);
+  }
+
+  @Test
+  void shorterRetentionAppliesAnHourAfterTheLastWriterWithTheLongerOne() {
+    var longer = new RetentionLease(store, Duration.ofDays(7), environment);
+    var shorter = new RetentionLease(store, Duration.ofMinutes(15), environment);
+    startRetention();
+    var minute = new AtomicInteger();
+
+    assertDeletionAtMinute(
+        180,
+        () -> {
+          if (minute.getAndIncrement() <= 120) {
+            longer.renewIfDue();
+          }
+          shorter.renewIfDue();
+          return collector;
+        });
+  }
+
+  @Test
+  void writerWithALongerRetentionStopsARunningCollection() {
+    publisher.publishSegment("vip", IdSet.of(3));
+    startRetention();
+    time.sleep(Duration.ofHours(1));
+    ObjectStore racing =
+        interceptOnce(
+            Operation.DELETE,
+            ObjectKey.PREFIX,
+            request -> {
+              Object result = request.get();
+              new RetentionLease(store, Duration.ofDays(7), environment).renewIfDue();
+              time.sleep(Duration.ofSeconds(2));
+              return result;
+            });
+
+    createCollector(racing).collectGarbage();
+
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(2);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureLongerRetentionStopsADeleteThatWasSent() {
+    startRetention();
+    time.sleep(Duration.ofHours(1));
+    ObjectStore racing =
+        interceptOnce(
+            Operation.DELETE,
+            ObjectKey.PREFIX,
+            request -> {
+              publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
+              return request.get();
+            });
+
+    createCollector(racing).collectGarbage();
+
+    assertThatThrownBy(() -> assertThat(store.get(first.getObjectKey())).isPresent())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

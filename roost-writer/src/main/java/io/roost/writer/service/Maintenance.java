@@ -7,6 +7,7 @@ import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectionReport;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
+import io.roost.storage.gc.RetentionLease;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -38,7 +39,7 @@ final class Maintenance implements AutoCloseable {
   private final WriterMetrics metrics;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
+          5, Thread.ofPlatform().daemon().name("roost-maintenance").factory());
   private volatile boolean isStoreReachable;
   private volatile boolean hasPolledCatalog;
 
@@ -55,6 +56,8 @@ final class Maintenance implements AutoCloseable {
 
   void startTasks(CollectorOptions options, Duration collectionInterval) {
     var collector = new GarbageCollector(store, options);
+    var lease = new RetentionLease(store, options.retention(), StorageEnvironment.SYSTEM);
+    scheduleTask(() -> renewLease(lease), PROBE_INTERVAL);
     scheduleTask(this::probeStore, PROBE_INTERVAL);
     scheduleTask(this::pollCatalog, PROBE_INTERVAL);
     var catalog = new CatalogWriter(store, StorageEnvironment.SYSTEM);
@@ -104,6 +107,16 @@ final class Maintenance implements AutoCloseable {
     } catch (RuntimeException | OutOfMemoryError failure) {
       if (!scheduler.isShutdown()) {
         LOGGER.warn("Cannot check or repair the catalog head: {}", failure.getMessage());
+      }
+    }
+  }
+
+  private void renewLease(RetentionLease lease) {
+    try {
+      lease.renewIfDue();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      if (isStoreReachable && !scheduler.isShutdown()) {
+        LOGGER.warn("Cannot record --retention for other collectors: {}", failure.getMessage());
       }
     }
   }

@@ -124,6 +124,15 @@ class WriterServerTest {
   }
 
   @Test
+  void recordsItsRetentionForOtherCollectors() throws Exception {
+    while (backend.list("collectors/retention-seconds/").isEmpty()) {
+      Thread.sleep(20);
+    }
+
+    assertThat(backend.get("collectors/retention-seconds/900")).isPresent();
+  }
+
+  @Test
   void refusesALoadForAnotherStore() throws Exception {
     var identity = new StoreIdentity(backend);
     identity.refreshIds();
