@@ -279,6 +279,10 @@ paths:
           in: query
           description: How fields are escaped. By default any convention is read, unless they disagree on the ids.
           schema: {enum: [standard, backslash, none, escaped]}
+        - name: no_totals
+          in: query
+          description: Reads a row that looks like a total as data.
+          schema: {type: boolean, default: false}
         - name: skip_lines
           in: query
           description: The number of lines to discard at the start of a text, CSV or TSV body.

@@ -14,3 +14,6 @@ Found by an independent model tester, on b050df6.
 
 **Found in review.** `part-*` with a valid empty part was refused. A part with the header or Parquet id column of an input
 that has ids now passes. Test: `InputReaderTest.anEmptyInputIsValidWithTheColumnsOfAnother`.
+
+That exemption let a header-only `us.csv` pass beside `eu.csv`. It now needs both files to be in one directory, with names that an
+exporter generates, such as `part-00001`. Test: `InputReaderTest.aHeaderOnlyInputOutsideAnExportIsEmpty`.

@@ -6,10 +6,14 @@ Found by an independent model tester.
 
 **Cause.** `PartitionKeys` exempted every key in an input's own path.
 
-**Fix.** Such a key is exempt only if it has one value among all parts of the read. A wildcard that matches one partition
-cannot be told from the selection of that partition.
+**Fix.** A key in the partition directories directly above a part counts wherever the input's path ends, as does one that differs
+between inputs. The message names the `--column` that loads the part. The first attempt exempted a key with one value, so a
+wildcard that matched a single partition still loaded the wrong column.
 
-**Test.** `InputReaderTest.aPartitionKeyThatDiffersBetweenInputsMayBeTheIdColumn`.
+**What no design can detect.** `customer=7/` above a column `age` has the form of `day=7/` above a column `member`. Only the
+names' meaning differs. `tools/known-issues/test_inputs.py` shows it.
 
-**Cost.** A union of partitions such as `campaign_id=1` and `campaign_id=2` needs `--column`, unless its column is `user_id`
-or `uid`.
+**Tests.** `InputReaderTest.aPartitionKeyMayBeTheIdColumn`, `aPartitionKeyThatDiffersBetweenInputsMayBeTheIdColumn` and
+`aKeyAboveAnOrdinaryDirectoryIsNoPartition`.
+
+**Cost.** A partition such as `campaign_id=1` needs `--column`, unless its column is `user_id` or `uid`.

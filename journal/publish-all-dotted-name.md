@@ -15,6 +15,11 @@ new segment `vip.dat` with exit code 0, and `vip` would become stale.
 The first version reported `book.xlsx` as an ambiguous name, which `InputFilesTest` caught. The content's signature is
 now checked first.
 
-**Test.** `PublishAllCommandTest.refusesASuffixThatMayBelongToTheSegmentName` and `removesOnlyKnownExtensions`.
+That refused `vip.dat`, which b050df6 loaded, and no option helped. Common extensions of data files are now removed too, and the
+message for any other suffix names the new option `--extension`. Words such as `list`, `ids` and `out` are not among them, because
+they can end a segment's name.
 
-**Cost.** A file such as `vip.dat` must be renamed.
+**Test.** `PublishAllCommandTest.refusesASuffixThatMayBelongToTheSegmentName`, `removesOnlyKnownExtensions` and
+`removesADeclaredExtension`.
+
+**Cost.** A file such as `vip.export` needs `--extension export`.

@@ -13,6 +13,4 @@ compared both with and without that row, so `Count,1` below `Ann,4711` and `Sum,
 
 **Cost.** Such a total counts as a row.
 
-**Found in review.** The ids 1, 2, 3 were refused if the last row had a name such as `Total Wine`. That row now needs an
-exact label or one like `Sum of ids`, so `Total users,3` there loads, as in b050df6. Test:
-`theThirdIdIsATotalOnlyWithAnExactLabel`.
+The review's other finds are in [small-ids-refused-as-total.md](small-ids-refused-as-total.md).

@@ -9,11 +9,21 @@ Found by an independent model tester.
 **Fix.** `ObjectPart` sends a HEAD, and compares the stream with the object's CRC-32, CRC-32C, SHA-256, SHA-1 or MD5 ETag.
 The listing's ETag does not suffice, because with SSE-KMS it looks like an MD5 but is none.
 
-Most multipart objects have no such checksum, CRC-64/NVME needs the SDK's native library, and Parquet over 8 MiB is read only
-in ranges. There a range is accepted from two equal responses. That detects damage in transit, but not a store that returns
-the same wrong bytes twice.
+The first fix only read other objects twice, so a store or cache that repeated its wrong bytes still passed. Now:
+
+| Object | Verification |
+| --- | --- |
+| Multipart, with a composite checksum or ETag | A HEAD with `partNumber` gives each part's length. |
+| CRC-64/NVME, Amazon S3's default | `Crc64Nvme`, because the SDK needs its native library for it and Commons Codec has none. |
+| Parquet over 8 MiB, which is read in ranges | A sequential read follows. It must match the store's checksum, and the CRC-32C of each 64 KiB block of the ranges. A temporary copy was rejected, because it limits a file to 8 GiB. |
+
+**What no design can detect.** If the store supplies no usable checksum, the same wrong bytes in every response are a valid
+object. That applies to SSE-KMS or SSE-C without an upload checksum. It also applies to a composite checksum if the store does not
+report the parts' lengths: guessed lengths could confirm an object, but a mismatch would prove nothing. There a range is accepted
+from two equal responses. `tools/known-issues/test_inputs.py` shows it.
 
 **Test.** `CorruptInputTest`, `InputIntegrityTest.anObjectWithoutAChecksumNeedsTwoEqualResponses` and `ObjectChecksumTest`.
-Plain, CRC-32, SHA-256, SSE-S3, SSE-KMS and multipart objects loaded from MinIO. Amazon S3 was not tested.
+Plain, CRC-32, SHA-256, SSE-S3 and SSE-KMS objects loaded from MinIO, as single and as multipart uploads. Amazon S3 was not tested.
 
-**Cost.** One HEAD per part, and twice the transfer where no checksum applies.
+**Cost.** One HEAD per object and one per uploaded part, all columns of a Parquet object, and twice the transfer where no
+checksum applies.

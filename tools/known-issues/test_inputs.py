@@ -1,5 +1,6 @@
 """The README's known issues of input files."""
 
+import re
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -17,23 +18,41 @@ def try_publish(cluster: Cluster, file: Path, content: str, *options: str) -> bo
 
 
 @known_issue
-def test_a_labelled_total_is_not_loaded_as_an_id(cluster: Cluster, tmp_path: Path) -> None:
-    content = "name,user_id\nAnn,1\nBob,2\nTotal users,3\n"
+def test_a_total_with_an_unknown_label_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    content = "name,user_id\nAnn,1\nBob,2\nGesamt,3\n"
     is_published = try_publish(cluster, tmp_path / "vip.csv", content, "--column=user_id")
 
     check_promise(not is_published, f"{is_published=} for a table with a total")
 
 
 @known_issue
-def test_a_small_id_is_not_refused_as_a_total(cluster: Cluster, tmp_path: Path) -> None:
-    content = "user_id,product\n1001,Soap\n1,Total Care Mouthwash\n1007,Comb\n"
-    is_published = try_publish(cluster, tmp_path / "vip.csv", content, "--column=user_id")
+def test_a_partition_of_an_id_column_with_any_name_is_refused(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    is_published = try_publish(cluster, tmp_path / "customer=7/part-0.csv", "age\n42\n")
 
-    check_promise(is_published, f"{is_published=} for a table without a total")
+    check_promise(not is_published, f"{is_published=} for the ages of customer=7")
 
 
 @known_issue
-def test_a_single_partition_of_the_id_column_is_refused(cluster: Cluster, tmp_path: Path) -> None:
-    is_published = try_publish(cluster, tmp_path / "user_id=7/part-0.csv", "age\n42\n")
+def test_a_damaged_object_without_a_usable_checksum_is_refused(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    # The test store ignores partNumber in a HEAD, so a composite ETag cannot be verified.
+    http, path = cluster.store.http, "/exports/vip.txt"
+    (upload_id,) = re.findall("<UploadId>(.*?)<", http.post(f"{path}?uploads").text)
+    parts = ""
+    for number, content in enumerate([b"1234567\n" * (1 << 20), b"7654321\n"], 1):
+        response = http.put(f"{path}?partNumber={number}&uploadId={upload_id}", content=content)
+        etag = response.headers["ETag"]
+        parts += f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>"
+    body = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>"
+    http.post(f"{path}?uploadId={upload_id}", content=body).raise_for_status()
+    for file in (tmp_path / "store").rglob("*"):
+        if file.is_file() and b"7654321\n" in (stored := file.read_bytes()):
+            file.write_bytes(stored.replace(b"7654321\n", b"7654320\n"))
+    output = ""
+    with suppress(subprocess.CalledProcessError):
+        output = str(cluster.run_command("publish", "vip", f"s3:/{path}", "--dry-run"))
 
-    check_promise(not is_published, f"{is_published=} for the ages of user_id=7")
+    check_promise("7654320" not in output, f"the load has a damaged id: {output}")

@@ -47,6 +47,7 @@ def publish_file(
     delimiter: str | None = None,
     quoting: Literal["standard", "backslash", "none", "escaped"] | None = None,
     skip_lines: int = 0,
+    no_totals: bool = False,
 ) -> Load:
     """Stream a regular file, which may be compressed with gzip or zstd, to the writer."""
     if not Path(path).is_file():
@@ -55,6 +56,8 @@ def publish_file(
     call.parameters.update(
         header=header, delimiter=delimiter, quoting=quoting, skip_lines=skip_lines
     )
+    if no_totals:
+        call.parameters["no_totals"] = True
     return replace(call, content=Path(path))
 
 

@@ -45,6 +45,9 @@ final class InputFlags {
       description = "Discard the first N lines of every text, CSV or TSV part.")
   private long skipLineCount;
 
+  @Option(names = "--no-totals", description = "Read a row that looks like a total as data.")
+  private boolean hasNoTotals;
+
   @Option(names = "--allow-empty", description = "Accept an input or a result without ids.")
   boolean allowEmpty;
 
@@ -55,6 +58,8 @@ final class InputFlags {
 
   InputOptions getInputOptions() {
     return InputOptions.parse(format, column)
-        .withText(TextOptions.parse(hasHeader, delimiter, quoting, skipLineCount));
+        .withText(
+            TextOptions.parse(hasHeader, delimiter, quoting, skipLineCount)
+                .withNoTotals(hasNoTotals));
   }
 }

@@ -64,6 +64,13 @@ final class PublishAllCommand extends LoadCommand {
   List<String> removalSegments = new ArrayList<>();
 
   @Option(
+      names = "--extension",
+      paramLabel = "SUFFIX",
+      split = ",",
+      description = "A last suffix of file names that is not part of the segment's name.")
+  List<String> extensions = new ArrayList<>();
+
+  @Option(
       names = "--load-id",
       paramLabel = "ID",
       description =
@@ -186,7 +193,7 @@ final class PublishAllCommand extends LoadCommand {
     List<LoadRequest> requests = new ArrayList<>();
     for (Path path : paths) {
       String fileName = path.getFileName().toString();
-      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(path);
+      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(path, extensions);
       Path duplicate = pathsBySegment.put(segment, path);
       if (duplicate != null) {
         throw Arguments.createError(

@@ -34,12 +34,24 @@ class PublishAllCommandTest {
     Files.writeString(directory.resolve(fileName), "1\n");
 
     assertThatThrownBy(() -> runCommand(store, directory.toString(), "--format=text"))
-        .hasMessageContaining("could name the segment 'opted-out' or 'opted-out.");
+        .hasMessageContaining("could name the segment 'opted-out' or 'opted-out.")
+        .hasMessageContaining("pass --extension");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".export", "EXPORT"})
+  void removesADeclaredExtension(String extension) throws IOException {
+    Files.writeString(directory.resolve("vip.eu.export"), "1\n");
+
+    runCommand(store, directory.toString(), "--format=text", "--json", "--extension=" + extension);
+
+    assertThat(output.toString()).contains("\"segment\":\"vip.eu\"");
   }
 
   @ParameterizedTest
   @CsvSource({
     "vip, vip",
+    "vip.dat, vip",
     "vip.eu.TXT, vip.eu",
     "vip.snappy.parquet, vip",
     "vip.br.parquet, vip.br"

@@ -1,9 +1,16 @@
 package io.roost.storage.store;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
@@ -12,56 +19,138 @@ import software.amazon.awssdk.services.s3.model.ChecksumType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
-/** Compares one sequential read of an object with the store's checksum of it. Not thread-safe. */
+/**
+ * Compares one sequential read of an object with the store's checksum of it. Not thread-safe.
+ *
+ * <p>A multipart upload usually has a composite checksum, which is that of its parts' checksums.
+ */
 public final class ObjectChecksum {
-  private final SdkChecksum actual;
-  private final byte[] expected;
+  private static final Pattern MULTIPART_ETAG = Pattern.compile("(.*)-([1-9]\\d{0,4})");
+  private static final Pattern HEADER = Pattern.compile("([A-Za-z0-9+/]+=*)(-\\d+)?");
 
-  private ObjectChecksum(ChecksumAlgorithm algorithm, byte[] expected) {
-    this.actual = SdkChecksum.forAlgorithm(algorithm);
-    this.expected = expected;
+  private record StoredChecksum(ChecksumAlgorithm algorithm, ByteBuffer value) {}
+
+  private final SdkChecksum actual;
+  private final ByteBuffer expected;
+  private final ChecksumAlgorithm algorithm;
+
+  /** The lengths of the parts that are not completely added. Null unless composite. */
+  private final @Nullable Queue<Long> partLengths;
+
+  private SdkChecksum partChecksum;
+  private long partOffset;
+
+  private ObjectChecksum(StoredChecksum stored, @Nullable Queue<Long> partLengths) {
+    this.actual = createChecksum(stored.algorithm());
+    this.algorithm = stored.algorithm();
+    this.expected = stored.value();
+    this.partChecksum = createChecksum(stored.algorithm());
+    this.partLengths = partLengths;
   }
 
-  /** CRC-64/NVME is not used, because the SDK computes it only with a native library. */
-  static Optional<ObjectChecksum> fromHead(HeadObjectResponse head) {
-    // By default, a multipart upload has only a checksum of its parts' checksums.
-    if (head.eTag() == null
-        || (head.eTag().contains("-") && head.checksumType() != ChecksumType.FULL_OBJECT)) {
+  /** {@code partHeads} sends a HEAD for the part with the given number. */
+  static Optional<ObjectChecksum> fromHead(
+      HeadObjectResponse head, IntFunction<HeadObjectResponse> partHeads) {
+    if (head.eTag() == null) {
       return Optional.empty();
     }
-    return parseHeader(DefaultChecksumAlgorithm.CRC32, head.checksumCRC32())
-        .or(() -> parseHeader(DefaultChecksumAlgorithm.CRC32C, head.checksumCRC32C()))
-        .or(() -> parseHeader(DefaultChecksumAlgorithm.SHA256, head.checksumSHA256()))
-        .or(() -> parseHeader(DefaultChecksumAlgorithm.SHA1, head.checksumSHA1()))
-        .or(() -> parseEtag(head));
+    String etag = head.eTag().replace("\"", "");
+    Optional<StoredChecksum> header =
+        parseHeader(DefaultChecksumAlgorithm.CRC64NVME, head.checksumCRC64NVME())
+            .or(() -> parseHeader(DefaultChecksumAlgorithm.CRC32, head.checksumCRC32()))
+            .or(() -> parseHeader(DefaultChecksumAlgorithm.CRC32C, head.checksumCRC32C()))
+            .or(() -> parseHeader(DefaultChecksumAlgorithm.SHA256, head.checksumSHA256()))
+            .or(() -> parseHeader(DefaultChecksumAlgorithm.SHA1, head.checksumSHA1()));
+    Matcher multipart = MULTIPART_ETAG.matcher(etag);
+    if (!multipart.matches()
+        || head.checksumType() == ChecksumType.FULL_OBJECT
+        || head.checksumCRC64NVME() != null) {
+      return header.or(() -> parseEtag(head, etag)).map(stored -> new ObjectChecksum(stored, null));
+    }
+    return header
+        .or(() -> parseEtag(head, multipart.group(1)))
+        .flatMap(stored ->
+            readPartLengths(head, Integer.parseInt(multipart.group(2)), partHeads)
+                .map(lengths -> new ObjectChecksum(stored, lengths)));
   }
 
-  private static Optional<ObjectChecksum> parseHeader(
+  /** Returns empty if the store does not support {@code partNumber}. */
+  private static Optional<Queue<Long>> readPartLengths(
+      HeadObjectResponse head, int partCount, IntFunction<HeadObjectResponse> partHeads) {
+    Queue<Long> lengths = new ArrayDeque<>();
+    long remainingLength = requireNonNullElse(head.contentLength(), -1L);
+    try {
+      for (int number = 1; number <= partCount && remainingLength >= 0; number++) {
+        Long length = partHeads.apply(number).contentLength();
+        if (length == null) {
+          return Optional.empty();
+        }
+        lengths.add(length);
+        remainingLength -= length;
+      }
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.REJECTED
+          && failure.getKind() != StoreException.Kind.INVALID_RANGE) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+    return remainingLength == 0 ? Optional.of(lengths) : Optional.empty();
+  }
+
+  private static SdkChecksum createChecksum(ChecksumAlgorithm algorithm) {
+    return algorithm.equals(DefaultChecksumAlgorithm.CRC64NVME)
+        ? new Crc64Nvme()
+        : SdkChecksum.forAlgorithm(algorithm);
+  }
+
+  private static Optional<StoredChecksum> parseHeader(
       ChecksumAlgorithm algorithm, @Nullable String value) {
     return Optional.ofNullable(value)
-        .filter(text -> text.matches("[A-Za-z0-9+/]+=*"))
-        .map(text -> new ObjectChecksum(algorithm, Base64.getDecoder().decode(text)));
+        .map(HEADER::matcher)
+        .filter(Matcher::matches)
+        .map(header ->
+            new StoredChecksum(
+                algorithm, ByteBuffer.wrap(Base64.getDecoder().decode(header.group(1)))));
   }
 
-  /** An ETag is the content's MD5, except after a multipart upload or with SSE-KMS or SSE-C. */
-  private static Optional<ObjectChecksum> parseEtag(HeadObjectResponse head) {
+  /** An ETag is an MD5, except with SSE-KMS or SSE-C. */
+  private static Optional<StoredChecksum> parseEtag(HeadObjectResponse head, String digest) {
     boolean hasOpaqueEtag =
         head.sseCustomerAlgorithm() != null
             || (head.serverSideEncryption() != null
                 && head.serverSideEncryption() != ServerSideEncryption.AES256);
-    return Optional.of(head.eTag().replace("\"", ""))
-        .filter(etag -> !hasOpaqueEtag && etag.matches("\\p{XDigit}{32}"))
-        .map(etag ->
-            new ObjectChecksum(DefaultChecksumAlgorithm.MD5, HexFormat.of().parseHex(etag)));
+    return hasOpaqueEtag || !digest.matches("\\p{XDigit}{32}")
+        ? Optional.empty()
+        : Optional.of(
+            new StoredChecksum(
+                DefaultChecksumAlgorithm.MD5, ByteBuffer.wrap(HexFormat.of().parseHex(digest))));
   }
 
   /** Adds the next bytes of the object. */
   public void addBytes(byte[] bytes) {
-    actual.update(bytes, 0, bytes.length);
+    if (partLengths == null) {
+      actual.update(bytes, 0, bytes.length);
+      return;
+    }
+    int offset = 0;
+    while (!partLengths.isEmpty()) {
+      int length = (int) Math.min(bytes.length - offset, partLengths.element() - partOffset);
+      partChecksum.update(bytes, offset, length);
+      offset += length;
+      partOffset += length;
+      if (partOffset < partLengths.element()) {
+        return;
+      }
+      actual.update(partChecksum.getChecksumBytes());
+      partChecksum = createChecksum(algorithm);
+      partLengths.remove();
+      partOffset = 0;
+    }
   }
 
   /** Returns whether the added bytes are the object's. Call it once, after the last byte. */
   public boolean matchesBytes() {
-    return Arrays.equals(actual.getChecksumBytes(), expected);
+    return ByteBuffer.wrap(actual.getChecksumBytes()).equals(expected);
   }
 }

@@ -53,8 +53,8 @@ public interface ObjectStore extends AutoCloseable {
     return destination -> getRange(key, offset, destination);
   }
 
-  /** Returns the store's checksum of the whole object, or empty if it supplies none. */
-  default Optional<ObjectChecksum> readChecksum(String key) {
+  /** Returns the store's checksum of the object, or empty if it supplies none. */
+  default Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
     return Optional.empty();
   }
 

@@ -31,6 +31,7 @@ import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -188,16 +189,21 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public Optional<ObjectChecksum> readChecksum(String key) {
+  public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
+    return ObjectChecksum.fromHead(
+        retrier.call(() -> sendHead(key, request -> request.checksumMode(ChecksumMode.ENABLED))),
+        partNumber -> retrier.call(() -> sendHead(key, request -> request.partNumber(partNumber))));
+  }
+
+  private HeadObjectResponse sendHead(String key, Consumer<HeadObjectRequest.Builder> customizer) {
     HeadObjectRequest request =
         HeadObjectRequest.builder()
             .bucket(bucket)
             .key(toAbsoluteKey(key))
-            .checksumMode(ChecksumMode.ENABLED)
             .overrideConfiguration(createOverrides(0))
+            .applyMutation(customizer)
             .build();
-    return ObjectChecksum.fromHead(
-        translateFailures("HEAD", key, () -> client.headObject(request)));
+    return translateFailures("HEAD", key, () -> client.headObject(request));
   }
 
   @Override

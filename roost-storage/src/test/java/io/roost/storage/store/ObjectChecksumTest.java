@@ -11,17 +11,24 @@ class ObjectChecksumTest {
   private static final String MD5 = "25f9e794323b453885f5181f1b624d0b";
 
   @Test
-  void verifiesEachChecksumOfAWholeObject() {
+  void verifiesEachKindOfChecksum() {
     for (HeadObjectResponse.Builder head :
         List.of(
             createKmsHead().serverSideEncryption("AES256"),
             createKmsHead().checksumCRC32("y/Q5Jg=="),
             createKmsHead().eTag(MD5 + "-2").checksumType("FULL_OBJECT").checksumCRC32C("4waSgw=="),
+            createKmsHead().eTag(MD5 + "-2").checksumCRC64NVME("rosUhgp5mIg="),
+            createKmsHead().eTag(MD5 + "-2").checksumCRC32("rBMwBw==-2"),
+            HeadObjectResponse.builder().eTag("d8399932ce6023ac3365f50fbbcde132-2"),
             createKmsHead().checksumSHA1("98O8HYCOBHMq32eZZczDTKeuNEE="),
             createKmsHead().checksumSHA256("FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="))) {
       for (String content : List.of("123456789", "123456788")) {
-        ObjectChecksum checksum = ObjectChecksum.fromHead(head.build()).orElseThrow();
-        checksum.addBytes(content.getBytes(UTF_8));
+        ObjectChecksum checksum =
+            ObjectChecksum.fromHead(
+                    head.contentLength(9L).build(), ObjectChecksumTest::createPartHead)
+                .orElseThrow();
+        checksum.addBytes(content.substring(0, 6).getBytes(UTF_8));
+        checksum.addBytes(content.substring(6).getBytes(UTF_8));
         assertThat(checksum.matchesBytes()).as("%s", head.build()).isEqualTo(content.endsWith("9"));
       }
     }
@@ -30,11 +37,30 @@ class ObjectChecksumTest {
   @Test
   void ignoresValuesThatAreNoChecksumOfTheContent() {
     for (HeadObjectResponse.Builder head :
-        List.of(
-            createKmsHead(),
-            HeadObjectResponse.builder().eTag(MD5 + "-2").checksumCRC32("y/Q5Jg==-2"))) {
-      assertThat(ObjectChecksum.fromHead(head.build())).isEmpty();
+        List.of(createKmsHead(), createKmsHead().eTag(MD5 + "-2"))) {
+      assertThat(
+              ObjectChecksum.fromHead(
+                  head.contentLength(9L).build(), ObjectChecksumTest::createPartHead))
+          .isEmpty();
     }
+  }
+
+  @Test
+  void ignoresACompositeChecksumWithoutPartLengths() {
+    HeadObjectResponse head =
+        HeadObjectResponse.builder().eTag(MD5 + "-2").contentLength(9L).build();
+    assertThat(ObjectChecksum.fromHead(head, _ -> head)).isEmpty();
+    assertThat(
+            ObjectChecksum.fromHead(
+                head,
+                _ -> {
+                  throw new StoreException(StoreException.Kind.REJECTED, "NotImplemented");
+                }))
+        .isEmpty();
+  }
+
+  private static HeadObjectResponse createPartHead(int partNumber) {
+    return HeadObjectResponse.builder().contentLength(partNumber == 1 ? 4L : 5L).build();
   }
 
   private static HeadObjectResponse.Builder createKmsHead() {

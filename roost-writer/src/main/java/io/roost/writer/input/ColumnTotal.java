@@ -5,15 +5,22 @@ import java.util.regex.Pattern;
 
 /** Recognises a spreadsheet's total row from the ids above it. Not thread-safe. */
 final class ColumnTotal {
-  private static final String LABEL_WORDS = "(?i)(grand |sub)?(totals?|sum|count)\\b";
-  private static final Pattern LABEL = Pattern.compile(LABEL_WORDS + ".*");
-  private static final Pattern EXACT_LABEL = Pattern.compile(LABEL_WORDS + "( of .*|\\W*)");
+  private static final Pattern LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum|count)\\b.*");
+
+  /** A label that is unlikely to be a name such as {@code Total Wine}. */
+  private static final Pattern EXACT_LABEL =
+      Pattern.compile("(?i)(grand |sub)(totals?|sum|count)\\b.*|(totals?|sum|count)( of .*|\\W*)");
 
   private long sum;
   private long rowCount;
   private long previousId;
   private long ambiguousSum;
   private long ambiguousRowCount;
+
+  /** The values of {@link #sum} and {@link #rowCount} after the last ambiguous row. */
+  private long groupStartSum;
+
+  private long groupStartRowCount;
 
   void addId(long id) {
     sum += id;
@@ -31,6 +38,8 @@ final class ColumnTotal {
   void markAmbiguousRow(long id) {
     ambiguousSum += id;
     ambiguousRowCount++;
+    groupStartSum = sum + id;
+    groupStartRowCount = rowCount + 1;
   }
 
   long getRowCount() {
@@ -42,7 +51,9 @@ final class ColumnTotal {
     return id == sum
         || id == rowCount
         || id == sum - ambiguousSum
-        || id == rowCount - ambiguousRowCount;
+        || id == rowCount - ambiguousRowCount
+        || id == sum - groupStartSum
+        || id == rowCount - groupStartRowCount;
   }
 
   /** Returns whether consecutive ids, such as 0, 1, 2, could have reached {@code id}. */
@@ -50,11 +61,11 @@ final class ColumnTotal {
     return rowCount <= 1 || id == previousId + 1;
   }
 
-  /**
-   * The third id of any table numbered from 1 is a sum, so there a label's prefix does not suffice.
-   */
-  boolean hasLabel(long id, List<String> fields) {
-    Pattern label = id == 3 && rowCount == 2 && previousId == 2 ? EXACT_LABEL : LABEL;
-    return fields.stream().anyMatch(label.asMatchPredicate());
+  static boolean hasLabel(List<String> fields) {
+    return fields.stream().anyMatch(LABEL.asMatchPredicate());
+  }
+
+  static boolean hasExactLabel(List<String> fields) {
+    return fields.stream().anyMatch(EXACT_LABEL.asMatchPredicate());
   }
 }

@@ -3,8 +3,10 @@ package io.roost.writer.input;
 import io.roost.protocol.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The encoding of the ids in an input, after decompression. */
 public enum InputFormat {
@@ -20,6 +22,10 @@ public enum InputFormat {
   private static final Pattern PARQUET_CODEC =
       Pattern.compile(
           "(?i)\\.(snappy|gz|gzip|zstd?|lz4(_?raw|hadoop)?)(?=\\.parquet$)|(?<=\\.parquet)\\.(snappy|lz4)$");
+
+  /** Extensions of data files that select no format, and are unlikely to end a segment name. */
+  private static final Pattern GENERIC_EXTENSION =
+      Pattern.compile("(?i)\\.(dat|text|tab|psv|lst|bin|pq|pqt|parq|rbm)");
 
   private final String extension;
 
@@ -40,10 +46,10 @@ public enum InputFormat {
 
   /**
    * Returns the name of {@code file} without its compression, Parquet codec and format extensions.
-   * Throws {@code invalid_argument} if it ends in another suffix, since a segment name may contain
-   * dots.
+   * Throws {@code invalid_argument} if its last suffix is neither known nor in {@code
+   * otherExtensions}, since a segment name may contain dots.
    */
-  public static String getStem(Path file) {
+  public static String getStem(Path file, List<String> otherExtensions) {
     String fileName = file.getFileName().toString();
     String name = PARQUET_CODEC.matcher(Compression.removeExtension(fileName)).replaceFirst("");
     int dotIndex = name.lastIndexOf('.');
@@ -51,20 +57,24 @@ public enum InputFormat {
       return name;
     }
     String stem = name.substring(0, dotIndex);
-    for (InputFormat format : values()) {
-      if (format.extension.equalsIgnoreCase(name.substring(dotIndex))) {
-        return stem;
-      }
+    String suffix = name.substring(dotIndex);
+    if (GENERIC_EXTENSION.matcher(suffix).matches()
+        || Stream.of(values()).anyMatch(format -> format.extension.equalsIgnoreCase(suffix))
+        || otherExtensions.stream()
+            .anyMatch(
+                other -> suffix.equalsIgnoreCase(other) || suffix.equalsIgnoreCase("." + other))) {
+      return stem;
     }
     // Renaming would not help a zip archive or another unsupported format.
     Signature.checkFormat(file.toString(), readFirstBytes(InputResolver.openFile(file)), PARQUET);
     throw Arguments.createError(
-        ("the file %s could name the segment %s or %s; rename it to the segment's name followed by"
-                + " .txt, .csv, .tsv, .parquet or .roaring")
+        ("the file %s could name the segment %s or %s; pass --extension %s for the first, or rename"
+                + " it to the segment's name followed by .txt, .csv, .tsv, .parquet or .roaring")
             .formatted(
                 Arguments.quoteValue(fileName),
                 Arguments.quoteValue(stem),
-                Arguments.quoteValue(name)));
+                Arguments.quoteValue(name),
+                Arguments.quoteValue(suffix)));
   }
 
   /** Uses the extension or, for Parquet, which Athena and Hive write without one, the signature. */

@@ -14,11 +14,14 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +38,14 @@ public final class InputReader {
 
   /** The buffers of a short part per stored byte, which allows for its compression. */
   private static final int BUFFER_EXPANSION = 16;
+
+  /** The names that Spark and Hadoop, Hive, Redshift, BigQuery and Dask give their parts. */
+  private static final Pattern GENERATED_PART_PATH =
+      Pattern.compile(
+          "(?<directory>(?:.*/)?)(part-([mr]-)?\\d{5}|0\\d{5}_\\d|[^/]*(\\d{4}_part_\\d\\d|0{6}\\d{6})|part\\.\\d+\\.parquet)[^/]*");
+
+  /** What the parts of one export have in common. */
+  private record ExportSchema(String directory, List<String> columnNames) {}
 
   private interface ContentReader {
     void readContent(InputStream content, boolean isCompressed) throws IOException;
@@ -102,24 +113,34 @@ public final class InputReader {
 
   /**
    * Returns {@code emptyNames} without an export's valid empty parts, which a wildcard makes
-   * inputs. They have the header or Parquet id column of an input with ids.
+   * inputs. They have a generated name, and the columns of such a part of an input with ids.
    */
   private static List<String> filterEmptyInputs(
       List<Input> inputs, Set<String> emptyNames, Map<InputPart, List<String>> columnNames) {
-    Set<List<String>> expectedNames =
+    Set<ExportSchema> schemas =
         inputs.stream()
             .filter(input -> !emptyNames.contains(input.name()))
             .flatMap(input -> input.parts().stream())
-            .flatMap(part -> Stream.ofNullable(columnNames.get(part)))
+            .flatMap(part -> findExportSchema(part, columnNames).stream())
             .collect(Collectors.toSet());
     return inputs.stream()
         .filter(input -> emptyNames.contains(input.name()))
         .filter(input ->
             input.parts().size() != 1
-                || !expectedNames.contains(
-                    columnNames.getOrDefault(input.parts().getFirst(), List.of())))
+                || findExportSchema(input.parts().getFirst(), columnNames)
+                    .filter(schemas::contains)
+                    .isEmpty())
         .map(Input::name)
         .toList();
+  }
+
+  private static Optional<ExportSchema> findExportSchema(
+      InputPart part, Map<InputPart, List<String>> columnNames) {
+    Matcher path = GENERATED_PART_PATH.matcher(part.getName());
+    List<String> names = columnNames.get(part);
+    return names != null && path.matches()
+        ? Optional.of(new ExportSchema(path.group("directory"), names))
+        : Optional.empty();
   }
 
   /** Collects a query's result, of which no id has been read. */

@@ -168,7 +168,7 @@ public final class InputResolver implements AutoCloseable {
   }
 
   /** Returns the object {@code key}, or else the objects below the directory {@code key}. */
-  static List<InputPart> listObjects(ObjectStore store, String bucket, String key) {
+  public static List<InputPart> listObjects(ObjectStore store, String bucket, String key) {
     String url = ("s3://" + bucket + "/" + key).replaceFirst("/$", "");
     var probe = new PathProbe.Bucket(store, bucket);
     boolean isPrefix = key.isEmpty() || key.endsWith("/");

@@ -8,11 +8,15 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a stream ends normally only if it matches the store's checksum of the object.
  * Without a checksum, and for random access, a range is accepted only from two equal responses.
+ * {@link #verifyComplete} compares the ranges of random access with a stream that has a checksum.
  */
 final class ObjectPart implements SeekablePart {
   static final StoreRetrier RETRIER = StorageEnvironment.SYSTEM.createRetrier();
 
   private static final int RANGE_LENGTH = 8 << 20;
+  private static final int BLOCK_LENGTH = 64 << 10;
   private static final int MAX_RESPONSE_COUNT = 4;
 
   private final ObjectStore store;
@@ -33,6 +39,12 @@ final class ObjectPart implements SeekablePart {
 
   /** The verified content of an object of one range, while its stream is open. */
   private volatile byte @Nullable [] openContent;
+
+  /** The CRC-32C of each fetched block, by the block's offset. */
+  private final Map<Long, Long> blockChecksums = new ConcurrentHashMap<>();
+
+  /** The open stream, if the object has a checksum. */
+  private volatile @Nullable InputStream checksummedStream;
 
   ObjectPart(ObjectStore store, String bucket, ObjectSummary summary) {
     this.store = store;
@@ -64,42 +76,66 @@ final class ObjectPart implements SeekablePart {
 
   @Override
   public InputStream openStream() {
-    ObjectChecksum checksum = RETRIER.call(() -> store.readChecksum(summary.key())).orElse(null);
-    return new BlockStream() {
-      private long offset;
+    ObjectChecksum checksum = store.readChecksum(summary.key(), RETRIER).orElse(null);
+    var stream =
+        new BlockStream() {
+          private long offset;
 
-      @Override
-      protected ByteBuffer readBlock() throws IOException {
-        int length = (int) Math.min(RANGE_LENGTH, getLength() - offset);
-        byte[] bytes =
-            checksum == null ? fetchConfirmedRange(offset, length) : fetchRange(offset, length);
-        if (checksum != null && length > 0) {
-          checksum.addBytes(bytes);
-          if (offset + length == getLength() && !checksum.matchesBytes()) {
-            verifyComplete();
-            throw createCorruptionError("bytes that differ from the object's checksum");
+          @Override
+          protected ByteBuffer readBlock() throws IOException {
+            int length = (int) Math.min(RANGE_LENGTH, getLength() - offset);
+            byte[] bytes =
+                checksum == null ? fetchConfirmedRange(offset, length) : fetchRange(offset, length);
+            if (checksum != null && length > 0) {
+              checksum.addBytes(bytes);
+              if (offset + length == getLength() && !checksum.matchesBytes()) {
+                checkUnchanged();
+                throw createCorruptionError("bytes that differ from the object's checksum");
+              }
+              compareBlocks(offset, bytes);
+            }
+            if (length == getLength()) {
+              openContent = bytes;
+            }
+            offset += length;
+            return ByteBuffer.wrap(bytes);
           }
-        }
-        if (length == getLength()) {
-          openContent = bytes;
-        }
-        offset += length;
-        return ByteBuffer.wrap(bytes);
-      }
 
-      @Override
-      public void close() {
-        openContent = null;
-      }
-    };
+          @Override
+          public void close() {
+            openContent = null;
+            checksummedStream = null;
+            blockChecksums.clear();
+          }
+        };
+    checksummedStream = checksum == null ? null : stream;
+    return stream;
   }
 
   @Override
-  public byte[] readRange(long offset, int length) {
+  public byte[] readRange(long offset, int length) throws IOException {
     byte[] content = openContent;
-    return content == null
-        ? fetchConfirmedRange(offset, length)
-        : Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+    long start = 0;
+    if (content == null) {
+      start = offset / BLOCK_LENGTH * BLOCK_LENGTH;
+      long end = Math.min(Math.ceilDiv(offset + length, BLOCK_LENGTH) * BLOCK_LENGTH, getLength());
+      content = fetchConfirmedRange(start, Math.toIntExact(end - start));
+      compareBlocks(start, content);
+    }
+    return Arrays.copyOfRange(content, (int) (offset - start), (int) (offset - start) + length);
+  }
+
+  /** Throws if a block differs from an earlier read of it. {@code offset} is that of a block. */
+  private void compareBlocks(long offset, byte[] bytes) throws IOException {
+    for (int start = 0; start < bytes.length; start += BLOCK_LENGTH) {
+      var crc = new CRC32C();
+      crc.update(bytes, start, Math.min(BLOCK_LENGTH, bytes.length - start));
+      Long previous = blockChecksums.putIfAbsent(offset + start, crc.getValue());
+      if (previous != null && previous != crc.getValue()) {
+        checkUnchanged();
+        throw createCorruptionError("different bytes for two reads at offset " + (offset + start));
+      }
+    }
   }
 
   private byte[] fetchConfirmedRange(long offset, int length) {
@@ -130,6 +166,14 @@ final class ObjectPart implements SeekablePart {
 
   @Override
   public void verifyComplete() throws IOException {
+    InputStream stream = checksummedStream;
+    if (stream != null) {
+      stream.transferTo(OutputStream.nullOutputStream());
+    }
+    checkUnchanged();
+  }
+
+  private void checkUnchanged() throws IOException {
     if (findObject(store, summary.key())
         .filter(object -> object.etag().equals(summary.etag()))
         .isEmpty()) {

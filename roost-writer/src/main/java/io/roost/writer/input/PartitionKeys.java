@@ -17,6 +17,9 @@ final class PartitionKeys {
   /** A column with this name holds the ids, even beside a key such as {@code campaign_id}. */
   private static final Pattern USER_ID_NAME = Pattern.compile("(?i)(u|user[ _-]?)ids?");
 
+  /** The rest of a path below a partition directory. */
+  private static final Pattern PARTITION_TAIL = Pattern.compile("([^/=]+=[^/]*/|\\.?/)*+[^/]*");
+
   /** The keys that have several values among the parts of one read, as after a wildcard. */
   private final Set<String> varyingKeys = new HashSet<>();
 
@@ -44,15 +47,22 @@ final class PartitionKeys {
             "%s: the column %s is a partition key, so the part does not contain it; export without partitioning by it"
                 .formatted(part.getName(), Arguments.quoteValue(key)));
       }
-      // A key with one value in the input's own path selects the input.
+      // A wildcard puts keys in the input's own path, where `run_id=7/exports/` is no partition.
       if (column == null
-          && (partition.start() >= input.name().length() || varyingKeys.contains(key))
+          && (partition.start() >= input.name().length()
+              || PARTITION_TAIL.matcher(part.getName().substring(partition.end())).matches()
+              || varyingKeys.contains(key))
           && Fields.isIdName(key)
           && Fields.isId(partition.group(2))
           && !USER_ID_NAME.matcher(row.value()).matches()) {
         throw Arguments.createError(
-            "%s: the ids could be the part's column or the partition key %s; select the column with --column, or export without partitioning by the ids"
-                .formatted(part.getName(), Arguments.quoteValue(key)));
+            "%s: the ids could be the part's column or the partition key %s; select the column with --column %s, or export without partitioning by the ids"
+                .formatted(
+                    part.getName(),
+                    Arguments.quoteValue(key),
+                    Fields.isId(row.value()) && row.kind() != FirstRow.Kind.SCHEMA
+                        ? "1"
+                        : Arguments.quoteValue(row.value())));
       }
     }
   }

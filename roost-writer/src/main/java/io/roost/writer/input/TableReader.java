@@ -23,15 +23,18 @@ final class TableReader {
 
   private static final Pattern ESCAPE_CHARACTER = Pattern.compile("[\\\\\"\r\n]");
 
-  /**
-   * A matching total, unless the next row has the id {@code id + 1} and so continues a sequence.
-   */
-  private record SuspectedTotal(long id, long lineNumber) {
+  /** A matching total, unless the next row shows that it is data. */
+  private record SuspectedTotal(long id, long lineNumber, boolean hasExactLabel) {
+    /** An exact label needs the next id of a sequence, and any other only a row without a label. */
+    boolean isRefutedBy(Row nextRow, long nextId) {
+      return nextId == id + 1 || (!hasExactLabel && !ColumnTotal.hasLabel(nextRow.fields()));
+    }
+
     RoostException createError(RowBuffer rows) {
       return InputErrors.createLineError(
           rows.getName(),
           lineNumber,
-          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row"
+          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row or, if it is data, pass --no-totals"
               .formatted(id));
     }
   }
@@ -39,15 +42,17 @@ final class TableReader {
   private final TableLayout layout;
   private final long headerId;
   private final List<Quoting> quotings;
+  private final boolean hasNoTotals;
   private final IdCollector collector;
   private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
   private @Nullable SuspectedTotal suspectedTotal;
 
-  TableReader(TableLayout layout, List<Quoting> quotings, IdCollector collector) {
+  TableReader(TableLayout layout, TextOptions options, IdCollector collector) {
     this.layout = layout;
     this.headerId = layout.findHeaderId();
-    this.quotings = quotings;
+    this.quotings = options.listQuotings();
+    this.hasNoTotals = options.hasNoTotals();
     this.collector = collector;
   }
 
@@ -82,6 +87,9 @@ final class TableReader {
     if (row != null
         && id == Fields.NO_ID
         && (row.countValues() == 0 || layout.isRepeatedHeader(row.fields()))) {
+      if (suspectedTotal != null && row.countValues() > 0) {
+        throw suspectedTotal.createError(rows); // It ends one of several concatenated tables.
+      }
       rows.consumeLines(row.end());
       return id;
     }
@@ -100,23 +108,26 @@ final class TableReader {
     if (id == headerId && layout.isRepeatedHeader(row.fields())) {
       throw rows.createError(0, Header.AMBIGUOUS_REPEAT);
     }
-    checkTotal(rows, row, id);
+    if (!hasNoTotals) {
+      checkTotal(rows, row, id);
+    }
     total.addId(id);
     rows.consumeLines(row.end());
     return id;
   }
 
   private void checkTotal(RowBuffer rows, Row row, long id) {
-    if (suspectedTotal != null && id != suspectedTotal.id() + 1) {
+    if (suspectedTotal != null && !suspectedTotal.isRefutedBy(row, id)) {
       throw suspectedTotal.createError(rows);
     }
     suspectedTotal = null;
-    if (total.isTotal(id) && total.hasLabel(id, row.fields())) {
+    if (total.isTotal(id) && ColumnTotal.hasLabel(row.fields())) {
+      total.markAmbiguousRow(id);
       if (total.isRepeatedId(id)) {
-        total.markAmbiguousRow(id); // The set is the same either way.
-        return;
+        return; // The set is the same either way.
       }
-      suspectedTotal = new SuspectedTotal(id, rows.getLineNumber(0));
+      suspectedTotal =
+          new SuspectedTotal(id, rows.getLineNumber(0), ColumnTotal.hasExactLabel(row.fields()));
       if (!total.canBeInSequence(id)) {
         throw suspectedTotal.createError(rows);
       }

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasHeader whether the first row of every part is a header
  * @param skipLineCount the number of lines to discard at the start of every part
+ * @param hasNoTotals whether a row that looks like a total is data
  */
 public record TextOptions(
     @Nullable Boolean hasHeader,
     @Nullable Character delimiter,
     @Nullable Quoting quoting,
-    long skipLineCount) {
+    long skipLineCount,
+    boolean hasNoTotals) {
   public static final TextOptions DEFAULT = new TextOptions(null, null, null, 0);
 
   public TextOptions {
@@ -26,6 +28,18 @@ public record TextOptions(
           "delimiter must be ASCII and not a letter, digit, quote, backslash or line break, got "
               + Arguments.quoteValue(delimiter.toString()));
     }
+  }
+
+  public TextOptions(
+      @Nullable Boolean hasHeader,
+      @Nullable Character delimiter,
+      @Nullable Quoting quoting,
+      long skipLineCount) {
+    this(hasHeader, delimiter, quoting, skipLineCount, false);
+  }
+
+  public TextOptions withNoTotals(boolean hasNoTotals) {
+    return new TextOptions(hasHeader, delimiter, quoting, skipLineCount, hasNoTotals);
   }
 
   public static TextOptions parse(

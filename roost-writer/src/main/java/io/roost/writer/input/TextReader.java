@@ -44,7 +44,7 @@ final class TextReader {
     if (layout.columnCount() == 1) {
       LineReader.readIds(rows, layout, collector);
     } else {
-      new TableReader(layout, options.text().listQuotings(), collector).readRows(rows);
+      new TableReader(layout, options.text(), collector).readRows(rows);
     }
     return layout.header();
   }

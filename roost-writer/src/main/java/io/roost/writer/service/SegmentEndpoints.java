@@ -193,6 +193,7 @@ final class SegmentEndpoints {
               "delimiter",
               "quoting",
               "skip_lines",
+              "no_totals",
               "mode",
               "expect_rows",
               "allow_empty",
@@ -472,10 +473,11 @@ final class SegmentEndpoints {
         InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
             .withText(
                 TextOptions.parse(
-                    parameters.getOptional("header") == null ? null : call.getFlag("header"),
-                    parameters.getOptional("delimiter"),
-                    parameters.getOptional("quoting"),
-                    Objects.requireNonNullElse(call.getCount("skip_lines"), 0L)));
+                        parameters.getOptional("header") == null ? null : call.getFlag("header"),
+                        parameters.getOptional("delimiter"),
+                        parameters.getOptional("quoting"),
+                        Objects.requireNonNullElse(call.getCount("skip_lines"), 0L))
+                    .withNoTotals(call.getFlag("no_totals")));
     boolean isFormData =
         HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
             HttpUtil.getMimeType(call.request()));

@@ -41,6 +41,7 @@ final class WriterApi {
           Map.entry("--delimiter", "delimiter=CHARACTER"),
           Map.entry("--quoting ", "quoting="),
           Map.entry("--skip-lines ", "skip_lines="),
+          Map.entry("--no-totals", "no_totals=true"),
           Map.entry("--base 0", "base=0"),
           Map.entry("--format ", "format="));
   private static final Pattern OPTION =

@@ -29,6 +29,7 @@ import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -152,7 +153,8 @@ class InputReaderTest {
     assertInvalid(this::readDirectory, "or the partition key 'customer_id'");
     assertThat(InputReader.readPath(directory, new InputOptions(null, "order_count")).rowCount())
         .isOne();
-    assertThat(InputReader.readPath(partition, InputOptions.DEFAULT).rowCount()).isOne();
+    assertInvalid(() -> countRows(partition), "--column 'order_count'");
+    assertInvalid(() -> countRows(part), "--column 'order_count'");
 
     Files.writeString(part, "5\n");
     assertInvalid(
@@ -172,7 +174,30 @@ class InputReaderTest {
     Path secondPart = Files.writeString(second.resolve("a.csv"), "7\n");
     assertInvalid(() -> countRows(first, second), "or the partition key 'customer_id'");
     assertInvalid(() -> countRows(firstPart, secondPart), "or the partition key 'customer_id'");
-    assertThat(countRows(firstPart, siblingPart)).isEqualTo(2);
+    assertInvalid(() -> countRows(firstPart, siblingPart), "--column 1");
+    assertThat(InputReader.readPath(first, new InputOptions(null, "1")).rowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyAboveAnOrdinaryDirectoryIsNoPartition() throws IOException {
+    Path export = Files.createDirectories(directory.resolve("run_id=7/exports"));
+    assertThat(countRows(Files.writeString(export.resolve("a.txt"), "5\n"))).isOne();
+    assertThat(countRows(export)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"eu.csv, us.csv", "1.csv, 2.csv", "eu/part-00000.csv, us/part-00000.csv"})
+  void aHeaderOnlyInputOutsideAnExportIsEmpty(String name, String emptyName) throws IOException {
+    Path file = directory.resolve(name);
+    Path emptyFile = directory.resolve(emptyName);
+    Files.createDirectories(file.getParent());
+    Files.createDirectories(emptyFile.getParent());
+    List<Input> inputs =
+        List.of(
+            InputResolver.resolvePath(Files.writeString(file, "user_id\n1\n")),
+            InputResolver.resolvePath(Files.writeString(emptyFile, "user_id\n")));
+    assertThat(InputReader.readInputs(inputs, InputOptions.DEFAULT, _ -> {}).emptyInputNames())
+        .containsExactly(emptyFile.toString());
   }
 
   @Test
@@ -181,10 +206,11 @@ class InputReaderTest {
     for (String text : List.of("number\n1\n", "number\n", "", "Invalid user id\n")) {
       inputs.add(
           InputResolver.resolvePath(
-              Files.writeString(directory.resolve(inputs.size() + ".csv"), text)));
+              Files.writeString(directory.resolve("part-0000" + inputs.size() + ".csv"), text)));
     }
     byte[] parquet = IOUtils.resourceToByteArray("/parquet/fastparquet-empty.parquet");
-    inputs.add(InputResolver.resolvePath(Files.write(directory.resolve("4.parquet"), parquet)));
+    inputs.add(
+        InputResolver.resolvePath(Files.write(directory.resolve("part-00004.parquet"), parquet)));
     assertThat(InputReader.readInputs(inputs, InputOptions.DEFAULT, _ -> {}).emptyInputNames())
         .containsExactly(inputs.get(2).name(), inputs.get(3).name());
   }

@@ -229,13 +229,29 @@ class TextReaderTest {
     assertThat(readIds(table, "csv", "id")).containsExactly(1001, 1007);
   }
 
-  @Test
-  void theThirdIdIsATotalOnlyWithAnExactLabel() throws IOException {
-    assertThat(readIds("id,n\n1,a\n2,b\n3,Total Wine\n".getBytes(UTF_8), "csv", "id"))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n,id\na,1\nb,2\nTotal users,3\n",
+        "n,id\na,1\nb,2\nTotal:,3\n",
+        "n,id\na,1\nb,2\nTotal users,3\nn,id\na,1\n",
+        "n,id\na,1\nb,2\nTotal ids,3\nTotal users,2\n",
+        "n,id\na,3\nTotal EU,1\nb,2\nTotal US,1\n"
+      })
+  void aPossibleTotalLoadsOnlyWithTheOptionThatItsErrorNames(String table) throws IOException {
+    assertInvalid(() -> readIds(table.getBytes(UTF_8), "csv", "id"), "pass --no-totals");
+    assertThat(TestInputs.readTable(table, "id", TextOptions.DEFAULT.withNoTotals(true)))
         .containsExactly(1, 2, 3);
-    assertInvalid(
-        () -> readIds("id,n\n1,a\n2,b\n3,Total:\n".getBytes(UTF_8), "csv", "id"),
-        "labelled as a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,n\n2,Soap\n1,Total Care\n1007,Comb\n",
+        "id,n\n1,Soap\n1,Comb\n2,Total Care\n2,Soap\n1007,Soap\n"
+      })
+  void aNameThatStartsLikeATotalLoadsAboveOtherRows(String table) throws IOException {
+    assertThat(readIds(table.getBytes(UTF_8), "csv", "id")).containsExactly(1, 2, 1007);
   }
 
   @Test
