@@ -38,6 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -63,6 +64,12 @@ public final class ScanService implements AutoCloseable {
   /** The number of chunks whose cardinalities are counted at once, which bounds their heap. */
   private static final int CHUNK_BATCH_SIZE = 16_384;
 
+  /** The share of {@code chunk_counts} that a split or a Roaring export holds while it counts. */
+  private static final double CHUNK_COUNT_SHARE = 0.4;
+
+  /** The share of an export beside others, with which seven exports can count at once. */
+  private static final double CONCURRENT_EXPORT_SHARE = 1.0 / 16;
+
   private final ScanFleet fleet;
   private final ScanExecutor executor;
   private final SmallSetCounter smallSets;
@@ -71,6 +78,7 @@ public final class ScanService implements AutoCloseable {
   private final SharedCounts fleetCounts = new SharedCounts();
   private final SharedCounts localCounts = new SharedCounts();
   private final LongAdder hedgeCount = new LongAdder();
+  private final AtomicInteger countingExportCount = new AtomicInteger();
   private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Allocates 2 MiB off the heap in addition to the budgets of {@code admission}. */
@@ -173,7 +181,8 @@ public final class ScanService implements AutoCloseable {
         Exporter.HEAP_BYTES,
         () -> {
           Arguments.checkRange("parts", partCount, 1, MAX_PART_COUNT);
-          var splitter = new ResultSplitter(range, countChunks(query, range), partCount);
+          var splitter =
+              new ResultSplitter(range, countChunks(query, range, CHUNK_COUNT_SHARE), partCount);
           return executor.runScan(
               query, partCount, 2 * RANGE_BYTES * partCount, splitter::findParts);
         });
@@ -195,7 +204,7 @@ public final class ScanService implements AutoCloseable {
               var exporter = new Exporter(executor, query, range, sink);
               switch (format) {
                 case TEXT -> exporter.exportText();
-                case ROARING -> exporter.exportRoaring(countChunks(query, range));
+                case ROARING -> exporter.exportRoaring(countExportChunks(query, range));
               }
               return format;
             });
@@ -207,6 +216,7 @@ public final class ScanService implements AutoCloseable {
         executor.getActiveCount(),
         budgets.requests().getWaiterCount()
             + budgets.exports().getWaiterCount()
+            + budgets.chunkCounts().getWaiterCount()
             + budgets.running().getWaiterCount(),
         budgets.all().getUsedBytes(),
         budgets.all().streamTree().mapToLong(Budget::getRefusedCount).sum(),
@@ -263,22 +273,33 @@ public final class ScanService implements AutoCloseable {
     return new DistributedCount(fleet, runner, query, ranges, Readers.of(fleet)).countRanges();
   }
 
+  private int[] countExportChunks(ScanQuery query, IdRange range) throws InterruptedException {
+    boolean isFirst = countingExportCount.getAndIncrement() == 0;
+    try {
+      return countChunks(query, range, isFirst ? CHUNK_COUNT_SHARE : CONCURRENT_EXPORT_SHARE);
+    } finally {
+      countingExportCount.decrementAndGet();
+    }
+  }
+
   /** Returns the number of result ids inside {@code range} for each of the 65,536 chunk keys. */
-  private int[] countChunks(ScanQuery query, IdRange range) throws InterruptedException {
+  private int[] countChunks(ScanQuery query, IdRange range, double budgetShare)
+      throws InterruptedException {
     int[] cardinalityByKey = new int[Chunks.KEY_COUNT];
     IdRange span = ResultEstimate.of(query).clipRange(range);
     if (span == null) {
       return cardinalityByKey;
     }
-    int batchSize =
-        (int)
-            Math.min(
-                CHUNK_BATCH_SIZE,
-                budgets.chunkCounts().getBudget().getLimitBytes() * 2 / 5 / RANGE_BYTES);
-    for (int firstKey = span.getFirstKey(); firstKey <= span.getLastKey(); firstKey += batchSize) {
-      int endKey = Math.min(firstKey + batchSize, span.getLastKey() + 1);
-      var price = new Price(RANGE_BYTES * (endKey - firstKey), 0, endKey - firstKey, true);
-      try (var _ = budgets.chunkCounts().awaitAdmission(query.client(), price)) {
+    long keyCount = countKeys(List.of(span));
+    long maxBytes = (long) (budgets.chunkCounts().getBudget().getLimitBytes() * budgetShare);
+    int batchSize = (int) Math.min(Math.min(CHUNK_BATCH_SIZE, keyCount), maxBytes / RANGE_BYTES);
+    // One reservation covers all batches, so a request waits only once, before it reads anything.
+    var price = new Price(RANGE_BYTES * batchSize, 0, query.estimateReadBytes(keyCount), false);
+    try (var _ = budgets.chunkCounts().awaitAdmission(query.client(), price)) {
+      for (int firstKey = span.getFirstKey();
+          firstKey <= span.getLastKey();
+          firstKey += batchSize) {
+        int endKey = Math.min(firstKey + batchSize, span.getLastKey() + 1);
         List<IdRange> chunks =
             IntStream.range(firstKey, endKey).mapToObj(key -> span.clipToKeys(key, key)).toList();
         long[] counts = countOnFleet(query, chunks);

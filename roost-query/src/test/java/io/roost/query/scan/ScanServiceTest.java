@@ -233,6 +233,60 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void splitWaitsForChunkCountsOnceAndForTwoSeconds() throws Exception {
+    ScanQuery query = createQueryOfAllChunks();
+    storage.gate = new CompletableFuture<>();
+    var running =
+        List.of(
+            service.split(query, new IdRange(0, Ids.MAX_ID), 4),
+            service.split(query, new IdRange(1, Ids.MAX_ID), 4));
+    waitUntil(() -> service.getStatistics().activeCount() == 2);
+    var refused = service.split(query, new IdRange(2, Ids.MAX_ID), 4);
+    waitUntil(() -> service.getStatistics().queuedCount() == 1);
+    admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+
+    assertThat(refused).failsWithin(Duration.ofSeconds(30));
+    assertThat(assertFailure(refused, ErrorCode.OVERLOADED)).hasMessageContaining("chunk_counts");
+    storage.gate.complete(null);
+    for (var split : running) {
+      assertThat(split.get()).hasSize(4);
+    }
+  }
+
+  @Test
+  void sevenRoaringExportsCountTheirChunksAtOnce() throws Exception {
+    ScanQuery query = createQueryOfAllChunks();
+    storage.gate = new CompletableFuture<>();
+    var outputs = IntStream.range(0, 7).mapToObj(_ -> new ByteArrayOutputStream()).toList();
+    var exports =
+        IntStream.range(0, 7)
+            .mapToObj(i ->
+                service.export(
+                    query,
+                    new IdRange(i, Ids.MAX_ID),
+                    ExportFormat.ROARING,
+                    createSink(outputs.get(i), CompletableFuture.allOf())))
+            .toList();
+    waitUntil(() -> service.getStatistics().activeCount() == 7);
+    storage.gate.complete(null);
+
+    for (int i = 0; i < exports.size(); i++) {
+      exports.get(i).get();
+      assertThat(parseRoaring(outputs.get(i)).getCardinality()).isEqualTo(1 << 16);
+    }
+  }
+
+  /** Returns an intersection that has one id in each chunk. */
+  private ScanQuery createQueryOfAllChunks() {
+    storage.addSegment(
+        "a",
+        RoaringBitmap.bitmapOf(
+            IntStream.range(0, 1 << 16).map(key -> (key << 16) + 100).toArray()));
+    storage.copySegment("a", "b");
+    return storage.createQuery("a AND b");
+  }
+
+  @Test
   void identicalCountsShareAnEvaluationThatOutlivesItsFirstCaller() throws Exception {
     int expected = RoaringBitmap.andCardinality(addDenseSegment("a", 8), addDenseSegment("b", 8));
     storage.gate = new CompletableFuture<>();
