@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An overdue attempt is hedged to a reader with a copy, and a refused one is retried on another
  * replica. Both need a token of the {@link RetryBudget}. Only an attempt whose connection has
  * failed is retried without one, because that adds no load. When no reader is left, a client starts
- * another round after the retry hint. A reader instead runs its {@link Fallback} or passes the
- * refusal on, so that only one layer backs off.
+ * another round after the retry hint, but skips it if an overload has used up its permits. A reader
+ * instead runs its {@link Fallback} or passes the refusal on, so that only one layer backs off.
  *
  * <p>Invariant: until the future completes, an attempt is in flight or a round is scheduled. The
  * lock guards the mutable fields, also of the attempts, and is never held while the future
@@ -65,6 +65,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private @Nullable RoostException retriedFailure;
 
   private int refusalCount;
+  private boolean hasTakenPermit;
 
   /** The total backoff for failures other than overload. */
   private long outageNanos;
@@ -273,17 +274,18 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       if (isRoundScheduled || isDone()) {
         return;
       }
+      long nowNanos = context.getNowNanos();
+      long remainingNanos = deadline.getRemainingNanos(nowNanos);
       if (failure.getCode() == ErrorCode.OVERLOADED) {
         delayNanos <<= Math.min(refusalCount++, MAX_BACKOFF_SHIFT);
+        pacingNanos = delayNanos < remainingNanos ? OptionalLong.of(0) : OptionalLong.empty();
       } else {
         outageNanos += delayNanos;
+        pacingNanos =
+            outageNanos <= context.maxOutageNanos
+                ? context.budget.reserveDelay(nowNanos, remainingNanos - delayNanos)
+                : OptionalLong.empty();
       }
-      long nowNanos = context.getNowNanos();
-      long maxPacingNanos = deadline.getRemainingNanos(nowNanos) - delayNanos;
-      pacingNanos =
-          outageNanos <= context.maxOutageNanos
-              ? context.budget.reserveDelay(nowNanos, maxPacingNanos)
-              : OptionalLong.empty();
       isRoundScheduled = pacingNanos.isPresent();
     }
     if (pacingNanos.isPresent()) {
@@ -303,11 +305,18 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       }
     }
     Endpoint endpoint = selectEndpoint(Scope.ALL, listEndpoints());
-    if (endpoint != null) {
+    if (endpoint != null
+        && (previousFailure.getCode() != ErrorCode.OVERLOADED || tryAcquireOverloadPermit())) {
       startAttempt(endpoint, Kind.RETRY);
     } else {
       scheduleRound(previousFailure);
     }
+  }
+
+  private synchronized boolean tryAcquireOverloadPermit() {
+    boolean isAcquired = context.budget.tryAcquireOverloadPermit(context.getNowNanos());
+    hasTakenPermit |= isAcquired;
+    return isAcquired;
   }
 
   private final class Attempt implements CallListener<R> {
@@ -354,6 +363,10 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       synchronized (HedgedCall.this) {
         // Not marked as finished before the result is set, lest a concurrent failure be the last.
         call = null;
+        if (hasTakenPermit) {
+          hasTakenPermit = false;
+          context.budget.recordAnsweredRetry();
+        }
       }
       context.budget.recordReply();
       complete(result);

@@ -8,9 +8,12 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  *
  * <p>Each takes a token from a bucket that replies and time refill. Without a token, a hedge or an
- * immediate retry is not sent. A retry after a backoff is postponed instead, to at most 20,000 per
- * second plus one per reply, because an outage earns no tokens and should fail no check that can
- * still meet its deadline.
+ * immediate retry is not sent. A retry after an outage's backoff is postponed instead, to at most
+ * 20,000 per second plus one per reply, because an outage earns no tokens and should fail no check
+ * that can still meet its deadline.
+ *
+ * <p>A retry after an overload's backoff needs a permit. An answered retry earns more than it took,
+ * so retries stop while readers refuse most of them, and multiply as soon as readers have capacity.
  */
 public final class RetryBudget {
   static final int MAX_TOKEN_COUNT = 1000;
@@ -22,12 +25,18 @@ public final class RetryBudget {
   static final int FAILOVERS_PER_TOKEN = 8;
   static final int MAX_OVERDRAFT_TOKEN_COUNT = 250;
 
+  static final int MAX_PERMIT_COUNT = 2000;
+  private static final int REPLIES_PER_PERMIT = 10;
+  private static final long NANOS_PER_PERMIT = 5_000_000;
+  private static final double PERMITS_PER_ANSWERED_RETRY = 1.5;
+
   /** The replies since {@code refillNanos}. A reply takes no lock. */
   private final AtomicLong replyCount = new AtomicLong();
 
   // Guarded by this.
   private long refillNanos;
   private double tokenCount = MAX_TOKEN_COUNT;
+  private double permitCount = MAX_PERMIT_COUNT;
   private long backlogNanos;
 
   public RetryBudget(long nowNanos) {
@@ -69,6 +78,22 @@ public final class RetryBudget {
     return OptionalLong.of(delayNanos);
   }
 
+  /** Returns whether a retry may be sent now that the backoff of an overload has ended. */
+  synchronized boolean tryAcquireOverloadPermit(long nowNanos) {
+    refillTokens(nowNanos);
+    if (permitCount < 1) {
+      return false;
+    }
+    permitCount--;
+    tryAcquire(nowNanos);
+    return true;
+  }
+
+  /** Records the reply to a call that has taken a permit. */
+  synchronized void recordAnsweredRetry() {
+    permitCount = Math.min(MAX_PERMIT_COUNT, permitCount + PERMITS_PER_ANSWERED_RETRY);
+  }
+
   private void refillTokens(long nowNanos) {
     long newReplyCount = replyCount.getAndSet(0);
     long elapsedNanos = Math.max(0, nowNanos - refillNanos);
@@ -76,6 +101,9 @@ public final class RetryBudget {
     double earnedCount =
         (double) newReplyCount / REPLIES_PER_TOKEN + (double) elapsedNanos / NANOS_PER_TOKEN;
     tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + earnedCount);
+    double earnedPermitCount =
+        (double) newReplyCount / REPLIES_PER_PERMIT + (double) elapsedNanos / NANOS_PER_PERMIT;
+    permitCount = Math.min(MAX_PERMIT_COUNT, permitCount + earnedPermitCount);
     backlogNanos = Math.max(0, backlogNanos - elapsedNanos - newReplyCount * RETRY_INTERVAL_NANOS);
   }
 }

@@ -108,6 +108,49 @@ class HedgedCallTest {
     assertThat(standby.callCount).isZero();
   }
 
+  @Test
+  void stopsRetryingWhileRetriesAreRefusedAndAnswersEveryCallOnceTheyAreNot() {
+    int callCount = 10 * RetryBudget.MAX_PERMIT_COUNT;
+    List<CompletableFuture<String>> calls = new ArrayList<>();
+    for (int i = 0; i < callCount; i++) {
+      calls.add(startCall(null));
+      replica.sendError(ErrorCode.OVERLOADED);
+    }
+    for (int round = 0; round < 5; round++) {
+      runRound(() -> replica.sendError(ErrorCode.OVERLOADED));
+    }
+    assertThat(replica.callCount).isEqualTo(callCount + RetryBudget.MAX_PERMIT_COUNT);
+
+    nowNanos += 10_000_000;
+    runRound(replica::sendReply);
+    assertThat(calls).allMatch(call -> replica.toString().equals(call.getNow("")));
+  }
+
+  @Test
+  void failsOverAndWaitsOutAnOutageWithoutOverloadPermits() {
+    while (context.budget.tryAcquireOverloadPermit(nowNanos)) {}
+    var call = startCall(null);
+    replica.closeConnection();
+    standby.sendError(ErrorCode.STORE_UNAVAILABLE);
+    replica.detector.setResponsive(true);
+    runRound(replica::sendReply);
+
+    assertThat(call).isCompletedWithValue(replica.toString());
+  }
+
+  /**
+   * Runs the scheduled rounds, and {@code response} for each attempt that they send the replica.
+   */
+  private void runRound(Runnable response) {
+    for (int remainingCount = timerTasks.size(); remainingCount > 0; remainingCount--) {
+      int previousCallCount = replica.callCount;
+      timerTasks.remove().run();
+      if (replica.callCount > previousCallCount) {
+        response.run();
+      }
+    }
+  }
+
   /** Overload is retried in a new round, and the other failures at once on the standby. */
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "READER_UNAVAILABLE"})
