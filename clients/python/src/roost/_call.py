@@ -27,6 +27,8 @@ class Call(Generic[T]):
     get_result_versions: Callable[[T], dict[str, int]] | None = None
     """Returns the last-seen versions of a response that has no `versions` field."""
     uses_check_timeout: bool = False
+    is_large_batch: bool = False
+    """Whether a reader may need longer than the check timeout to load the data."""
 
 
 def parse_value(expected: type[T], value: Any) -> T:

@@ -31,6 +31,7 @@ _REFUSAL_CODES = {*ERROR_TYPES, "invalid_argument", "unauthenticated", "version_
 _SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "corrupt_data"}
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
+_LARGE_BATCH_TIMEOUT_FACTOR = 12
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,11 @@ class Exchange(Generic[T]):
         self._store = store
         self._last_seen = last_seen
         self._timeout = timeout
+        self._extended_timeout = timeout
+        """Applies after a read timeout. The first is short, to leave a paused reader quickly."""
+        if call.is_large_batch and timeout.read is not None:
+            seconds = timeout.read * _LARGE_BATCH_TIMEOUT_FACTOR
+            self._extended_timeout = httpx.Timeout(seconds, connect=timeout.connect)
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._failure_count = 0
@@ -131,6 +137,8 @@ class Exchange(Generic[T]):
                 except RoostError as error:
                     outcome = error
             self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
+            if isinstance(outcome, httpx.ReadTimeout):
+                self._timeout = self._extended_timeout
             if isinstance(outcome, httpx.RequestError):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
             elif isinstance(outcome, httpx.InvalidURL):

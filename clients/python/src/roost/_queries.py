@@ -12,6 +12,8 @@ from .results import Explanation, Page, Part, Result, SegmentVersion
 
 T = TypeVar("T")
 
+_MAX_SMALL_BATCH_SIZE = 100
+
 
 def contains(expression: str, id: SupportsIndex) -> Call[Result[bool]]:
     """Check one id. The result is true if and only if the id is a member."""
@@ -25,7 +27,13 @@ def contains_each(expression: str, ids: Iterable[SupportsIndex]) -> Call[Result[
     """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
     batch = list(check_ids(ids))
     call = _create_query("contains", expression, lambda body: _parse_members(body, len(batch)))
-    return replace(call, method="POST", uses_check_timeout=True, json={"ids": batch})
+    return replace(
+        call,
+        method="POST",
+        uses_check_timeout=True,
+        is_large_batch=len(batch) > _MAX_SMALL_BATCH_SIZE,
+        json={"ids": batch},
+    )
 
 
 def explain(expression: str, id: SupportsIndex) -> Call[Result[Explanation]]:

@@ -18,6 +18,7 @@ final class PendingQuery<V, T> extends HedgedCall<Reply<V>, QueryResult<T>> {
   private final TrackedExpression tracked;
   private final Function<V, T> valueMapper;
   private final Router.Route route;
+  private final Deadline replyDeadline;
 
   PendingQuery(
       QueryDispatcher dispatcher,
@@ -25,12 +26,19 @@ final class PendingQuery<V, T> extends HedgedCall<Reply<V>, QueryResult<T>> {
       Request<Reply<V>> request,
       Function<V, T> valueMapper,
       Router.Route route,
-      Deadline deadline) {
+      Deadline deadline,
+      Deadline replyDeadline) {
     super(dispatcher.context, request, deadline, null);
     this.dispatcher = dispatcher;
     this.tracked = tracked;
     this.valueMapper = valueMapper;
     this.route = route;
+    this.replyDeadline = replyDeadline;
+  }
+
+  @Override
+  protected Deadline getReplyDeadline() {
+    return replyDeadline;
   }
 
   @Override

@@ -17,14 +17,21 @@ import java.util.function.Function;
 
 /** Starts queries, and holds the routing and retry state that they share. Thread-safe. */
 final class QueryDispatcher {
+  /**
+   * A batch with more ids times operands may need more store reads than fit in a check's timeout.
+   */
+  private static final int MAX_SMALL_BATCH_PROBE_COUNT = 1000;
+
   final Router router;
   final CallContext context;
   final long checkTimeoutNanos;
+  private final long batchReplyTimeoutNanos;
   private final long scanTimeoutNanos;
 
   QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;
     this.checkTimeoutNanos = settings.checkTimeout.toNanos();
+    this.batchReplyTimeoutNanos = settings.batchReplyTimeout.toNanos();
     this.scanTimeoutNanos = settings.scanTimeout.toNanos();
     this.context = new CallContext(settings.attemptListener, checkTimeoutNanos);
   }
@@ -34,6 +41,21 @@ final class QueryDispatcher {
       TrackedExpression tracked, int id, Request<Reply<V>> request, Function<V, T> valueMapper) {
     var route = new Route(tracked::locateOperands, id);
     return startQuery(tracked, route, request, valueMapper, checkTimeoutNanos);
+  }
+
+  /** As {@link #sendCheck}, but does not abandon a large batch on which a reader is working. */
+  CompletableFuture<QueryResult<boolean[]>> sendBatch(
+      TrackedExpression tracked, int[] ids, Request<Reply<boolean[]>> request) {
+    var route = new Route(tracked::locateOperands, ids.length == 0 ? 0 : ids[0]);
+    boolean isLarge =
+        ids.length * tracked.expression.getSegmentCount() > MAX_SMALL_BATCH_PROBE_COUNT;
+    return startQuery(
+        tracked,
+        route,
+        request,
+        Function.identity(),
+        checkTimeoutNanos,
+        isLarge ? batchReplyTimeoutNanos : checkTimeoutNanos);
   }
 
   /** Sends identical counts and splits to the same reader, which evaluates them once. */
@@ -67,12 +89,24 @@ final class QueryDispatcher {
       Request<Reply<V>> request,
       Function<V, T> valueMapper,
       long timeoutNanos) {
+    return startQuery(tracked, route, request, valueMapper, timeoutNanos, timeoutNanos);
+  }
+
+  private <V, T> CompletableFuture<QueryResult<T>> startQuery(
+      TrackedExpression tracked,
+      Route route,
+      Request<Reply<V>> request,
+      Function<V, T> valueMapper,
+      long timeoutNanos,
+      long replyTimeoutNanos) {
     if (context.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
     long nowNanos = context.getNowNanos();
     var deadline = new Deadline(nowNanos + timeoutNanos);
-    var query = new PendingQuery<>(this, tracked, request, valueMapper, route, deadline);
+    var replyDeadline = new Deadline(nowNanos + replyTimeoutNanos);
+    var query =
+        new PendingQuery<>(this, tracked, request, valueMapper, route, deadline, replyDeadline);
     query.start(Objects.requireNonNull(router.findEndpoint(route, Scope.ALL, List.of(), nowNanos)));
     return query;
   }

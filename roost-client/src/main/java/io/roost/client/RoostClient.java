@@ -98,8 +98,7 @@ public final class RoostClient implements AutoCloseable {
     int[] unsignedIds = Arrays.stream(ids).mapToInt(id -> Ids.checkId("id", id)).toArray();
     TrackedExpression tracked = tracker.prepareExpression(expression);
     var request = Requests.createContains(tracked.createQuery().withAcknowledgement(), unsignedIds);
-    int routingId = ids.length == 0 ? 0 : unsignedIds[0];
-    return dispatcher.sendCheck(tracked, routingId, request, Function.identity());
+    return dispatcher.sendBatch(tracked, unsignedIds, request);
   }
 
   /** Returns the answer for {@code id} together with each segment's own answer. */

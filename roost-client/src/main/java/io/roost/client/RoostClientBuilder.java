@@ -21,6 +21,7 @@ public final class RoostClientBuilder {
   private Tokens tokens = Tokens.of(null);
   @Nullable SslContext tlsContext;
   Duration checkTimeout = Duration.ofSeconds(5);
+  Duration batchReplyTimeout = Duration.ofMinutes(1);
   Duration scanTimeout = Duration.ofMinutes(5);
   int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   String zone = Member.NO_ZONE;
@@ -71,10 +72,12 @@ public final class RoostClientBuilder {
 
   /**
    * Sets the timeout of a check, including its retries. It also limits how long any query waits for
-   * unavailable readers or an unavailable store. The default is 5 s.
+   * unavailable readers or an unavailable store. The default is 5 s, and 60 s for the reply to a
+   * batch of over 1,000 ids times operands.
    */
   public RoostClientBuilder setCheckTimeout(Duration timeout) {
     checkTimeout = validateTimeout("checkTimeout", timeout);
+    batchReplyTimeout = checkTimeout;
     return this;
   }
 

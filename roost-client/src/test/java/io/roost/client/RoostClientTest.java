@@ -12,6 +12,8 @@ import io.roost.protocol.placement.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -129,6 +131,21 @@ class RoostClientTest {
         reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
       assertThatThrownBy(() -> shortTimeoutClient.contains("a", 0)).hasMessageContaining("timeout");
       reader.cancellations.acquire();
+    }
+  }
+
+  @Test
+  void largeBatchOutlastsOnlyTheDefaultCheckTimeout() {
+    reader.fault = Fault.STALLED;
+    try (var shortTimeoutClient =
+        reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
+      var limited = shortTimeoutClient.containsEachAsync("a OR b", new long[501]);
+      var large = client.containsEachAsync("a OR b", new long[501]);
+      assertThatThrownBy(() -> client.containsEach("a OR b", new long[500]))
+          .hasMessageContaining("timeout");
+      assertThatThrownBy(limited::join).hasMessageContaining("timeout");
+
+      assertThatThrownBy(() -> large.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
   }
 

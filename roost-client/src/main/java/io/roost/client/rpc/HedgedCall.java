@@ -92,6 +92,11 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     return Scope.REPLICAS;
   }
 
+  /** Returns when an attempt in flight fails. No attempt starts after the call's own deadline. */
+  protected Deadline getReplyDeadline() {
+    return deadline;
+  }
+
   /** Sends the first attempt. Call it once. */
   public final void start(Endpoint endpoint) {
     startAttempt(endpoint, Kind.FIRST);
@@ -132,7 +137,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private void startAttempt(Endpoint endpoint, Kind kind) {
     Attempt attempt = addAttempt(endpoint);
     context.attemptListener.onAttempt(endpoint.getAddress(), kind);
-    attempt.setCall(endpoint.startCall(request, deadline, attempt));
+    attempt.setCall(endpoint.startCall(request, getReplyDeadline(), attempt));
   }
 
   private void startFallback(List<Endpoint> tried) {
@@ -195,7 +200,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     // A reader has validated the query itself, so only its own errors are final.
     boolean isFinal = context.isClosed() || (fallback == null && isSameOnEveryReader(code));
     boolean isTimeout =
-        code == ErrorCode.READER_UNAVAILABLE && deadline.isExpired(context.getNowNanos());
+        code == ErrorCode.READER_UNAVAILABLE && getReplyDeadline().isExpired(context.getNowNanos());
     RoostException failure;
     synchronized (this) {
       attempt.isFinished = true;

@@ -2,6 +2,7 @@ package io.roost.query.admission;
 
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,10 @@ public final class AdmissionController {
   private static final long SATURATED_MISS_BYTES = 64 << 10;
 
   private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Nearly as long as a client waits for a large batch, because a refused part fails all of it. */
+  private static final Duration MAX_FORWARDED_BATCH_DELAY = Duration.ofSeconds(45);
+
   private static final int TICK_MILLIS = 20;
   private static final int CHECK_RETRY_AFTER_MILLIS = 100;
   private static final int SCAN_RETRY_AFTER_MILLIS = 500;
@@ -95,11 +100,17 @@ public final class AdmissionController {
     singleChecks = checks.addChild("single_checks", checkBytes * 13 / 16);
     batches = createQueue(checks.addChild("batches", checkBytes * 9 / 16), checkBytes / 16);
     forwardedBatches =
-        createQueue(checks.addChild("forwarded_batches", checkBytes * 3 / 16), checkBytes / 16);
+        createQueue(
+            checks.addChild("forwarded_batches", checkBytes * 3 / 16),
+            checkBytes / 16,
+            MAX_FORWARDED_BATCH_DELAY);
     // These waiters hold reservations from batches, and must leave some to cached batches.
     batchReads = createQueue(root.addChild("batch_reads", readBytes), checkBytes * 3 / 8);
     forwardedBatchReads =
-        createQueue(root.addChild("forwarded_batch_reads", readBytes), checkBytes);
+        createQueue(
+            root.addChild("forwarded_batch_reads", readBytes),
+            checkBytes,
+            MAX_FORWARDED_BATCH_DELAY);
 
     Budget allScans = root.addChild("scans", allScanBytes, SCAN_RETRY_AFTER_MILLIS);
     long waitingBytes = scanBytes / 8;
@@ -170,7 +181,13 @@ public final class AdmissionController {
   }
 
   private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes) {
+    return createQueue(budget, maxWaitingBytes, AdmissionQueue.MAX_CONTINUATION_DELAY);
+  }
+
+  private AdmissionQueue createQueue(
+      Budget budget, long maxWaitingBytes, Duration maxContinuationDelay) {
     Executor tickExecutor = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return new AdmissionQueue(budget, maxWaitingBytes, nanoClock, tickExecutor);
+    return new AdmissionQueue(
+        budget, maxWaitingBytes, maxContinuationDelay, nanoClock, tickExecutor);
   }
 }

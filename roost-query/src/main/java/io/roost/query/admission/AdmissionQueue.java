@@ -60,6 +60,7 @@ public final class AdmissionQueue {
 
   private final Budget budget;
   private final long maxWaitingBytes;
+  private final Duration maxContinuationDelay;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -78,9 +79,14 @@ public final class AdmissionQueue {
 
   /** {@code tickExecutor} runs each task after a delay of a few milliseconds. */
   AdmissionQueue(
-      Budget budget, long maxWaitingBytes, LongSupplier nanoClock, Executor tickExecutor) {
+      Budget budget,
+      long maxWaitingBytes,
+      Duration maxContinuationDelay,
+      LongSupplier nanoClock,
+      Executor tickExecutor) {
     this.budget = budget;
     this.maxWaitingBytes = maxWaitingBytes;
+    this.maxContinuationDelay = maxContinuationDelay;
     this.nanoClock = nanoClock;
     this.tickExecutor = tickExecutor;
     this.overloadEndNanos = nanoClock.getAsLong();
@@ -182,7 +188,7 @@ public final class AdmissionQueue {
     synchronized (this) {
       long nowNanos = nanoClock.getAsLong();
       for (Waiter waiter : List.copyOf(waiters)) {
-        Duration maxDelay = waiter.price.isContinuation() ? MAX_CONTINUATION_DELAY : MAX_DELAY;
+        Duration maxDelay = waiter.price.isContinuation() ? maxContinuationDelay : MAX_DELAY;
         if (nowNanos - waiter.arrivalNanos >= maxDelay.toNanos()) {
           refuseWaiter(waiter, "the request was queued for " + maxDelay.toMillis() + " ms");
         }

@@ -7,13 +7,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class AdmissionQueueTest {
   private long nowNanos;
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600, 100);
-  private final AdmissionQueue queue = new AdmissionQueue(budget, 3, () -> nowNanos, ticks::add);
+  private final AdmissionQueue queue =
+      new AdmissionQueue(
+          budget, 3, AdmissionQueue.MAX_CONTINUATION_DELAY, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first", false).resultNow();
 
   @Test
@@ -53,6 +56,23 @@ class AdmissionQueueTest {
     running.close();
     assertThat(continuation).isCompleted();
     assertThat(recent).isNotDone();
+  }
+
+  @Test
+  void forwardedPartOfABatchOutwaitsSeveralLargeOnes() {
+    var clockNanos = new AtomicLong();
+    var admission =
+        new AdmissionController(new AdmissionController.Limits(4 << 20, 0, 0), clockNanos::get);
+    Reservation first = admission.admitBatchReads("peer", 3000, 0, true).resultNow();
+    assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
+    var expired = admission.admitBatchReads("peer", 3000, 0, true);
+    clockNanos.addAndGet(Duration.ofSeconds(9).toNanos());
+    var part = admission.admitBatchReads("peer", 3000, 0, true);
+    clockNanos.addAndGet(Duration.ofSeconds(40).toNanos());
+    assertThat(expired.handle((_, failure) -> failure).join()).hasMessageContaining("queued for");
+
+    first.close();
+    assertThat(part).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test
