@@ -1,14 +1,21 @@
-# Without owner routing, an overloaded reader was never left (partly fixed)
+# Without owner routing, an overloaded reader was never left
 
 Found by an independent model tester, on b050df6: `roost split --reader A,B` waited for A although B was idle.
 
-**Cause.** `overloaded` is retried at once only on replicas, and a given address never counted as one.
+**Causes.** `overloaded` is retried at once only on replicas, and a given address never counted as one.
 
-**Fix.** Without owner routing, every given address does.
+With that fixed, the busy reader still sometimes neither answered nor refused a small split for over 30 s. A split counts its
+chunks in batches, and waited up to 10 s for `chunk_counts` before each. Long splits were refused there halfway, which let
+the small one into `scan_requests`, and it then queued behind their batches again and again.
 
-**Test.** `FailoverTest.retriesAnOverloadOnAnotherGivenReader`.
+**Fix.** Without owner routing, every given address counts as a replica. A split or Roaring export reserves `chunk_counts`
+once, before it reads, and is refused after the usual 2 s. Exports beside the first use batches of a sixteenth of that
+budget, so that seven still start together.
 
-**Open.** The tester's script still fails, because the busy reader sometimes admits a small scan and then neither answers nor refuses it for over 30 s.
-No fix has been attempted. `test_a_small_scan_is_answered_or_refused_beside_long_ones` in `tools/known-issues` shows it.
+Small batches for splits too were rejected by reasoning: each batch would queue behind the long scans' store reads.
 
-**Cost.** The second reader may forward the request to the overloaded one. The retry budget bounds that.
+**Tests.** `FailoverTest.retriesAnOverloadOnAnotherGivenReader`, and `splitWaitsForChunkCountsOnceAndForTwoSeconds` and
+`sevenRoaringExportsCountTheirChunksAtOnce` in `ScanServiceTest`.
+
+**Cost.** The second reader may forward the request to the overloaded one. The retry budget bounds that. At 512 MiB a third
+simultaneous split of the whole id range is refused after 2 s, and a concurrent Roaring export counts in six times as many batches.
