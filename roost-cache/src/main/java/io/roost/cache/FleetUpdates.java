@@ -78,6 +78,10 @@ final class FleetUpdates {
     return roleUpdate.thenCompose(_ -> versions.prefetcher.getReplicaCompletion());
   }
 
+  boolean resumeUrgentPrefetch() {
+    return versions.prefetcher.resumeUrgentReads() || !roleUpdate.isDone();
+  }
+
   private static boolean isValid(SegmentRate rate) {
     return Float.isFinite(rate.probeRate() + rate.spreadRate() + rate.exposureSeconds());
   }

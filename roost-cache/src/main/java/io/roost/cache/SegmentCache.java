@@ -319,6 +319,14 @@ public final class SegmentCache {
     return submitComposed(fleetUpdates::awaitPrefetch);
   }
 
+  /**
+   * Repeats the prefetches of frequently probed replica pages that the store has failed. The result
+   * is whether any such page is still to be loaded.
+   */
+  public CompletableFuture<Boolean> resumeUrgentPrefetch() {
+    return CompletableFuture.supplyAsync(fleetUpdates::resumeUrgentPrefetch, cacheThread);
+  }
+
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */
   public void runMaintenance() {
     cacheThread.execute(() -> {

@@ -2,6 +2,7 @@ package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.SegmentLoad;
@@ -75,6 +76,30 @@ class FleetUpdatesTest {
       reads.removeFirst().run();
     }
     assertThat(isCached(version)).isTrue();
+  }
+
+  @Test
+  void resumesOnlyUrgentPrefetchesThatTheStoreHasFailed() {
+    SegmentVersion hot = addObject("hot", 200_000);
+    SegmentVersion corrupt = addObject("corrupt", 200_000);
+    SegmentVersion rare = addObject("rare", 200_000);
+    fixture.readError = ErrorCode.CORRUPT_DATA;
+    var _ = fixture.applyRate(corrupt, 1000);
+    fixture.runTasks();
+    fixture.readError = ErrorCode.STORE_UNAVAILABLE;
+    var _ = fixture.applyRate(hot, 1000);
+    var _ = fixture.applyRate(rare, 0.05f);
+    fixture.runTasks();
+    fixture.readError = null;
+
+    CompletableFuture<Boolean> isPending = fixture.cache.resumeUrgentPrefetch();
+    fixture.runTicks(1);
+    assertThat(isPending).isCompletedWithValue(true);
+    assertThat(List.of(hot, corrupt, rare)).filteredOn(this::isCached).containsExactly(hot);
+
+    isPending = fixture.cache.resumeUrgentPrefetch();
+    fixture.runTasks();
+    assertThat(isPending).isCompletedWithValue(false);
   }
 
   @Test

@@ -142,7 +142,7 @@ public final class ReaderServer implements AutoCloseable {
                 allocator,
                 memory.fetchBytes(),
                 pointerStore),
-            fleet::getAssignment,
+            fleet::getFillAssignment,
             peerConnections,
             settings.peerOptions());
     closeActions.push(fills::close);

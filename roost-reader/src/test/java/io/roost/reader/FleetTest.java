@@ -5,14 +5,21 @@ import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
+import io.roost.client.connection.ConnectionOptions;
+import io.roost.reader.fleet.SavedRates;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class FleetTest {
@@ -62,6 +69,35 @@ final class FleetTest {
     second.drain();
     second.close();
     waitForCachedSegments(fleet.startReader());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRestartedFleetIsReadyOnlyWithItsHotData(int readerCount) throws InterruptedException {
+    SavedRates.writeHotSegment(fleet.store, "s0");
+    var failedReadCount = new AtomicInteger();
+    fleet.storeHook =
+        key -> {
+          if (key.startsWith(ObjectKey.PREFIX)) {
+            failedReadCount.incrementAndGet();
+            throw new StoreException(StoreException.Kind.REJECTED, "injected failure of " + key);
+          }
+        };
+    var settings = ReaderFleet.createSettings(new ConnectionOptions("", null), null);
+    List<ReaderServer> readers =
+        Stream.generate(() -> fleet.createReader(settings)).limit(readerCount).toList();
+
+    waitUntil(() -> failedReadCount.get() >= 8 || readers.stream().anyMatch(ReaderServer::isReady));
+    assertThat(readers).noneMatch(ReaderServer::isReady);
+
+    fleet.storeHook = _ -> {};
+    waitUntil(() -> readers.stream().allMatch(ReaderServer::isReady));
+    assertThat(readers)
+        .anyMatch(reader ->
+            reader
+                .getServices()
+                .cache()
+                .hasPage(reader.getServices().resolver().findLatestVersion("s0"), 0));
   }
 
   @Test

@@ -4,17 +4,24 @@ import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
+import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Requests;
+import io.roost.query.version.VersionResolver;
+import io.roost.reader.fill.PeerFills;
 import io.roost.storage.ObjectKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +58,40 @@ final class PeerFillTest {
       });
     } finally {
       eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  @Test
+  void aReaderWaitsForThePeerThatReadsASlowStore() {
+    try (var fleet = new ReaderFleet()) {
+      List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
+      ReaderFleet.waitForMembers(readers);
+      fleet.storeHook =
+          key -> {
+            if (key.startsWith(ObjectKey.PREFIX)) {
+              new CompletableFuture<>().completeOnTimeout(key, 900, TimeUnit.MILLISECONDS).join();
+            }
+          };
+
+      // A peer that misses a ping is bypassed, which needs another round.
+      var roundCount = new AtomicInteger();
+      waitUntil(() -> {
+        String segment = "slow-" + roundCount.incrementAndGet();
+        fleet.publish(segment, 1);
+        VersionResolver resolver = readers.getFirst().getServices().resolver();
+        waitUntil(() -> resolver.findLatestVersion(segment) != null);
+        var request =
+            new DirectoryRequest(resolver.findLatestVersion(segment), true, Priority.PREFETCH);
+        List<PeerFills> fills =
+            readers.stream().map(reader -> reader.getServices().fills()).toList();
+        CompletableFuture.allOf(
+                fills.stream()
+                    .map(fill ->
+                        fill.getPageSource().readDirectory(request).thenAccept(FetchedRange::close))
+                    .toArray(CompletableFuture<?>[]::new))
+            .join();
+        return fills.stream().anyMatch(fill -> fill.getStatistics().receivedBytes() > 0);
+      });
     }
   }
 

@@ -14,8 +14,10 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -99,6 +101,10 @@ public final class Prefetcher {
   private final Map<JobKey, Job> jobsByKey = new HashMap<>();
 
   private final Map<CachedVersion, PrefetchBackoff> backoffs = new HashMap<>();
+
+  /** The keys of {@link #backoffs} for which the store has failed an urgent replica read. */
+  private final Set<CachedVersion> urgentFailures = new HashSet<>();
+
   private final AtomicLong prefetchedBytes = new AtomicLong();
   private final CacheClock clock;
   private final VersionIndex index;
@@ -114,6 +120,7 @@ public final class Prefetcher {
 
   private int pendingBytes;
   private int pendingReadCount;
+  private int urgentReplicaReadCount;
 
   /** Set by a refused read until the next tick. */
   private boolean isPaused;
@@ -144,6 +151,17 @@ public final class Prefetcher {
   /** Returns a future that completes when nothing is queued or in flight in the replica role. */
   public CompletableFuture<Void> getReplicaCompletion() {
     return replicaCompletion;
+  }
+
+  /**
+   * Ends the backoff of the urgent replica reads that the store has failed. Returns whether any
+   * urgent replica read is then queued or in flight.
+   */
+  public boolean resumeUrgentReads() {
+    backoffs.keySet().removeAll(urgentFailures);
+    urgentFailures.forEach(this::considerVersion);
+    urgentFailures.clear();
+    return urgentReplicaReadCount > 0 || jobs.stream().anyMatch(Prefetcher::isUrgentReplicaJob);
   }
 
   /** Returns the lowest rank at which a page is prefetched in {@code role}. */
@@ -211,6 +229,7 @@ public final class Prefetcher {
     isPaused = false;
     rateLimit.startTick(probeCount, missCount);
     backoffs.values().removeIf(backoff -> backoff.endTick() <= clock.getTick());
+    urgentFailures.retainAll(backoffs.keySet());
   }
 
   /** Starts reads until the jobs, the rate limit or the budget for reads in flight run out. */
@@ -284,6 +303,10 @@ public final class Prefetcher {
     return job.priority >= MIN_URGENT_RANK;
   }
 
+  private static boolean isUrgentReplicaJob(Job job) {
+    return job.key.role == Role.REPLICA && isUrgent(job);
+  }
+
   /** Returns false if the job has nothing left to read. */
   private boolean startNextRead(Job job) {
     CachedVersion version = job.key.version;
@@ -354,16 +377,22 @@ public final class Prefetcher {
     }
     pendingBytes += length;
     pendingReadCount++;
+    urgentReplicaReadCount += isUrgentReplicaJob(job) ? 1 : 0;
     addTasks(job, 1);
     var _ =
         read.whenComplete((_, failure) -> {
           pendingBytes -= length;
           pendingReadCount--;
+          urgentReplicaReadCount -= isUrgentReplicaJob(job) ? 1 : 0;
           addTasks(job, -1);
           if (failure == null) {
             prefetchedBytes.addAndGet(length);
           } else {
-            if (RoostException.from(failure).getCode() == ErrorCode.OVERLOADED) {
+            ErrorCode code = RoostException.from(failure).getCode();
+            if (code == ErrorCode.STORE_UNAVAILABLE && isUrgentReplicaJob(job)) {
+              urgentFailures.add(version);
+            }
+            if (code == ErrorCode.OVERLOADED) {
               isPaused = true;
             } else {
               backoffs.merge(

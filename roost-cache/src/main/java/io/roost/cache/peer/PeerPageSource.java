@@ -7,6 +7,7 @@ import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -79,12 +80,20 @@ public final class PeerPageSource implements PageSource {
         transfers,
         result,
         error ->
-            // These two come from this reader's own store read, which has already been retried.
-            error.getCode() == ErrorCode.STORE_UNAVAILABLE
-                    || error.getCode() == ErrorCode.VERSION_EXPIRED
-                ? CompletableFuture.failedFuture(error)
-                : startRead(server.reads.addRead(request)));
+            shouldReadStore(request, error)
+                ? startRead(server.reads.addRead(request))
+                : CompletableFuture.failedFuture(error));
     return result;
+  }
+
+  private static boolean shouldReadStore(RangeRequest request, RoostException fillError) {
+    return switch (fillError.getCode()) {
+      // These two come from this reader's own store read, which has already been retried.
+      case STORE_UNAVAILABLE, VERSION_EXPIRED -> false;
+      // Fills that wait for a slow store hold all buffers. The cache repeats a refused prefetch.
+      case OVERLOADED -> request.priority() != Priority.PREFETCH;
+      default -> true;
+    };
   }
 
   /**
@@ -255,8 +264,7 @@ public final class PeerPageSource implements PageSource {
     private CompletableFuture<Integer> requestPrefix(
         RangeRequest request, boolean requestsLoad, MemorySegment destination) {
       requestCount.increment();
-      return transport.readPrefix(
-          peers.get(sourceIndex).member(), request, requestsLoad, destination);
+      return transport.readPrefix(peers.get(sourceIndex), request, requestsLoad, destination);
     }
 
     /** Returns the prefix length that a failed request counts as. */

@@ -2,6 +2,7 @@ package io.roost.cache.peer;
 
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.Member;
+import io.roost.protocol.placement.LocalAssignment.FillSource;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,9 +12,11 @@ public interface PeerTransport {
 
   /**
    * Writes an unverified prefix of the requested bytes to {@code destination} and returns its
-   * length, which is 0 if {@code member} lacks the first page. The future fails after a timeout.
+   * length, which is 0 if {@code source} lacks the first page. The future fails after a timeout.
    * Nothing is written after it has completed, or past the end of {@code destination}.
+   *
+   * @param mayLoad whether this request may start store reads. Any request waits for one in flight.
    */
   CompletableFuture<Integer> readPrefix(
-      Member member, RangeRequest request, boolean mayLoad, MemorySegment destination);
+      FillSource source, RangeRequest request, boolean mayLoad, MemorySegment destination);
 }

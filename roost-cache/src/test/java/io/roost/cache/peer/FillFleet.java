@@ -21,6 +21,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -146,8 +148,10 @@ final class FillFleet {
     final PeerPageSource source;
     final BitSet cachedKeys = new BitSet();
     Assignment assignment;
+    Set<String> movedSegments = Set.of();
     boolean hasDirectory;
     boolean hasDisk;
+    boolean hasFreeBuffers = true;
     boolean knowsVersion = true;
     boolean isUnreachable;
     boolean corruptsReplies;
@@ -182,8 +186,12 @@ final class FillFleet {
           new PeerPageSource(
               server,
               this,
-              (length, _) -> completedFuture(createBuffer(length)),
-              () -> new LocalAssignment(assignment, member));
+              (length, _) ->
+                  hasFreeBuffers
+                      ? completedFuture(createBuffer(length))
+                      : CompletableFuture.failedFuture(
+                          new RoostException(ErrorCode.OVERLOADED, "no buffer is free")),
+              () -> new LocalAssignment(assignment, member, movedSegments));
     }
 
     void cacheReplicatedPages() {
@@ -203,8 +211,8 @@ final class FillFleet {
 
     @Override
     public CompletableFuture<Integer> readPrefix(
-        Member peerMember, RangeRequest request, boolean mayLoad, MemorySegment destination) {
-      Reader peer = readers.get(peerMember.address().port() - 1);
+        FillSource peerSource, RangeRequest request, boolean mayLoad, MemorySegment destination) {
+      Reader peer = readers.get(peerSource.member().address().port() - 1);
       if (peer.isUnreachable) {
         return CompletableFuture.failedFuture(
             new RoostException(ErrorCode.READER_UNAVAILABLE, "injected failure"));

@@ -14,15 +14,19 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.FillFleet.Reader;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PeerPageSourceTest {
   private static final SegmentRule THREE_BY_RANGE = new SegmentRule(true, 3);
@@ -90,6 +94,44 @@ final class PeerPageSourceTest {
     }
 
     assertThat(fleet.storeBytes).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMovedSegmentIsNotReadFromTheStoreAgain(boolean wasByRange) {
+    var fleet =
+        new FillFleet(6, wasByRange ? THREE_BY_RANGE : SegmentRule.DEFAULT, RETAINED_BYTES, 1);
+    Placement moved =
+        FillFleet.createPlacement(fleet.readers, wasByRange ? SegmentRule.DEFAULT : THREE_BY_RANGE);
+    for (Reader reader : fleet.readers) {
+      reader.cacheReplicatedPages();
+      reader.assignment = Assignment.of(2, moved);
+      reader.movedSegments = Set.of(VERSION.segment());
+    }
+
+    for (Reader reader : fleet.readers) {
+      for (PageEntry page : PAGES) {
+        if (!reader.hasPage(VERSION, page.firstKey())) {
+          var request = new PageRequest(VERSION, List.of(page), Priority.PREFETCH);
+          fleet.assertResult(request, reader.source.readRange(request));
+        }
+      }
+    }
+
+    assertThat(fleet.storeBytes).isZero();
+  }
+
+  @Test
+  void aPrefetchWithoutABufferDoesNotBypassTheFirstReplica() {
+    var fleet = new FillFleet(6, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    Reader reader = fleet.readers.getFirst();
+    reader.hasFreeBuffers = false;
+
+    assertThat(reader.source.readRange(ALL_PAGES)).isCompletedExceptionally();
+    assertThat(fleet.storeBytes).isZero();
+
+    var check = new PageRequest(VERSION, PAGES, Priority.CHECK);
+    fleet.assertResult(check, reader.source.readRange(check));
   }
 
   @Test

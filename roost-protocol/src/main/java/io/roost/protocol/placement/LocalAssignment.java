@@ -5,6 +5,7 @@ import static io.roost.protocol.placement.SegmentPlacement.NO_RANK;
 import io.roost.protocol.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,19 @@ public final class LocalAssignment {
   private final Assignment assignment;
   private final int servingIndex;
   private final int targetIndex;
+  private final Set<String> movedSegments;
 
   public LocalAssignment(Assignment assignment, Member self) {
+    this(assignment, self, Set.of());
+  }
+
+  /**
+   * Creates the view of {@code self}.
+   *
+   * @param movedSegments those that have just changed between placement by name and by range
+   */
+  public LocalAssignment(Assignment assignment, Member self, Set<String> movedSegments) {
+    this.movedSegments = Set.copyOf(movedSegments);
     this.assignment = assignment;
     servingIndex = assignment.serving().topology().findMemberIndex(self);
     targetIndex = assignment.target().topology().findMemberIndex(self);
@@ -62,11 +74,22 @@ public final class LocalAssignment {
     private final SegmentPlacement serving;
     private final SegmentPlacement target;
 
+    /** The first replicas before a recent move, which still have their pages, or null. */
+    private final @Nullable SegmentPlacement beforeMove;
+
     private SegmentRoles(String segment, int layout) {
       this.segment = segment;
       this.layout = layout;
       serving = assignment.serving().locateSegment(segment, layout);
       target = assignment.target().locateSegment(segment, layout);
+      beforeMove =
+          movedSegments.contains(segment) && serving.getReplicaCount() > 0
+              ? new SegmentPlacement(
+                  serving.getTopology(),
+                  new SegmentRule(!target.getRule().isByRange(), 1),
+                  segment,
+                  layout)
+              : null;
     }
 
     /** Returns the number of replicas that share each partition's checks. */
@@ -76,7 +99,8 @@ public final class LocalAssignment {
 
     /** Returns the last chunk key that has the same role and fill source as {@code key}. */
     public int getLastKey(int key) {
-      return Math.min(serving.getLastKey(key), target.getLastKey(key));
+      int lastKey = Math.min(serving.getLastKey(key), target.getLastKey(key));
+      return beforeMove == null ? lastKey : Math.min(lastKey, beforeMove.getLastKey(key));
     }
 
     /** Returns the strongest role in the chunks {@code firstKey..lastKey}. */
@@ -125,14 +149,19 @@ public final class LocalAssignment {
 
     /**
      * The holders form a tree by rank, and each asks its ancestors before the reader that loads.
-     * Any other reader first asks a replica that is serving.
+     * Any other reader first asks a replica that is serving. The reader that held a moved segment
+     * precedes them all.
      */
     private List<FillSource> listSources(
         int firstKey, int holderCount, Predicate<Member> isResponsive) {
       int id = firstKey << 16;
       List<FillSource> sources = new ArrayList<>();
+      if (beforeMove != null && !beforeMove.isReplica(id, servingIndex)) {
+        sources.add(new FillSource(getMember(beforeMove, id, 0), false));
+      }
       FillSource last = findPageSource(firstKey, isResponsive);
       if (last == null) {
+        sources.removeIf(source -> !isResponsive.test(source.member()));
         return sources;
       }
       int ownRank = target.findRank(id, targetIndex, holderCount);
@@ -162,10 +191,7 @@ public final class LocalAssignment {
       return placement.getTopology().getMember(placement.getChoice(id, rank));
     }
 
-    /**
-     * Finds the reader that a change of members takes the partition from. A change of the rule
-     * reads the store instead, because the whole segment would leave a single reader at once.
-     */
+    /** Finds the reader that a change of members takes the partition from. */
     private @Nullable FillSource findFormerHolder(int id, Predicate<Member> isResponsive) {
       var former = new SegmentPlacement(serving.getTopology(), target.getRule(), segment, layout);
       int holderCount = Math.min(Math.max(2, former.getReplicaCount()), former.getChoiceCount());

@@ -50,8 +50,7 @@ public final class FillSession {
     pendingCount++;
     connection.whenComplete(
         CompletableFuture.completedFuture(request.range())
-            .thenComposeAsync(
-                range -> fills.server.prepareBytes(range, request.mayLoad()), fills.worker)
+            .thenComposeAsync(range -> fills.prepareBytes(range, request.mayLoad()), fills.worker)
             .thenApply(
                 _ -> new ReadyRequest(requestId, request.range().getPrefix(MAX_REPLY_LENGTH))),
         ready -> {

@@ -9,6 +9,7 @@ import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Member;
+import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Request;
 import java.lang.foreign.MemorySegment;
@@ -27,10 +28,15 @@ import java.util.stream.Stream;
  * <p>Fills that a check waits for have their own connections, apart from the bulk transfers.
  */
 final class FillTransport implements PeerTransport, AutoCloseable {
-  /** Above a slow store read, and short enough for another before a new version must be served. */
-  private static final Duration LOAD_TIMEOUT = Duration.ofMillis(600);
+  /**
+   * Above the 5 s after which the peer's own store read fails. Leaving earlier would add a read by
+   * every caller to a store that is already slow. Pings detect a dead or paused peer.
+   */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration CACHE_TIMEOUT = Duration.ofMillis(250);
+
+  private static final Duration BULK_CACHE_TIMEOUT = Duration.ofMillis(600);
 
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -59,17 +65,19 @@ final class FillTransport implements PeerTransport, AutoCloseable {
 
   @Override
   public CompletableFuture<Integer> readPrefix(
-      Member member, RangeRequest request, boolean mayLoad, MemorySegment destination) {
+      FillSource source, RangeRequest request, boolean mayLoad, MemorySegment destination) {
     var call = new FillCall(new FillRequest(request, mayLoad), destination);
     Priority priority = request.priority();
     Duration timeout =
         priority == Priority.SCAN
             ? SCAN_TIMEOUT
-            : mayLoad || priority != Priority.CHECK ? LOAD_TIMEOUT : CACHE_TIMEOUT;
+            : source.mayLoad()
+                ? LOAD_TIMEOUT
+                : priority == Priority.CHECK ? CACHE_TIMEOUT : BULK_CACHE_TIMEOUT;
     Supplier<CompletableFuture<Integer>> send =
         () ->
             (priority == Priority.CHECK ? urgentConnections : bulkConnections)
-                .getEndpoint(member)
+                .getEndpoint(source.member())
                 .sendWhileResponsive(call, timeout)
                 .whenComplete((_, _) -> call.detachDestination());
     // A request that may load spends its time waiting for the store, not on the link.

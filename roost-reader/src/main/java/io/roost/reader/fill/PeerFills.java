@@ -2,13 +2,16 @@ package io.roost.reader.fill;
 
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.cache.peer.FillServer;
 import io.roost.cache.peer.FillStatistics;
 import io.roost.cache.peer.PeerPageSource;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.fetch.ScanFetcher;
@@ -16,6 +19,9 @@ import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.ObjectStore;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -45,6 +51,7 @@ public final class PeerFills implements AutoCloseable {
   private final FillTransport transport;
   private final PeerPageSource pageSource;
   private final Supplier<LocalAssignment> assignment;
+  private final Queue<CompletableFuture<Void>> pendingPreparations = new ConcurrentLinkedQueue<>();
 
   /** The members at the last {@link #runMaintenance}. */
   private List<Member> members = List.of();
@@ -89,9 +96,27 @@ public final class PeerFills implements AutoCloseable {
     return store.withTier(pageSource::readCachedPages);
   }
 
-  /** Releases expired buffers and the connections to former members. Call it every 100 ms. */
+  /** As {@link FillServer#prepareBytes}, but fails once this reader's catalog polls do. */
+  CompletableFuture<Void> prepareBytes(RangeRequest range, boolean mayLoad) {
+    CompletableFuture<Void> preparation = server.prepareBytes(range, mayLoad);
+    if (!preparation.isDone()) {
+      pendingPreparations.add(preparation);
+    }
+    return preparation;
+  }
+
+  /**
+   * Releases expired buffers, the connections to former members, and the peers that wait for a
+   * store that this reader cannot reach. Call it every 100 ms.
+   */
   public void runMaintenance() {
     server.runMaintenance();
+    pendingPreparations.removeIf(CompletableFuture::isDone);
+    if (!pendingPreparations.isEmpty() && !cache.services.resultNow().resolver().isReady()) {
+      var error =
+          new RoostException(ErrorCode.STORE_UNAVAILABLE, "this reader cannot reach the store");
+      pendingPreparations.forEach(preparation -> preparation.completeExceptionally(error));
+    }
     Assignment current = assignment.get().getAssignment();
     List<Member> currentMembers =
         Stream.of(current.serving(), current.target())

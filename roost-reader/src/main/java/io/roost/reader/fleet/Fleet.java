@@ -13,6 +13,7 @@ import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.Topology;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fleet.planner.MemberStatus;
+import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import java.security.SecureRandom;
@@ -44,6 +45,9 @@ public final class Fleet implements AutoCloseable {
   /** A reader that no planner has admitted by then reports ready and serves as it is. */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(25);
 
+  /** Replaces {@link #JOIN_TIMEOUT} while no reader serves. */
+  private static final Duration FLEET_START_TIMEOUT = Planner.START_TIMEOUT.plusSeconds(10);
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(18);
 
   /** A draining reader stops waiting for a planner that has been silent for this long. */
@@ -66,7 +70,8 @@ public final class Fleet implements AutoCloseable {
       SegmentCache cache,
       VersionResolver resolver,
       Supplier<Map<List<String>, Integer>> drainForwardedCounts,
-      Handover handover) {}
+      Handover handover,
+      MovedSegments movedSegments) {}
 
   private final Member self;
   private final long cacheBytes;
@@ -84,6 +89,7 @@ public final class Fleet implements AutoCloseable {
 
   private volatile MemberState state = MemberState.JOINING;
   private volatile LocalAssignment assignment;
+  private volatile LocalAssignment fillAssignment;
   private volatile @Nullable PlanMessage lastPlan;
   private volatile long lastPlanNanos = System.nanoTime();
 
@@ -108,6 +114,7 @@ public final class Fleet implements AutoCloseable {
                 PlannerService.getClockEpoch() - (1 << 30),
                 Assignment.createDefault(List.of(self), cacheBytes).serving()),
             self);
+    fillAssignment = assignment;
     registry = new MemberRegistry(store, Registration.of(self), System::nanoTime);
     messenger = new PeerMessenger(pool, this::getStatus);
     var lease = new PlannerLease(store, Registration.of(self), System::currentTimeMillis);
@@ -120,8 +127,14 @@ public final class Fleet implements AutoCloseable {
       SegmentCache cache,
       VersionResolver resolver,
       Supplier<Map<List<String>, Integer>> drainForwardedCounts) {
-    var handover = new Handover(store, cache, resolver::findLatestVersion);
-    var started = new Services(cache, resolver, drainForwardedCounts, handover);
+    var handover = new Handover(self, store, cache, resolver::findLatestVersion);
+    var started =
+        new Services(
+            cache,
+            resolver,
+            drainForwardedCounts,
+            handover,
+            new MovedSegments(resolver::findLatestVersion, System::nanoTime));
     services = started;
     tasks.start("roost-registration", REPORT_INTERVAL.multipliedBy(5), registry::renewIfDue);
     tasks.start("roost-report", REPORT_INTERVAL, () -> runReport(started));
@@ -134,6 +147,11 @@ public final class Fleet implements AutoCloseable {
 
   public LocalAssignment getAssignment() {
     return assignment;
+  }
+
+  /** Returns the assignment that the cache loads by, which may have no serving members. */
+  public LocalAssignment getFillAssignment() {
+    return fillAssignment;
   }
 
   /** Returns the readers that callers use. The list is never empty. */
@@ -222,7 +240,10 @@ public final class Fleet implements AutoCloseable {
       joinStartNanos = System.nanoTime();
       return;
     }
-    if (System.nanoTime() - joinStartNanos > JOIN_TIMEOUT.toNanos()) {
+    PlanMessage previous = lastPlan;
+    Duration timeout =
+        previous != null && previous.isFleetStarting() ? FLEET_START_TIMEOUT : JOIN_TIMEOUT;
+    if (System.nanoTime() - joinStartNanos > timeout.toNanos()) {
       advanceState(MemberState.ACTIVE);
     }
     try {
@@ -258,7 +279,7 @@ public final class Fleet implements AutoCloseable {
             state.compareTo(MemberState.DRAINING) >= 0,
             !started.resolver().isReady(),
             cacheBytes,
-            started.handover().getWarmTopologyId(),
+            started.handover().pollWarmTopologyId(),
             unreachable),
         new LoadReport(segments, started.drainForwardedCounts().get()),
         AssignmentCodec.getTopologyIds(getPlannedAssignment()),
@@ -290,10 +311,14 @@ public final class Fleet implements AutoCloseable {
         serveAssignment(local);
       }
     }
-    if (assignment.getServingIndex() != Topology.NO_MEMBER) {
+    fillAssignment =
+        new LocalAssignment(next, self, started.movedSegments().recordPlacement(next.target()));
+    started.handover().acceptPlan(plan);
+    if (state == MemberState.JOINING
+        && next.serving().topology().findMemberIndex(self) != Topology.NO_MEMBER
+        && !started.handover().isLoadingFirstShare()) {
       advanceState(MemberState.ACTIVE);
     }
-    started.handover().acceptPlan(plan);
     lastPlan = plan;
     planCount.incrementAndGet();
     lastPlanNanos = System.nanoTime();

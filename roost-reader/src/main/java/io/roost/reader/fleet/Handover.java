@@ -3,7 +3,10 @@ package io.roost.reader.fleet;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.cache.SegmentCache;
+import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.Topology;
+import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.ObjectStore;
 import java.util.HashSet;
@@ -33,6 +36,7 @@ final class Handover {
 
   private record RateChange(SegmentRate rate, long receivedNanos) {}
 
+  private final Member self;
   private final ObjectStore store;
   private final SegmentCache cache;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
@@ -42,15 +46,19 @@ final class Handover {
   private final Map<String, RateChange> changes = new ConcurrentHashMap<>();
 
   private volatile @Nullable PlanMessage latestPlan;
+  private volatile long firstPlanNanos;
   private volatile long loadingTopologyId;
   private volatile long warmTopologyId;
+  private volatile boolean hasLoadedShare;
   private long appliedSaveId;
   private long appliedNanos = System.nanoTime();
 
   Handover(
+      Member self,
       ObjectStore store,
       SegmentCache cache,
       Function<String, @Nullable SegmentVersion> findLatestVersion) {
+    this.self = self;
     this.store = store;
     this.cache = cache;
     this.findLatestVersion = findLatestVersion;
@@ -60,14 +68,42 @@ final class Handover {
     return hotSegments.contains(segment);
   }
 
-  long getWarmTopologyId() {
-    return warmTopologyId;
+  /**
+   * Returns the last target topology whose share this reader has loaded, or 0. In a starting fleet,
+   * where every miss goes to the store, that includes all urgent pages. Waits for the cache thread.
+   */
+  long pollWarmTopologyId() {
+    PlanMessage plan = latestPlan;
+    if (plan == null || !plan.isFleetStarting()) {
+      return warmTopologyId;
+    }
+    long topologyId = shouldAwaitWholeShare(plan) ? warmTopologyId : loadingTopologyId;
+    return cache.resumeUrgentPrefetch().join() ? 0 : topologyId;
+  }
+
+  /**
+   * Returns whether this reader is still loading its first share. The planner's timeout counts from
+   * the start of a handover, so it may admit a reader that has only just joined. Waits for the
+   * cache thread.
+   */
+  boolean isLoadingFirstShare() {
+    return (!hasLoadedShare && shouldAwaitWholeShare(requireNonNull(latestPlan)))
+        || cache.resumeUrgentPrefetch().join();
+  }
+
+  /** A lone reader does not wait for rarely used pages: its misses cannot overload the store. */
+  private boolean shouldAwaitWholeShare(PlanMessage plan) {
+    return plan.assignment().target().topology().getMemberCount() > 1
+        && System.nanoTime() - firstPlanNanos < Planner.WARM_TIMEOUT.toNanos();
   }
 
   /** Applies the plan's rate changes without blocking. The cache already has its assignment. */
   void acceptPlan(PlanMessage plan) {
     long nowNanos = System.nanoTime();
     PlanMessage previous = latestPlan;
+    if (previous == null) {
+      firstPlanNanos = nowNanos;
+    }
     if (previous == null
         || previous.saveId() != plan.saveId()
         || changes.size() > MAX_CHANGE_COUNT) {
@@ -91,7 +127,8 @@ final class Handover {
     if (plan == null) {
       return;
     }
-    long topologyId = plan.assignment().target().topology().getId();
+    Topology target = plan.assignment().target().topology();
+    long topologyId = target.getId();
     if (plan.saveId() == appliedSaveId && topologyId == loadingTopologyId) {
       return;
     }
@@ -120,6 +157,9 @@ final class Handover {
           cache
               .awaitPrefetch()
               .thenRun(() -> {
+                if (target.findMemberIndex(self) != Topology.NO_MEMBER) {
+                  hasLoadedShare = true;
+                }
                 if (topologyId == loadingTopologyId) {
                   warmTopologyId = topologyId;
                 }

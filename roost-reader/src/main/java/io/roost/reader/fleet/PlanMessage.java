@@ -26,6 +26,11 @@ record PlanMessage(
     long changeId,
     List<SegmentRate> rateChanges,
     List<Member> suspects) {
+  /** Returns whether no reader serves yet, as after a restart of the whole fleet. */
+  boolean isFleetStarting() {
+    return assignment.serving().topology().getMemberCount() == 0;
+  }
+
   byte[] encode(List<Long> knownTopologyIds) {
     return Fields.encode(output -> {
       AssignmentCodec.writeAssignment(output, assignment, knownTopologyIds);

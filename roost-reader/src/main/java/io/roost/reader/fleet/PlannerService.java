@@ -2,7 +2,6 @@ package io.roost.reader.fleet;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
-import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
@@ -45,7 +44,7 @@ final class PlannerService implements AutoCloseable {
   private final List<SegmentRate> changes = new ArrayList<>();
   private long changeId = ThreadLocalRandom.current().nextLong();
   private long saveId = ThreadLocalRandom.current().nextLong();
-  private int savedEpoch;
+  private Assignment savedAssignment = Assignment.EMPTY;
   private int ticksSinceSave;
 
   /**
@@ -70,11 +69,9 @@ final class PlannerService implements AutoCloseable {
     Optional<Assignment> saved = SavedAssignment.read(store, rates::addAll).filter(_ -> !hasJoined);
     Assignment base = saved.orElse(current);
     int epoch = getClockEpoch() - base.epoch() > 0 ? getClockEpoch() : base.epoch() + 1;
-    // Saved members serve only once they answer: in a copied bucket, they belong to the original.
-    Placement serving = (saved.isPresent() ? Assignment.EMPTY : current).serving();
     planner =
         new Planner(
-            new Assignment(epoch, serving, base.target(), base.standbyShare()),
+            new Assignment(epoch, base.serving(), base.target(), base.standbyShare()),
             saved.isPresent(),
             resolver::findLatestVersion,
             AssignmentPlanner.DEFAULT_COPY_SHARE,
@@ -149,8 +146,7 @@ final class PlannerService implements AutoCloseable {
   }
 
   private synchronized boolean isSaveDue() {
-    return ticksSinceSave >= planner.getRateIntervalTicks()
-        && (planner.hasUnsavedRates() || planner.getAssignment().epoch() != savedEpoch);
+    return planner.isSaveDue(savedAssignment, ticksSinceSave);
   }
 
   /** Writes the assignment and the rates. It blocks, and fails if the store does. */
@@ -160,12 +156,12 @@ final class PlannerService implements AutoCloseable {
     synchronized (this) {
       assignment = planner.getAssignment();
       ticksSinceSave = 0;
-      savedEpoch = assignment.epoch() - 1;
+      savedAssignment = Assignment.EMPTY;
       rates = planner.startSave(streamCatalog());
     }
     SavedAssignment.write(store, assignment, rates);
     synchronized (this) {
-      savedEpoch = assignment.epoch();
+      savedAssignment = assignment;
       saveId++;
     }
   }

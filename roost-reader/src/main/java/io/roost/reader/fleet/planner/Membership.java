@@ -131,12 +131,16 @@ final class Membership {
     return entry != null && !entry.isSuspect();
   }
 
-  /** Returns whether every staying member that reports has loaded its share of {@code target}. */
-  boolean isWarm(Topology target) {
+  /**
+   * Returns whether every staying member that reports has loaded its share of {@code target}.
+   *
+   * @param includesStale whether staying members that cannot reach the store count too
+   */
+  boolean isWarm(Topology target, boolean includesStale) {
     return entries.values().stream()
         .allMatch(entry ->
             entry.isDraining
-                || entry.staleTicks > 0
+                || entry.staleTicks >= (includesStale ? FEW_REMOVAL_TICKS : 1)
                 || entry.isSuspect()
                 || entry.status == null
                 || entry.status.warmTopologyId() == target.getId());

@@ -2,6 +2,7 @@ package io.roost.reader.fleet.planner;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.AssignmentCodec;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentRate;
@@ -9,6 +10,7 @@ import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
 import io.roost.reader.fleet.planner.AssignmentPlanner.HotSegment;
 import io.roost.storage.SegmentVersion;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +24,10 @@ public final class Planner {
   public static final int TICKS_PER_SECOND = 10;
 
   /** Leaves a draining reader time to exit within the usual grace period of 30 s. */
-  private static final int WARM_TIMEOUT_TICKS = 15 * TICKS_PER_SECOND;
+  public static final Duration WARM_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Replaces {@link #WARM_TIMEOUT} while no reader serves, because all must read the store. */
+  public static final Duration START_TIMEOUT = Duration.ofSeconds(45);
 
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
@@ -52,12 +57,17 @@ public final class Planner {
       Function<String, @Nullable SegmentVersion> findLatestVersion,
       double copyShare,
       long heapBytes) {
-    this.assignment = assignment;
+    // Saved members serve only once they answer: in a copied bucket, they belong to the original.
+    this.assignment =
+        isSaved
+            ? AssignmentPlanner.planTopologies(
+                assignment, Topology.EMPTY, assignment.target().topology())
+            : assignment;
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
-    initialTopology = assignment.target().topology();
-    for (Member member : initialTopology.getMembers()) {
+    initialTopology = assignment.serving().topology();
+    for (Member member : assignment.target().topology().getMembers()) {
       membership.addMember(member, isSaved);
     }
   }
@@ -84,6 +94,16 @@ public final class Planner {
   /** Returns whether the rates have changed since {@link #startSave}. */
   public boolean hasUnsavedRates() {
     return rates.hasChangedSinceSave();
+  }
+
+  /**
+   * Returns whether to replace {@code saved}. A change of members does not wait, because a starting
+   * reader that takes the lease knows them only from the store.
+   */
+  public boolean isSaveDue(Assignment saved, int ticksSinceSave) {
+    return !AssignmentCodec.getTopologyIds(assignment).equals(AssignmentCodec.getTopologyIds(saved))
+        || (ticksSinceSave >= getRateIntervalTicks()
+            && (hasUnsavedRates() || assignment.epoch() != saved.epoch()));
   }
 
   /** Returns how long to wait before all rates are distributed again. Young rates change fast. */
@@ -152,25 +172,23 @@ public final class Planner {
     List<Member> members = membership.listStayingMembers();
     PartitionScheme scheme = target.getScheme().withCacheBytes(cacheBytes);
     if (serving.getMemberCount() == 0 && !membership.hasUnconfirmedMembers()) {
-      // Saved members that still run have their caches, so a joining planner gets a handover too.
+      // Readers that served and still run have caches, so a joining planner gets a handover too.
       List<Member> survivors =
           initialTopology.getMembers().stream().filter(membership::isAlive).toList();
       serving = survivors.isEmpty() ? serving : initialTopology.withMembers(survivors, scheme);
     }
     if (members.isEmpty()) {
-      target = serving;
+      target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
       target = serving.withMembers(members, scheme);
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
-    if (warmingTicks > 0 && !membership.hasUnconfirmedMembers()) {
-      // A starting fleet does not wait, because its first readers cannot carry the load.
-      long aliveCount = serving.getMembers().stream().filter(membership::isAlive).count();
-      if (membership.isWarm(target)
-          || warmingTicks >= WARM_TIMEOUT_TICKS
-          || 2 * aliveCount < target.getMemberCount()) {
-        serving = target;
-      }
+    boolean isStarting = serving.getMemberCount() == 0;
+    long timeoutTicks = (isStarting ? START_TIMEOUT : WARM_TIMEOUT).toSeconds() * TICKS_PER_SECOND;
+    if (warmingTicks > 0
+        && !membership.hasUnconfirmedMembers()
+        && (membership.isWarm(target, isStarting) || warmingTicks >= timeoutTicks)) {
+      serving = target;
     }
     assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
   }
