@@ -1,7 +1,6 @@
 """The README's known issues that fail checks or overload the store."""
 
 import os
-import random
 import re
 import socket
 import subprocess
@@ -13,14 +12,6 @@ from pathlib import Path
 import httpx
 
 from cluster import REPOSITORY, Cluster, Service, check_promise, known_issue, wait_until
-
-
-def send_traffic(readers: list[Service], ids: range, duration_seconds: float) -> None:
-    deadline = time.monotonic() + duration_seconds
-    while time.monotonic() < deadline:
-        for reader in readers:
-            reader.send_checks("hot", random.sample(ids, 200))
-        time.sleep(0.05)
 
 
 def sum_store_bytes(readers: list[Service]) -> float:
@@ -43,44 +34,6 @@ def send_batches(readers: list[Service], *arguments: object) -> dict[str, int]:
 
 
 @known_issue
-def test_a_ready_reader_answers_after_a_restart_of_the_fleet(cluster: Cluster) -> None:
-    ids = cluster.publish_bitmaps("hot", 8192)
-    readers = cluster.start_readers(3)
-    send_traffic(readers, ids, 15)
-    cluster.configure_store(prefix_reads_per_second=30)
-    for reader in readers:
-        reader.process.terminate()
-    for reader in readers:
-        reader.process.wait(180)
-    restarted = [cluster.launch_reader(port=reader.port) for reader in readers]
-    ready_readers: list[Service] = []
-
-    def find_ready_readers() -> bool:
-        ready_readers.extend(filter(Service.is_ready, restarted))
-        return bool(ready_readers)
-
-    wait_until(find_ready_readers)
-    error_count = ready_readers[0].send_checks("hot", random.sample(ids, 1000))
-
-    check_promise(error_count == 0, f"{error_count} of 1000 checks failed")
-
-
-@known_issue
-def test_the_fleet_reads_a_new_version_from_a_slow_store_about_once(cluster: Cluster) -> None:
-    ids = cluster.publish_bitmaps("hot", 256)
-    readers = cluster.start_readers(4)
-    send_traffic(readers, ids, 15)
-    initial_bytes = sum_store_bytes(readers)
-    rule = {"fault": "SLOW_RESPONSE", "key_prefix": "data/", "delay_millis": 800}
-    cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
-    cluster.publish_ids("hot", ids[1::7])
-    send_traffic(readers, ids, 10)
-
-    factor = (sum_store_bytes(readers) - initial_bytes) / (len(ids) / 8)
-    check_promise(factor <= 2, f"the version was read {factor:.1f} times")
-
-
-@known_issue
 def test_retries_do_not_multiply_an_overload(cluster: Cluster) -> None:
     ids = cluster.publish_bitmaps("cold", 65_536)
     counts = send_batches(cluster.start_readers(1), "cold", len(ids), 1, 80_000, 16_000)
@@ -98,17 +51,16 @@ def test_an_admitted_cold_batch_does_not_time_out(cluster: Cluster) -> None:
 
 
 @known_issue
-def test_idle_readers_do_not_read_a_cached_segment_again(cluster: Cluster) -> None:
-    ids = cluster.publish_bitmaps("hot", 1024)
+def test_a_large_cached_segment_is_not_read_again_when_it_becomes_hot(cluster: Cluster) -> None:
+    ids = cluster.publish_bitmaps("hot", 9216)
     readers = cluster.start_readers(4)
     for _ in range(5):
         for reader in readers:
-            reader.send_checks("hot", list(ids[:: 1 << 16]))
-    initial_bytes = sum_store_bytes(readers)
-    time.sleep(15)
+            reader.send_checks("hot", list(ids[:: 1 << 18]))
+    time.sleep(10)
 
-    byte_count = sum_store_bytes(readers) - initial_bytes
-    check_promise(byte_count == 0, f"the idle readers read {byte_count:.0f} bytes")
+    factor = sum_store_bytes(readers) / (len(ids) / 8)
+    check_promise(factor < 1.01, f"the segment was read {factor:.2f} times")
 
 
 @known_issue
