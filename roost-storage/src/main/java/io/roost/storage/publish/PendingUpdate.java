@@ -75,6 +75,10 @@ public final class PendingUpdate {
     if (startData == null || pointer.getData() == null) {
       throw Load.createMissingBaseError(segment);
     }
+    LoadOrigin origin = options.origin();
+    if (origin != null && lookup.undone() != null && rules.hasRollback(pointer, startVersion)) {
+      origin.replayCheck().run();
+    }
     if (getChange().hasRemoval()) {
       rules.checkRemoval(pointer, startVersion, checkedVersion, getChange().removed());
       checkedVersion = pointer.getVersion();

@@ -62,6 +62,10 @@ final class RebaseRules {
     }
   }
 
+  boolean hasRollback(Pointer pointer, long startVersion) {
+    return publisher.links.findLatest(pointer, startVersion, VersionKind.ROLLBACK).isPresent();
+  }
+
   /** The rule of removals, rollbacks and deletions. */
   void checkOnlyUpdates(Pointer pointer, long startVersion) {
     var overwrite = publisher.links.findLatest(pointer, startVersion, VersionKind.OVERWRITE);

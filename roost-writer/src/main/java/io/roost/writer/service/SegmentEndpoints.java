@@ -11,6 +11,7 @@ import io.roost.protocol.SegmentNames;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
@@ -137,7 +138,8 @@ final class SegmentEndpoints {
           getFlag("override_policy"),
           getFlag("allow_removals"),
           new LoadOrigin(caller.getArrivalNanos(), getFlag("dry_run"))
-              .withCallerCheck(getCallerCheck()));
+              .withCallerCheck(getCallerCheck())
+              .withReplayCheck(caller::checkConnection));
     }
 
     private Runnable getCallerCheck() {
@@ -406,7 +408,16 @@ final class SegmentEndpoints {
     Long seconds = call.getCount("retention_seconds");
     Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
     return publisher
-        .updatePolicy(call.segment(), policy -> policy.withChanges(share, retention))
+        .updatePolicy(
+            call.segment(),
+            policy -> {
+              SegmentPolicy changed = policy.withChanges(share, retention);
+              if (!changed.equals(policy)) {
+                // A caller that has left may have set a later policy through another writer.
+                call.caller().checkConnection();
+              }
+              return changed;
+            })
         .getFields(call.segment());
   }
 

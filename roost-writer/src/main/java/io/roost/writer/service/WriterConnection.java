@@ -141,7 +141,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
 
   @Override
   public void checkConnection() {
-    dropLoadIf(() -> isCallerGone, "it removes ids and its caller closed the connection");
+    dropLoadIf(() -> isCallerGone, "its caller closed the connection");
     dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -154,6 +155,40 @@ class RequestIntegrityTest {
   }
 
   @Test
+  void abandonedAttemptOfAnAdditionUndoesNoLaterRollback() throws Exception {
+    try (var publisher = new Publisher(backend)) {
+      String response =
+          abandonRequest(
+              formatRequest("PUT", "?mode=add&load_id=x", "8\n"),
+              "data/",
+              () -> {
+                publisher.addIds("a", IdSet.of(8), LoadOptions.DEFAULT.withLoadId("x"));
+                publisher.rollBackSegment("a", 1, LoadOptions.DEFAULT);
+              });
+
+      assertThat(response).contains("dropped");
+      assertThat(readVersion()).isEqualTo(3);
+    }
+    // A replay that starts after the rollback needs no open connection.
+    assertThat(
+            abandonRequest(
+                formatRequest("PUT", "?mode=add&load_id=x&start_version=3", "8\n"), "data/"))
+        .contains("\"version\":4");
+  }
+
+  @Test
+  void abandonedPolicyChangeOverwritesNoLaterOne() throws Exception {
+    try (var publisher = new Publisher(backend)) {
+      abandonRequest(
+          formatRequest("PATCH", "/policy?max_removed_share=0.5", ""),
+          "pointers/",
+          () -> publisher.updatePolicy("a", policy -> policy.withChanges(0.0, null)));
+
+      assertThat(publisher.readPointer("a").policy().maxRemovedShare()).isZero();
+    }
+  }
+
+  @Test
   void markerOfAnUnansweredRequestExpires() throws Exception {
     abandonRequest(formatRequest("PUT", "", "7\n"), "pointers/");
     storeClockOffset = Duration.ofMinutes(16);
@@ -224,6 +259,11 @@ class RequestIntegrityTest {
 
   /** Half-closes the connection during a PUT under {@code keyPrefix}, and returns the response. */
   private String abandonRequest(String request, String keyPrefix) throws Exception {
+    return abandonRequest(request, keyPrefix, () -> {});
+  }
+
+  private String abandonRequest(String request, String keyPrefix, Runnable beforeResume)
+      throws Exception {
     stalledPrefix.set(keyPrefix);
     try (Socket socket = writeRequest(request)) {
       while (stalledPrefix.get() != null) {
@@ -232,6 +272,7 @@ class RequestIntegrityTest {
       socket.shutdownOutput();
       // The event loop reads the end of the stream before it answers a later request.
       assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
+      beforeResume.run();
       resumePermit.release();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
