@@ -8,7 +8,7 @@ With 30 damaged responses from an intact store, `verify` reported a corrupt segm
 Any four reads that failed verification counted as `corrupt_data`, although each could have other bytes. Publishers likewise ignored
 an intact history record or start record.
 
-`CorruptionCheck` now decides for every read of a publisher, collector or command, and counts only failures with the same message, which includes the checksum.
+`CorruptionCheck` now decides for every read of a publisher, collector or command, and counts only consecutive failures with the same message, which includes the checksum.
 Failures that keep differing end as `store_unavailable` after 30 s. `repair`, `verify`, a collection's check of the current object and a
 replacement's check of its base need 32 identical failures over 2 s. Other reads need four, so that a damaged catalog head is still rebuilt at once.
 

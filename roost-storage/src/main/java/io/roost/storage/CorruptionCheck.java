@@ -4,15 +4,14 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
  * Distinguishes corrupt stored bytes from responses that were damaged in transit. Stored bytes fail
  * every read with the same message, which includes their checksum.
  *
- * @param readCount the number of identical failures that proves corruption
+ * @param readCount the number of consecutive identical failures that proves corruption
  * @param interval the delay before a read is repeated
  */
 public record CorruptionCheck(int readCount, Duration interval) {
@@ -31,8 +30,9 @@ public record CorruptionCheck(int readCount, Duration interval) {
   /** Fails with {@code store_unavailable} if the failures still differ after the retry timeout. */
   <T> T readVerified(StorageEnvironment environment, Supplier<T> read) {
     Backoff backoff = new Backoff(environment);
-    Map<String, Integer> failureCounts = new HashMap<>();
-    while (true) {
+    String lastMessage = null;
+    int failureCount = 0;
+    for (int attemptCount = 1; ; attemptCount++) {
       try {
         return read.get();
       } catch (RoostException failure) {
@@ -40,13 +40,14 @@ public record CorruptionCheck(int readCount, Duration interval) {
             || failure instanceof ConfirmedCorruptionException) {
           throw failure;
         }
-        int failureCount = failureCounts.merge(failure.getMessage(), 1, Integer::sum);
+        failureCount = Objects.equals(failure.getMessage(), lastMessage) ? failureCount + 1 : 1;
+        lastMessage = failure.getMessage();
         // The store's own report of a missing or truncated object cannot come from damaged bytes.
         boolean isStoreReport = failure.getCause() instanceof StoreException;
         if (failureCount == (isStoreReport ? IMMEDIATE.readCount : readCount)) {
           throw new ConfirmedCorruptionException(failure);
         }
-        if (failureCount == 1 && failureCounts.size() >= IMMEDIATE.readCount) {
+        if (failureCount == 1 && attemptCount >= IMMEDIATE.readCount) {
           backoff.sleepOrThrow(
               new StoreException(
                   StoreException.Kind.UNAVAILABLE,

@@ -14,6 +14,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /** Downloads whole versions into memory, for diffs, rollbacks and verification. Thread-safe. */
 public final class ObjectLoader {
@@ -98,7 +99,14 @@ public final class ObjectLoader {
           });
       return verifier.apply(bytes);
     } catch (CorruptDataException failure) {
-      throw new RoostException(ErrorCode.CORRUPT_DATA, key + ": " + failure.getMessage(), failure);
+      // CorruptionCheck compares messages, and those about a header or footer have no checksum.
+      var checksum = new CRC32C();
+      checksum.update(bytes.asByteBuffer());
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "%s: %s (the %d bytes at offset %d have CRC32C %08x)"
+              .formatted(key, failure.getMessage(), length, start, checksum.getValue()),
+          failure);
     } catch (StoreException failure) {
       boolean isMissing = failure.getKind() == StoreException.Kind.NOT_FOUND;
       if (isMissing

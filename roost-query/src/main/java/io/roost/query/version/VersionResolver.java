@@ -328,8 +328,9 @@ public final class VersionResolver implements AutoCloseable {
             && state.isCoveredByRecentPoll(segment)
             && (version == knownBefore.version()
                 || isCurrentRecord(stored.pointer(), requestedRecord)))) {
+      // The versions were compared above, so the verifier needs only the catalog's completeness.
       CatalogEntry announced =
-          state.isCoveredByRecentPoll(segment) && state.getLatestEntry(segment).version() == 0
+          state.isCoveredByRecentPoll(segment)
               ? CatalogEntry.createAbsent(segment)
               : CatalogEntry.createUnknown(segment);
       try {

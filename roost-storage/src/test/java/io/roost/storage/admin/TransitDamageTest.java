@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.DamageFixture;
+import io.roost.storage.ObjectVerifier;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -88,11 +89,24 @@ class TransitDamageTest extends DamageFixture {
         .isPresent();
   }
 
+  @Test
+  void varyingDamageOfAFooterDoesNotMarkABaseAsDamaged() {
+    ObjectStore damaging = damageReads("data/", count -> 1 + count % 2);
+    var verifier =
+        new ObjectVerifier(damaging, environment.withRetryTimeout(Duration.ofMinutes(5)));
+
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
+  }
+
   private ObjectStore damageFirstReads(String prefix) {
     return damageReads(prefix, count -> count <= 30 ? 1 : 0);
   }
 
-  /** XORs 16 bits of each response under {@code prefix} with the mask for its 1-based number. */
+  /**
+   * XORs the last 16 bits of each response under {@code prefix} with the mask for its 1-based
+   * number.
+   */
   private ObjectStore damageReads(String prefix, IntUnaryOperator masks) {
     return new InterceptingObjectStore(store) {
       private int readCount;
@@ -115,8 +129,9 @@ class TransitDamageTest extends DamageFixture {
         damageBytes(key, destination);
       }
 
-      private void damageBytes(String key, MemorySegment bytes) {
+      private void damageBytes(String key, MemorySegment response) {
         if (key.startsWith(prefix)) {
+          MemorySegment bytes = response.asSlice(response.byteSize() - 2);
           int mask = masks.applyAsInt(++readCount);
           bytes.set(JAVA_BYTE, 0, (byte) (bytes.get(JAVA_BYTE, 0) ^ mask));
           bytes.set(JAVA_BYTE, 1, (byte) (bytes.get(JAVA_BYTE, 1) ^ (mask >> 8)));
