@@ -28,12 +28,15 @@ import java.util.function.LongConsumer;
  * Part 1 becomes the object on the primary shard, and part n is stored on the shard n - 1 after it
  * as {@code "KEY stripe=n-1"}. An empty marker {@code "KEY length=N"}, which sorts directly after
  * the key, gives listings the total length. Stripes and marker are written before the primary
- * object and deleted after it. This relies on what {@link UploadStream} guarantees: a fixed part
- * length and a key that is never reused.
+ * object and deleted after it. A marker of Roost's own without its primary object is listed as an
+ * empty object, so that a collector finishes an interrupted delete. This relies on what {@link
+ * UploadStream} guarantees: a fixed part length and a key that is never reused.
  */
 final class ShardedObjectStore implements ObjectStore {
   private static final int STRIPE_LENGTH = UploadStream.PART_LENGTH;
   private static final String HASHED_PREFIX = "data/";
+  private static final List<String> COLLECTED_PREFIXES =
+      List.of(HASHED_PREFIX, "catalog/snapshots/");
   private static final String STRIPE_MARKER = " stripe=";
   private static final String LENGTH_MARKER = " length=";
   private static final Thread UNSTARTED_THREAD = Thread.ofVirtual().unstarted(() -> {});
@@ -238,7 +241,7 @@ final class ShardedObjectStore implements ObjectStore {
     List<ObjectSummary> objects = new ArrayList<>();
     ListPage page = shard.listPage(prefix, startAfter);
     while (true) {
-      page.objects().forEach(entry -> addEntry(objects, entry));
+      page.objects().forEach(entry -> addEntry(objects, entry, startAfter));
       // The marker of a page's last entry would be on the next page.
       if (!page.isTruncated()
           || (!objects.isEmpty() && page.objects().getLast().length() != STRIPE_LENGTH)) {
@@ -248,17 +251,23 @@ final class ShardedObjectStore implements ObjectStore {
     }
   }
 
-  private static void addEntry(List<ObjectSummary> objects, ObjectSummary entry) {
+  private static void addEntry(
+      List<ObjectSummary> objects, ObjectSummary entry, String startAfter) {
     int markerIndex = entry.key().indexOf(LENGTH_MARKER);
     if (markerIndex < 0) {
       if (!entry.key().contains(STRIPE_MARKER)) {
         objects.add(entry);
       }
-    } else if (!objects.isEmpty()
-        && objects.getLast().key().equals(entry.key().substring(0, markerIndex))) {
+      return;
+    }
+    String key = entry.key().substring(0, markerIndex);
+    if (!objects.isEmpty() && objects.getLast().key().equals(key)) {
       ObjectSummary object = objects.removeLast();
       long length = Long.parseLong(entry.key().substring(markerIndex + LENGTH_MARKER.length()));
-      objects.add(new ObjectSummary(object.key(), length, object.etag(), object.lastModified()));
+      objects.add(new ObjectSummary(key, length, object.etag(), object.lastModified()));
+    } else if (key.compareTo(startAfter) > 0
+        && COLLECTED_PREFIXES.stream().anyMatch(key::startsWith)) {
+      objects.add(new ObjectSummary(key, 0, entry.etag(), entry.lastModified()));
     }
   }
 
