@@ -14,4 +14,8 @@ end every collection before it announces pointers. Counting failed segments is t
 permits and each starts its own 30 s. So the breaker works on requests. It opens once a key has failed for 30 s, and a probe
 fails too. Opening it at eight failed keys as well [hid damage](verify-discards-report.md).
 
+Keys that failed while the probe succeeded then still got 30 s each. Now the first such key uses up the operation's timeout, and later ones get four attempts, or two if those take over a second.
+Every key is still tried, so no damage is hidden. That leaves one slow case: each key whose requests get no response costs two request timeouts. Only a request shows whether a key
+answers, so a bound would have to skip readable segments, in every collection. `expectedFailureUnansweredKeysShareOneTimeout` shows it.
+
 `RetryBudgetTest` measures each case on a manual clock. The cost is that a collection which an outage ends prints no partial report.

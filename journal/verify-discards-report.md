@@ -7,5 +7,4 @@ replaced the report with the failure. `gc` skipped its later steps for the same 
 Now only a failed probe opens the circuit. If `verify` has found damage by then, it returns its report, which lists the remaining
 segments as not verified. `RetryBudgetTest` covers both.
 
-The cost is that failures which spare the probe, such as many unreadable objects, are retried for 30 s for each group of segments
-that are visited in parallel. Without trying each key, they cannot be distinguished from the loss of some disks.
+Such keys [share one retry timeout](outage-stalls-gc-and-verify.md).

@@ -4,6 +4,7 @@ import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -15,15 +16,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The circuit opens when a key has failed for the retry timeout and the store fails a probe too.
  * Every later request then fails at once. Unreadable keys in a store that answers the probe leave
- * it closed, so that the operation continues with other segments.
+ * it closed, so that the operation continues with other segments. They use up the retry timeout
+ * too: later keys get only a few quick attempts.
  */
 public final class CircuitBreakerStore extends InterceptingObjectStore {
+  private static final int MAX_QUICK_ATTEMPT_COUNT = 4;
+  private static final Duration QUICK_RETRY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Consecutive transient failures of one key, and the start of their first request. */
+  private record FailureSeries(long startNanos, int failureCount) {}
+
   private final ObjectStore store;
   private final StorageEnvironment environment;
 
-  /** By key, the start of the first request in its current series of transient failures. */
-  private final Map<String, Long> failureStartNanos = new ConcurrentHashMap<>();
-
+  private final Map<String, FailureSeries> failuresByKey = new ConcurrentHashMap<>();
+  private volatile long lastResponseNanos;
+  private volatile boolean isRetryTimeoutSpent;
   private volatile @Nullable StoreException outage;
 
   public CircuitBreakerStore(ObjectStore store, StorageEnvironment environment) {
@@ -46,7 +54,8 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
       }
       return result;
     } finally {
-      failureStartNanos.clear();
+      failuresByKey.clear();
+      isRetryTimeoutSpent = false;
       outage = null;
     }
   }
@@ -57,16 +66,41 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     long startNanos = environment.time().nanoTime();
     try {
       T result = request.get();
-      failureStartNanos.remove(key);
+      recordResponse(key);
       return result;
     } catch (StoreException failure) {
       if (!failure.isTransient()) {
-        failureStartNanos.remove(key);
-      } else if (hasTimedOut(failureStartNanos.computeIfAbsent(key, _ -> startNanos))
-          && isOutage()) {
-        outage = failure.markRetriesExhausted();
+        recordResponse(key);
+      } else {
+        recordFailure(key, startNanos, failure);
       }
       throw failure;
+    }
+  }
+
+  private void recordResponse(String key) {
+    failuresByKey.remove(key);
+    lastResponseNanos = environment.time().nanoTime();
+  }
+
+  private void recordFailure(String key, long startNanos, StoreException failure) {
+    FailureSeries series =
+        failuresByKey.merge(
+            key,
+            new FailureSeries(startNanos, 1),
+            (earlier, _) -> new FailureSeries(earlier.startNanos, earlier.failureCount + 1));
+    Duration timeout = environment.retryTimeout();
+    if (hasElapsed(series.startNanos, timeout)
+        || (isRetryTimeoutSpent && hasElapsed(lastResponseNanos, timeout))) {
+      isRetryTimeoutSpent = true;
+      if (isOutage()) {
+        outage = failure.markRetriesExhausted();
+      }
+    }
+    if (isRetryTimeoutSpent
+        && (series.failureCount >= MAX_QUICK_ATTEMPT_COUNT
+            || (series.failureCount > 1 && hasElapsed(series.startNanos, QUICK_RETRY_TIMEOUT)))) {
+      failure.markRetriesExhausted();
     }
   }
 
@@ -78,13 +112,14 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     }
   }
 
-  private boolean hasTimedOut(long startNanos) {
-    return environment.time().nanoTime() - startNanos >= environment.retryTimeout().toNanos();
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return environment.time().nanoTime() - startNanos >= duration.toNanos();
   }
 
   private boolean isOutage() {
     try {
       var _ = store.get(HeadGuard.KEY);
+      recordResponse(HeadGuard.KEY);
       return false;
     } catch (StoreException failure) {
       return failure.isTransient();

@@ -1,6 +1,7 @@
 package io.roost.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
@@ -11,7 +12,9 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,55 @@ class RetryBudgetTest extends StorageFixture {
         .filteredOn(problem -> problem.startsWith("segment "))
         .hasSize(SEGMENT_COUNT);
     assertThat(verifySegments(failing).errors()).hasSize(SEGMENT_COUNT);
+  }
+
+  @Test
+  void unreadableKeysShareOneTimeout() {
+    ObjectStore failing = interceptAll(Operation.GET, Pointer.PREFIX, _ -> throwTimeout());
+
+    assertThat(measureMillis(createCollector(failing)::collectGarbage)).isBetween(30_000L, 38_000L);
+    assertThat(measureMillis(() -> verifySegments(failing))).isBetween(30_000L, 38_000L);
+  }
+
+  @Test
+  void transientFailuresAreStillRetriedAfterAnUnreadableKey() {
+    var readCount = new AtomicInteger();
+    ObjectStore failing =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (key.equals(Pointer.getKey("segment-0"))
+                || (key.startsWith("history/") && readCount.incrementAndGet() % 3 != 0)) {
+              var _ = throwTimeout();
+            }
+            return request.get();
+          }
+        };
+
+    assertThat(verifySegments(failing).errors()).hasSize(1);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureUnansweredKeysShareOneTimeout() {
+    ObjectStore hanging =
+        interceptAll(
+            Operation.GET,
+            Pointer.PREFIX,
+            _ -> {
+              time.sleep(Duration.ofSeconds(5));
+              return throwTimeout();
+            });
+    long elapsedMillis = measureMillis(() -> verifySegments(hanging));
+
+    assertThatThrownBy(() -> assertThat(elapsedMillis).isLessThan(60_000L))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private long measureMillis(Runnable operation) {
+    long startMillis = time.currentTimeMillis();
+    operation.run();
+    return time.currentTimeMillis() - startMillis;
   }
 
   @Test
