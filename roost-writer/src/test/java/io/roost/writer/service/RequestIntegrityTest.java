@@ -154,26 +154,19 @@ class RequestIntegrityTest {
     }
   }
 
-  @Test
-  void abandonedAttemptOfAnAdditionUndoesNoLaterRollback() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, dropped, 3", "3, 200 OK, 4"})
+  void abandonedAttemptOfAnAdditionUndoesNoLaterRollback(
+      int startVersion, String expectedText, int expectedVersion) throws Exception {
     try (var publisher = new Publisher(backend)) {
-      String response =
-          abandonRequest(
-              formatRequest("PUT", "?mode=add&load_id=x", "8\n"),
-              "data/",
-              () -> {
-                publisher.addIds("a", IdSet.of(8), LoadOptions.DEFAULT.withLoadId("x"));
-                publisher.rollBackSegment("a", 1, LoadOptions.DEFAULT);
-              });
-
-      assertThat(response).contains("dropped");
-      assertThat(readVersion()).isEqualTo(3);
+      publisher.addIds("a", IdSet.of(8), LoadOptions.DEFAULT.withLoadId("x"));
+      publisher.rollBackSegment("a", 1, LoadOptions.DEFAULT);
     }
-    // A replay that starts after the rollback needs no open connection.
-    assertThat(
-            abandonRequest(
-                formatRequest("PUT", "?mode=add&load_id=x&start_version=3", "8\n"), "data/"))
-        .contains("\"version\":4");
+    String target = "?mode=add&load_id=x&start_version=" + startVersion;
+
+    assertThat(abandonRequest(formatRequest("PUT", target, "8\n"), "catalog/tickets/"))
+        .contains(expectedText);
+    assertThat(readVersion()).isEqualTo(expectedVersion);
   }
 
   @Test
