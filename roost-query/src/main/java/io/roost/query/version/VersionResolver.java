@@ -179,9 +179,8 @@ public final class VersionResolver implements AutoCloseable {
     }
     return CompletableFuture.allOf(versions.toArray(CompletableFuture<?>[]::new))
         .handle((_, failure) -> {
-          // That error is an answer too, and may have waited for another operand's read.
-          if (failure != null
-              && RoostException.from(failure).getCode() == ErrorCode.SEGMENT_NOT_FOUND) {
+          // A final error is an answer too, and may have waited for another operand's read.
+          if (failure != null && !RoostException.from(failure).getCode().isRetryable()) {
             checkStoreReachable();
           }
           return versions.stream().map(CompletableFuture::join).toArray(SegmentVersion[]::new);

@@ -76,6 +76,18 @@ class VersionResolverTest {
   }
 
   @Test
+  void reportsNoMissingVersionAfterAWaitThatEndsInAnOutage() {
+    var resolution = startResolution("vip@>=2 OR unknown@>=1");
+    fixture.pendingReads.remove().run();
+    assertThat(resolution).isNotDone();
+
+    fixture.advanceMillis(2000);
+    fixture.runPendingReads();
+
+    assertThat(resolution.exceptionNow()).hasFieldOrPropertyWithValue("code", STORE_UNAVAILABLE);
+  }
+
+  @Test
   void switchesARarelyUsedSegmentAtTheNextPoll() {
     assertThat(resolveVersion("vip")).isEqualTo(1);
     publishAndPoll();
