@@ -107,7 +107,7 @@ public final class EvidenceWriter {
       return Optional.empty();
     }
     Optional<VersionRecord> existing =
-        new MetadataReader(store).findArchivedRecord(record.segment(), record.version());
+        metadata.findArchivedRecord(record.segment(), record.version());
     if (existing.isEmpty()) {
       throw new StoreException(
           StoreException.Kind.CONFLICT, record.getKey() + " failed If-None-Match, but is missing");

@@ -7,8 +7,9 @@ import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
- * Adds {@code Connection: close} to conditional PUTs until a response shows that the server is not
- * MinIO. MinIO closes the connection silently after a 412, which fails the next request on it.
+ * Adds {@code Connection: close} to conditional PUTs unless the latest successful response shows
+ * that the server is not MinIO. MinIO closes the connection silently after a 412, which fails the
+ * next request on it.
  */
 final class MinioConnectionInterceptor implements ExecutionInterceptor {
   private volatile boolean mayBeMinio = true;
@@ -26,8 +27,9 @@ final class MinioConnectionInterceptor implements ExecutionInterceptor {
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    if (mayBeMinio
-        && !context.httpResponse().firstMatchingHeader("Server").orElse("").startsWith("MinIO")) {
+    if (context.httpResponse().firstMatchingHeader("Server").orElse("").startsWith("MinIO")) {
+      mayBeMinio = true;
+    } else if (context.httpResponse().isSuccessful()) {
       mayBeMinio = false;
     }
   }

@@ -8,13 +8,38 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Publishes to a store that reports a key as missing after it has shown that the key exists. */
 class InconsistentStoreTest extends StorageFixture {
+  @Test
+  void loadSurvivesAFailedRequestAfterEachFailedPrecondition() {
+    var closing =
+        new InterceptingObjectStore(store) {
+          private boolean isConnectionClosed;
+
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            if (key.equals("history/a/versions/1") && operation == Operation.PUT) {
+              isConnectionClosed = true;
+              var _ = request.get(); // The second attempt gets a 412.
+            } else if (isConnectionClosed) {
+              isConnectionClosed = false;
+              var _ = throwTimeout();
+            }
+            return request.get();
+          }
+        };
+
+    assertThat(new Publisher(closing, environment).publishSegment("a", IdSet.of(1)).version())
+        .isEqualTo(1);
+  }
+
   @Test
   void missingPointerDoesNotResolveALostSwap() {
     var writeCount = new AtomicInteger();
