@@ -13,4 +13,17 @@ polls followed each other within 1.9 s. The limit remained if the guard was dama
 It was reverted, because a reader would have missed a version if, between two polls, that version was acknowledged, the head was lost, and the guard was
 restored. A stale answer is worse than the refusals that it replaced.
 
+## Why no fix is safe
+
+Without a head, a reader today misses a version only if that segment's pointer is restored and its history record is deleted. Suppose that it serves a segment after reading neither
+key for 2 s. A publish, followed by a restore of only the keys that it did read, gives it the same responses as no publish. So any design that reads less than one key for each segment
+adds a fault that yields a stale answer. The head and its guard have that weakness too, but there it takes two faults, and here one has already happened.
+
+| Design, assessed but not built | Result |
+| --- | --- |
+| Also compare the guard's modification time and the damaged head's bytes | Narrower, but deleting a newer version in a versioned bucket restores that time too. Each segment still needs a first pointer read, 200 s for 40,000. |
+| List `pointers/`, in 40 parallel pages | Misses a restored pointer. 200 readers would send 4,200 LISTs a second. |
+| Read every pointer and its successor's record | Safe, but 42,000 GETs a second for each reader. |
+| Let readers rebuild the head | Safe, but readers may write only under `members/`, and the limit would still hold during the rebuild. |
+
 `test_a_reader_without_a_head_serves_all_segments` in `tools/known-issues` shows the bug.
