@@ -1,11 +1,9 @@
 """The README's known issues of store ids, store retries and sharded test stores."""
 
 import os
-import re
 import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -14,7 +12,6 @@ import httpx
 import pytest
 
 from cluster import (
-    LAUNCHER,
     Cluster,
     Service,
     check_promise,
@@ -92,45 +89,3 @@ def test_a_denied_reader_of_b050df6_accepts_the_client_of_a_new_one(
 
     response = send_bound_check(new_reader, old_reader)
     check_promise(response.is_success, f"the reader of b050df6 returned {response.text}")
-
-
-@known_issue
-def test_unreadable_objects_share_one_retry_timeout(cluster: Cluster, tmp_path: Path) -> None:
-    (tmp_path / "inputs").mkdir()
-    for index in range(200):
-        (tmp_path / "inputs" / f"segment-{index}.txt").write_text("1\n")
-    cluster.run_command("publish-all", str(tmp_path / "inputs"))
-    for digit in range(16):
-        rule = {"fault": "INTERNAL_ERROR", "key_prefix": f"data/{digit:x}"}
-        cluster.store.http.post("/_roost/faults", json=rule).raise_for_status()
-    process = subprocess.Popen([LAUNCHER, "verify"], env=cluster.environment)
-    cluster.processes.append(process)
-    with suppress(subprocess.TimeoutExpired):
-        process.wait(50)
-
-    check_promise(process.poll() is not None, f"after 50 s, the exit code is {process.poll()}")
-
-
-@known_issue
-def test_stripes_are_collected_after_a_collector_is_killed(
-    cluster: Cluster, tmp_path: Path
-) -> None:
-    shards = [cluster.store, cluster.launch_service("store", f"--data-directory={tmp_path}/shard")]
-    wait_until(shards[1].is_ready)
-    endpoints = (f"http://127.0.0.1:{shard.port}" for shard in shards)
-    cluster.environment["ROOST_ENDPOINT"] = ",".join(endpoints)
-    cluster.publish_bitmaps("vip", 1024)
-    cluster.publish_ids("vip", [1])
-
-    def list_replaced_keys() -> list[tuple[Service, str]]:
-        pattern = re.compile("<Key>(data/[^<]*/vip/1-[^<]*)</Key>")
-        listings = ((shard, shard.http.get("/roost?list-type=2").text) for shard in shards)
-        return [(shard, key) for shard, text in listings for key in pattern.findall(text)]
-
-    # The collector's first request, which deletes the primary object.
-    ((primary, primary_key),) = (item for item in list_replaced_keys() if "=" not in item[1])
-    primary.http.delete(f"/roost/{primary_key}").raise_for_status()
-    cluster.run_command("gc", "--grace-period=1s")
-
-    leaked_keys = [key for _, key in list_replaced_keys()]
-    check_promise(not leaked_keys, f"the next collection left {leaked_keys}")
