@@ -1,5 +1,7 @@
 package io.roost.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bitmap.Page;
 import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedPage;
@@ -24,6 +26,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -137,14 +140,31 @@ final class CacheController {
       answerProbes.accept(known);
       versions.prefetcher.startReads();
     } else if (!request.isDone()) {
+      // The read may outlive the request, and must then not retain a batch's ids.
+      var counting = new AtomicReference<>(countProbes);
+      var answering = new AtomicReference<>(answerProbes);
+      CompletableFuture<?> opening =
+          versions.openVersion(
+              version,
+              firstKey,
+              lastKey,
+              priority,
+              cached -> requireNonNull(counting.get()).accept(cached),
+              cached -> requireNonNull(answering.get()).accept(cached));
       var _ =
-          versions
-              .openVersion(version, firstKey, lastKey, priority, countProbes, answerProbes)
-              .whenComplete((_, failure) -> {
-                if (failure != null) {
-                  request.completeExceptionally(RoostException.from(failure));
-                }
-              });
+          opening.whenComplete((_, failure) -> {
+            if (failure != null && !request.isDone()) {
+              request.completeExceptionally(RoostException.from(failure));
+            }
+          });
+      var _ =
+          request.handle((_, _) -> {
+            if (priority == Priority.BATCH) {
+              counting.set(_ -> {});
+              answering.set(_ -> {});
+            }
+            return request.isCancelled() && opening.cancel(false);
+          });
     }
   }
 
@@ -192,6 +212,7 @@ final class CacheController {
     readAheadWindow.unpinExpiredPages();
     importer.startTick();
     pageLoader.cancelAbandonedReads();
+    directoryLoader.removeCancelledWaiters();
     versions.retireVersions();
     sweeper.sweepNextVersions();
     versions.enforceMetadataBudget();

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -78,6 +81,54 @@ class BatchLoadTest {
     fixture.objects.get(version.getObjectKey())[version.object().length() / 2] ^= 1;
     assertThat(getErrorCode(loadAll(version, listMultiples(400_000), 8)))
         .isEqualTo(ErrorCode.CORRUPT_DATA);
+  }
+
+  @ParameterizedTest(name = "directory cached: {0}")
+  @ValueSource(booleans = {false, true})
+  void sharedReadDoesNotRetainCancelledRequests(boolean isDirectoryCached) {
+    SegmentVersion version = addLargeObject();
+    fixture.refusesPrefetch = true;
+    if (isDirectoryCached) {
+      assertThat(fixture.checkId(version, 2_000_000_000)).isTrue();
+    }
+    List<Runnable> delayedReads = new ArrayList<>();
+    fixture.readExecutor = delayedReads::add;
+    var check = fixture.cache.load(version, 1000);
+    List<WeakReference<?>> cancelled = startAndCancelRequests(version);
+    var batch = loadAll(version, new int[] {1000, 1001}, 1);
+    fixture.runMaintenance();
+    System.gc();
+
+    assertThat(cancelled).allMatch(reference -> reference.refersTo(null));
+    fixture.readExecutor = Runnable::run;
+    delayedReads.forEach(Runnable::run);
+    fixture.runTasks();
+    assertThat(check.resultNow()).isTrue();
+    assertThat(batch.resultNow()).containsExactly(true, false);
+  }
+
+  @Test
+  void cancelledRequestsStillCacheASmallObject() {
+    SegmentVersion version = fixture.addObject("small", 1, new int[] {1000});
+    List<Runnable> delayedReads = new ArrayList<>();
+    fixture.readExecutor = delayedReads::add;
+    var _ = startAndCancelRequests(version);
+    fixture.runMaintenance();
+    delayedReads.forEach(Runnable::run);
+    fixture.runTasks();
+
+    assertThat(fixture.cache.probe(version, 1000)).isEqualTo(SegmentCache.PRESENT);
+  }
+
+  /** Returns references to the ids of a batch and to the future of a check. */
+  private List<WeakReference<?>> startAndCancelRequests(SegmentVersion version) {
+    int[] ids = {1000, 2000};
+    var batch = fixture.cache.loadAll(version, ids, 1);
+    var check = fixture.cache.load(version, 1000);
+    fixture.runTasks();
+    batch.cancel(false);
+    check.cancel(false);
+    return List.of(new WeakReference<>(ids), new WeakReference<>(check));
   }
 
   private SegmentVersion addLargeObject() {

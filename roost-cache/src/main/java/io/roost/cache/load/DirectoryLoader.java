@@ -10,7 +10,9 @@ import io.roost.cache.index.MetadataBudget;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,14 +45,23 @@ public final class DirectoryLoader {
     }
   }
 
+  private record Waiter<T>(Function<LoadedDirectory, T> action, CompletableFuture<T> result) {
+    void runAction(LoadedDirectory loaded) {
+      try {
+        result.complete(action.apply(loaded));
+      } catch (RuntimeException | Error failure) {
+        result.completeExceptionally(failure);
+      }
+    }
+  }
+
   private final PageSource pageSource;
   private final Executor cacheThread;
   private final Cache<SegmentVersion, PageDirectory> directories;
   private final MetadataBudget budget;
 
   /** The key includes the priority, so that a check never waits behind a prefetch. */
-  private final Map<DirectoryRequest, CompletableFuture<LoadedDirectory>> pendingReads =
-      new HashMap<>();
+  private final Map<DirectoryRequest, List<Waiter<?>>> pendingReads = new HashMap<>();
 
   public DirectoryLoader(PageSource pageSource, Executor cacheThread, MetadataBudget budget) {
     this.budget = budget;
@@ -86,40 +97,54 @@ public final class DirectoryLoader {
   public <T> CompletableFuture<T> loadDirectory(
       SegmentVersion version, Priority priority, Function<LoadedDirectory, T> action) {
     PageDirectory directory = findDirectory(version);
-    CompletableFuture<LoadedDirectory> loaded =
-        directory != null
-            ? CompletableFuture.completedFuture(new LoadedDirectory(directory, null))
-            : pendingReads.computeIfAbsent(
-                new DirectoryRequest(version, CachedVersion.isReadWhole(version), priority),
-                this::readDirectory);
-    budget.setDirectoryReadCount(pendingReads.size());
-    return loaded.thenApply(action);
+    var waiter = new Waiter<>(action, new CompletableFuture<>());
+    if (directory != null) {
+      budget.setDirectoryReadCount(pendingReads.size());
+      waiter.runAction(new LoadedDirectory(directory, null));
+    } else {
+      var request = new DirectoryRequest(version, CachedVersion.isReadWhole(version), priority);
+      pendingReads.computeIfAbsent(request, this::readDirectory).add(waiter);
+      budget.setDirectoryReadCount(pendingReads.size());
+    }
+    return waiter.result;
   }
 
-  private CompletableFuture<LoadedDirectory> readDirectory(DirectoryRequest request) {
-    var result = new CompletableFuture<LoadedDirectory>();
+  /**
+   * Drops the actions whose futures were cancelled, because no budget covers what they retain. The
+   * first of each read stays, so that callers with timeouts below the store's latency fill the
+   * cache.
+   */
+  public void removeCancelledWaiters() {
+    for (List<Waiter<?>> waiters : pendingReads.values()) {
+      waiters.subList(1, waiters.size()).removeIf(waiter -> waiter.result.isCancelled());
+    }
+  }
+
+  private List<Waiter<?>> readDirectory(DirectoryRequest request) {
+    List<Waiter<?>> waiters = new ArrayList<>();
     var _ =
         pageSource
             .readDirectory(request)
             .whenCompleteAsync(
                 (range, failure) -> {
-                  var _ = pendingReads.remove(request);
+                  pendingReads.remove(request);
                   budget.setDirectoryReadCount(pendingReads.size());
                   if (failure != null) {
-                    result.completeExceptionally(failure);
+                    waiters.forEach(waiter -> waiter.result.completeExceptionally(failure));
                     return;
                   }
                   try (range) {
                     MemorySegment bytes = range.getBytes();
-                    result.complete(
+                    var loaded =
                         new LoadedDirectory(
-                            request.parseDirectory(bytes), request.includesPages() ? bytes : null));
+                            request.parseDirectory(bytes), request.includesPages() ? bytes : null);
+                    waiters.forEach(waiter -> waiter.runAction(loaded));
                   } catch (RuntimeException error) {
-                    result.completeExceptionally(error);
+                    waiters.forEach(waiter -> waiter.result.completeExceptionally(error));
                   }
                 },
                 cacheThread);
-    return result;
+    return waiters;
   }
 
   private void updateHeapBytes() {

@@ -69,6 +69,7 @@ public final class PageLoader {
   private final PageRanker ranker;
   private final Map<CachedPage, Fetch> fetchesByPage = new HashMap<>();
   private final Set<Fetch> demandFetches = new LinkedHashSet<>();
+  private final Set<Fetch> awaitedFetches = new LinkedHashSet<>();
 
   public PageLoader(
       PageSource pageSource, Executor cacheThread, CacheClock clock, PageRanker ranker) {
@@ -91,6 +92,7 @@ public final class PageLoader {
       fetch = startFetch(version, entry, entry, priority);
     }
     fetch.waiters.add(new Waiter(page, priority, request, visitor));
+    awaitedFetches.add(fetch);
   }
 
   /** Starts one read of the entries {@code firstEntry..lastEntry} of the version's table. */
@@ -101,6 +103,8 @@ public final class PageLoader {
 
   /** Cancels the reads of batches, and other delayed reads, whose requests have all ended. */
   public void cancelAbandonedReads() {
+    // No budget covers an ended request, and its read may continue for another.
+    awaitedFetches.forEach(fetch -> fetch.waiters.removeIf(waiter -> waiter.request.isDone()));
     for (Fetch fetch : demandFetches) {
       if ((fetch.request.priority() == Priority.BATCH || isDelayed(fetch))
           && fetch.waiters.stream().allMatch(waiter -> waiter.request.isDone())) {
@@ -148,6 +152,7 @@ public final class PageLoader {
   private void finishFetch(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
     fetch.pages.getFirst().version.pendingReadCount--;
     demandFetches.remove(fetch);
+    awaitedFetches.remove(fetch);
     for (CachedPage page : fetch.pages) {
       page.pendingReadCount--;
       fetchesByPage.remove(page, fetch);
