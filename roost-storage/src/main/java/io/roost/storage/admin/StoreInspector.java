@@ -117,6 +117,12 @@ public final class StoreInspector {
 
   /** As above, for the versions up to {@code maxVersion}. */
   public List<HistoryEntry> readHistory(String segment, int limit, long maxVersion) {
+    return readHistory(segment, limit, maxVersion, _ -> {});
+  }
+
+  /** As above. {@code onRecord} runs on several threads, and may throw to end the read. */
+  public List<HistoryEntry> readHistory(
+      String segment, int limit, long maxVersion, Consumer<VersionRecord> onRecord) {
     Arguments.checkRange("limit", limit, 1, Integer.MAX_VALUE);
     Pointer pointer =
         verifier.readServablePointer(SegmentNames.checkName(segment)).getPublishedPointer();
@@ -132,6 +138,7 @@ public final class StoreInspector {
         PARALLELISM,
         index -> {
           VersionRecord record = metadata.readRecordOrLost(pointer, lastVersion - index);
+          onRecord.accept(record);
           entries[index] = new HistoryEntry(record, getState(record, pointer, storedKeys));
         });
     return List.of(entries);

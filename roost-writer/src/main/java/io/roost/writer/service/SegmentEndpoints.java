@@ -228,6 +228,7 @@ final class SegmentEndpoints {
               this::updatePolicy,
               List.of("max_removed_share", "retention_seconds")));
 
+  private final HistoryBudget historyBudget = new HistoryBudget();
   private final ObjectStore store;
   private final Publisher publisher;
   private final SegmentLoader loader;
@@ -391,11 +392,13 @@ final class SegmentEndpoints {
 
   private Map<String, ?> readHistory(Call call) {
     List<StoreInspector.HistoryEntry> entries =
-        new StoreInspector(store, StorageEnvironment.SYSTEM)
-            .readHistory(
-                call.segment(),
-                (int) call.parameters().getLong("limit", 1, MAX_HISTORY_LIMIT, 100),
-                call.parameters().getLong("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE));
+        historyBudget.runRead(onRecord ->
+            new StoreInspector(store, StorageEnvironment.SYSTEM)
+                .readHistory(
+                    call.segment(),
+                    (int) call.parameters().getLong("limit", 1, MAX_HISTORY_LIMIT, 100),
+                    call.parameters().getLong("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE),
+                    onRecord));
     long nextVersion = entries.getLast().record().version() - 1;
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("history", entries.stream().map(StoreInspector.HistoryEntry::getFields).toList());
