@@ -49,6 +49,7 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
   private long unrequestedId;
   private long keysPerPage;
   private boolean hasReadId;
+  private boolean isNextPageAwaited;
   private boolean closed;
 
   ResultIterator(
@@ -105,7 +106,15 @@ public final class ResultIterator implements PrimitiveIterator.OfLong, AutoClose
       throw new IllegalStateException("the result iterator is closed");
     }
     while (!pageIds.hasNext() && !pendingPages.isEmpty()) {
+      if (!isNextPageAwaited) {
+        isNextPageAwaited = true;
+        // Read-ahead may have failed long ago, in an outage that has ended.
+        if (pendingPages.getFirst().reply().isCompletedExceptionally()) {
+          pendingPages.addFirst(requestPage(pendingPages.removeFirst().range()));
+        }
+      }
       ResultPage page = waiter.apply(pendingPages.getFirst().reply()).getValue();
+      isNextPageAwaited = false;
       startPage(pendingPages.removeFirst().range(), page);
     }
     return pageIds.hasNext();

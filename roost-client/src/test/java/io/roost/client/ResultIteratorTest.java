@@ -74,6 +74,20 @@ class ResultIteratorTest {
   }
 
   @Test
+  void requestsAPageAgainThatFailedBeforeItsTurn() {
+    var outage = new RoostException(ErrorCode.STORE_UNAVAILABLE, "injected failure");
+    ResultIterator ids =
+        createIterator(range ->
+            replies.size() < 24 ? CompletableFuture.failedFuture(outage) : completePage(range));
+    var visitedKeys = IntStream.builder();
+    ids.forEachPage(page ->
+        page.forEachChunk(
+            (values, key) -> visitedKeys.add(key), (words, key) -> visitedKeys.add(-1)));
+
+    assertThat(visitedKeys.build().toArray()).isEqualTo(keys);
+  }
+
+  @Test
   void pageThatCannotBeRequestedIsNeverTheEnd() {
     var error = new IllegalStateException("the client is closed");
     ResultIterator ids =
