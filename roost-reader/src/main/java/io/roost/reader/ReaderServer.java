@@ -33,6 +33,7 @@ import io.roost.reader.service.ReaderMonitor;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
+import io.roost.reader.service.RetentionProbe;
 import io.roost.reader.service.ScanRunner;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.store.ObjectStore;
@@ -183,7 +184,15 @@ public final class ReaderServer implements AutoCloseable {
             new AdmissionController.Limits(
                 checkBytes, memory.getScanHeapBytes(), fetcher.getScanBudgetBytes()),
             System::nanoTime);
-    var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
+    var retention = new RetentionProbe(resolver, fetcher);
+    var checks =
+        new CheckEngine(
+            resolver,
+            cache,
+            peers.createCheckRouter(),
+            admission,
+            retention::rejectExpiredVersions,
+            checkBytes);
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(
@@ -224,7 +233,7 @@ public final class ReaderServer implements AutoCloseable {
         resolver,
         cache,
         checks,
-        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher),
+        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), retention),
         admission,
         fills,
         fleet,

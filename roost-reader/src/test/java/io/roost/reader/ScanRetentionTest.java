@@ -58,12 +58,27 @@ class ScanRetentionTest {
       fleet.collectGarbageAfter(Duration.ZERO);
       assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(16))).isPositive();
 
+      api.getJson("/v1/contains?q=opted-out@1&id=6", 410);
+      api.getJson("/v1/explain?q=opted-out@1&id=6", 410);
+      try (var client =
+              RoostClient.builder(reader.getAddress().toString())
+                  .setCheckTimeout(Duration.ofMinutes(1))
+                  .connect();
+          var socket = new TextSocket(reader.getAddress())) {
+        assertThatExceptionOfType(RoostException.class)
+            .isThrownBy(() -> client.contains("opted-out@1", 6))
+            .withMessageContaining("@1 has expired");
+        socket.sendText("*3\r\n$6\r\nGETBIT\r\n$11\r\nopted-out@1\r\n$1\r\n6\r\n");
+        assertThat(socket.readLine()).contains("version_expired");
+      }
       api.getJson("/v1/count?q=opted-out@1", 410);
       api.getJson("/v1/members?q=opted-out@1", 410);
       assertThat(countCorruptReads(reader)).isZero();
       fleet.publish("opted-out", 1, 2, 6, 12, -1);
       api.getJson("/v1/count?q=opted-out@3", 200);
       assertThat(api.getJson("/v1/count?q=opted-out@2", 200).get("count").asInt()).isEqualTo(4);
+      assertThat(api.getJson("/v1/contains?q=opted-out@2&id=12", 200).get("member").asBoolean())
+          .isTrue();
     }
   }
 

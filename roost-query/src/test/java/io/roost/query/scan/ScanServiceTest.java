@@ -246,8 +246,8 @@ class ScanServiceTest extends ScanFixture {
     admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
 
     assertThat(refused).failsWithin(Duration.ofSeconds(30));
-    assertThat(assertFailure(refused, ErrorCode.OVERLOADED)).hasMessageContaining("chunk_counts");
     storage.gate.complete(null);
+    assertThat(assertFailure(refused, ErrorCode.OVERLOADED)).hasMessageContaining("chunk_counts");
     for (var split : running) {
       assertThat(split.get()).hasSize(4);
     }

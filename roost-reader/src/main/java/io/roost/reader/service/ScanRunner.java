@@ -1,6 +1,5 @@
 package io.roost.reader.service;
 
-import io.roost.cache.load.RangeFetcher;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
@@ -29,11 +28,11 @@ public final class ScanRunner {
   private final RetentionProbe retention;
 
   public ScanRunner(
-      VersionResolver resolver, ScanService scans, Budget pendingScans, RangeFetcher fetcher) {
+      VersionResolver resolver, ScanService scans, Budget pendingScans, RetentionProbe retention) {
     this.resolver = resolver;
     this.scans = scans;
     this.pendingScans = pendingScans;
-    this.retention = new RetentionProbe(resolver, fetcher);
+    this.retention = retention;
   }
 
   /** Counts the members of {@code expression} in {@code range}, on the current versions. */
