@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ConnectionLimitsTest {
@@ -162,13 +163,16 @@ class ConnectionLimitsTest {
     }
   }
 
-  @Test
-  void sendsNoReplyAfterAFatalErrorThatWaitsInTheReplyBacklog() throws Exception {
+  /** An outage must not withhold the error. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoReplyAfterAFatalErrorThatWaitsInTheReplyBacklog(boolean isOutage) throws Exception {
     var lateReplyHandled = new CompletableFuture<Void>();
     try (var listener = createListener(new Listener.Settings(1, 1 << 30, null));
         var socket = new TextSocket(new HostPort("127.0.0.1", listener.getPort()))) {
       listener.startAccepting(
-          () -> (connection, _) -> new BackloggedSession(connection, lateReplyHandled), () -> {});
+          () -> (connection, _) -> new BackloggedSession(connection, lateReplyHandled, !isOutage),
+          () -> {});
       socket.sendText("ab");
       lateReplyHandled.get();
 
@@ -246,7 +250,10 @@ class ConnectionLimitsTest {
   }
 
   /** Fills the socket for the request "a", and fails at the next one while a reply is pending. */
-  private record BackloggedSession(Connection connection, CompletableFuture<Void> lateReplyHandled)
+  private record BackloggedSession(
+      Connection connection,
+      CompletableFuture<Void> lateReplyHandled,
+      boolean canSendDelayedReplies)
       implements Session {
     static final int REPLY_BYTES = 32 << 20;
 

@@ -482,7 +482,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
         if (closesAfterReplyBacklog) {
           flushAndClose();
         }
-      } else if (requireNonNull(session).canSendDelayedReplies()) {
+      } else if (!replyBacklog.mayStartWithAnswers()
+          || requireNonNull(session).canSendDelayedReplies()) {
         write(Unpooled.wrappedBuffer(replyBacklog.removeReplies()));
       } else {
         return;
@@ -590,7 +591,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     if (isClosing) {
       replies.release();
     } else if (replyBacklog != null) {
-      replyBacklog.addReplies(replies);
+      // A session that may send no delayed answer produces only refusals.
+      replyBacklog.addReplies(replies, requireNonNull(session).canSendDelayedReplies());
     } else {
       outputCapacity = Math.min(replies.writerIndex() + MIN_OUTPUT_CAPACITY, 4096);
       write(replies);

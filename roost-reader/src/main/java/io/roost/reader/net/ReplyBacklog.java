@@ -14,14 +14,17 @@ import java.util.zip.InflaterInputStream;
 final class ReplyBacklog {
   private static final int MAX_RETAINED_BYTES = 1 << 20;
   private static final int MAX_REPLY_BYTES = 32 << 20;
-  private static final int BLOCK_OVERHEAD_BYTES = 32;
+  private static final int BLOCK_OVERHEAD_BYTES = 56;
 
-  private final Queue<byte[]> blocks = new ArrayDeque<>();
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Block(byte[] compressedBytes, boolean mayHoldAnswers) {}
+
+  private final Queue<Block> blocks = new ArrayDeque<>();
   private int retainedBytes;
   private int replyBytes;
 
   /** Consumes and releases {@code replies}. */
-  void addReplies(ByteBuf replies) {
+  void addReplies(ByteBuf replies, boolean mayHoldAnswers) {
     replyBytes += replies.readableBytes();
     var block = new ByteArrayOutputStream();
     try (var compressor = new DeflaterOutputStream(block)) {
@@ -31,12 +34,12 @@ final class ReplyBacklog {
     } finally {
       replies.release();
     }
-    blocks.add(block.toByteArray());
+    blocks.add(new Block(block.toByteArray(), mayHoldAnswers));
     retainedBytes += block.size() + BLOCK_OVERHEAD_BYTES;
   }
 
   byte[] removeReplies() {
-    byte[] block = blocks.remove();
+    byte[] block = blocks.remove().compressedBytes();
     retainedBytes -= block.length + BLOCK_OVERHEAD_BYTES;
     try (var decompressor = new InflaterInputStream(new ByteArrayInputStream(block))) {
       byte[] replies = decompressor.readAllBytes();
@@ -45,6 +48,10 @@ final class ReplyBacklog {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  boolean mayStartWithAnswers() {
+    return blocks.element().mayHoldAnswers();
   }
 
   boolean isEmpty() {
