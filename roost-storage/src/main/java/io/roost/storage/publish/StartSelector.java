@@ -4,7 +4,9 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -94,26 +96,31 @@ final class StartSelector {
 
   /** Returns a time by which {@code version} had committed, unless the store's clock has jumped. */
   private long readCommitNanos(long version) {
-    Duration age = readStoredAge(VersionRecord.getKey(publisher.segment, version));
+    Duration age = readStoredAges(version).max(Comparator.naturalOrder()).orElseThrow();
     return publisher.getNanoTime() - age.minus(STORE_TIME_ERROR).toNanos();
   }
 
   /** Returns false if wall clocks call {@code record} older than the store's clock allows. */
   private boolean matchesStoreTime(VersionRecord record) {
     Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
-    // Both keys were last written at or after the commit.
     return minAge.isNegative()
-        || Stream.of(record.getKey(), Pointer.getKey(publisher.segment))
-            .anyMatch(key -> readStoredAge(key).compareTo(minAge) >= 0);
+        || readStoredAges(record.version()).anyMatch(age -> age.compareTo(minAge) >= 0);
   }
 
-  /** Returns zero if {@code key} is missing. */
-  private Duration readStoredAge(String key) {
-    return publisher
-        .metadata
-        .readObject(
-            key, object -> Duration.between(object.lastModified(), publisher.store.getStoreTime()))
-        .orElse(Duration.ZERO);
+  /** Lazily reads lower bounds of the age of {@code version} on the store's clock. */
+  private Stream<Duration> readStoredAges(long version) {
+    // Both keys were last written at or after the commit. Release f3adcc0 wrote no record.
+    return Stream.of(
+            VersionRecord.getKey(publisher.segment, version), Pointer.getKey(publisher.segment))
+        .map(key ->
+            publisher
+                .metadata
+                .readObject(key, StoredObject::lastModified)
+                .map(time ->
+                    Duration.between(
+                        time,
+                        publisher.environment.createRetrier().call(publisher.store::getStoreTime)))
+                .orElse(Duration.ZERO));
   }
 
   private StartQuery.Result findStart(StartQuery query, Pointer pointer, long readStartNanos) {

@@ -302,13 +302,15 @@ class LoadStartTest extends StorageFixture {
     assertFails(ErrorCode.CONFLICT, () -> runLoad(Kind.REMOVE, writer, options));
   }
 
-  @Test
-  void commandReplacesAnOldVersionWhoseRecordIsMissing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newProcessReplacesAnOldVersionWhoseRecordIsMissing(boolean isWriter) {
     store.delete(VersionRecord.getKey("a", 1));
     LoadOptions options = createArrivedOptions();
-    time.sleep(SECOND);
+    time.sleep(SECOND.multipliedBy(5));
+    Publisher target = isWriter ? createWriter(store, 0, "") : createProcess(store, 0, "");
 
-    assertThat(runLoad(Kind.REPLACE, createProcess(store, 0, ""), options)).isEqualTo(2);
+    assertThat(runLoad(Kind.REPLACE, target, options)).isEqualTo(2);
   }
 
   @Test
