@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -18,9 +16,9 @@ import io.netty.util.concurrent.EventExecutor;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.server.ConnectionLimiter;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -28,13 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts connections on one port and bounds their number. */
 public final class Listener implements AutoCloseable {
-  /**
-   * This many connections over the limit are refused at a time. Others wait in the accept queue.
-   */
-  private static final int MAX_REFUSED_CONNECTIONS = 256;
-
-  private static final int REFUSED_CONNECTION_MILLIS = 1000;
-
   /** Connections in the accept queue hold requests that {@link BacklogShedder} cannot see. */
   private static final int MAX_ACCEPTS_PER_ROUND = 1024;
 
@@ -52,14 +43,15 @@ public final class Listener implements AutoCloseable {
   private final Settings settings;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> eventLoopStates = new ConcurrentHashMap<>();
-  private final AtomicInteger connectionCount = new AtomicInteger();
-  private final Set<Channel> refusedChannels = ConcurrentHashMap.newKeySet();
+  private final ConnectionLimiter limiter;
   private final Channel serverChannel;
 
   /** Binds {@code address}. Connections wait in the backlog until {@link #startAccepting}. */
   public Listener(InetSocketAddress address, EventLoopGroup eventLoops, Settings settings) {
     this.settings = settings;
     this.eventLoops = eventLoops;
+    limiter =
+        new ConnectionLimiter("reader", settings.maxConnections(), /* keepsArrivalOrder= */ false);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -78,14 +70,7 @@ public final class Listener implements AutoCloseable {
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(
                     Connection.MAX_UNSENT_BYTES / 2, Connection.MAX_UNSENT_BYTES))
-            .handler(
-                new ChannelInboundHandlerAdapter() {
-                  @Override
-                  public void channelRead(ChannelHandlerContext context, Object accepted) {
-                    countConnection(context.channel(), (Channel) accepted);
-                    context.fireChannelRead(accepted);
-                  }
-                })
+            .handler(limiter)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -131,7 +116,7 @@ public final class Listener implements AutoCloseable {
   }
 
   public int getConnectionCount() {
-    return connectionCount.get() + refusedChannels.size();
+    return limiter.getConnectionCount();
   }
 
   /** Returns whether a connection has a partial or unanswered request, or an unsent reply. */
@@ -146,65 +131,20 @@ public final class Listener implements AutoCloseable {
     serverChannel.close().awaitUninterruptibly();
   }
 
-  /** Runs on the event loop of {@code server}, which alone changes the counts. */
-  private void countConnection(Channel server, Channel accepted) {
-    if (connectionCount.get() < settings.maxConnections()) {
-      connectionCount.incrementAndGet();
-    } else {
-      refusedChannels.add(accepted);
-      updateAccepting(server);
-    }
-    Runnable release =
-        () -> {
-          if (refusedChannels.remove(accepted)) {
-            updateAccepting(server);
-          } else {
-            connectionCount.decrementAndGet();
-          }
-        };
-    var _ =
-        accepted
-            .closeFuture()
-            .addListener(_ -> {
-              if (server.isOpen()) {
-                server.eventLoop().execute(release);
-              }
-            });
-  }
-
-  private void updateAccepting(Channel server) {
-    server.config().setAutoRead(refusedChannels.size() < MAX_REFUSED_CONNECTIONS);
-  }
-
   private void initializeConnection(SocketChannel channel) {
     TlsHandler tls = null;
     if (settings.tlsContext() != null) {
       tls = new TlsHandler(settings.tlsContext().newEngine(channel.alloc()));
       channel.pipeline().addLast(tls);
     }
-    RoostException refusal =
-        !refusedChannels.contains(channel)
-            ? null
-            : new RoostException(
-                ErrorCode.OVERLOADED,
-                "The reader has reached its limit of " + settings.maxConnections() + " connections",
-                REFUSED_CONNECTION_MILLIS,
-                Map.of(),
-                null);
+    RoostException refusal = limiter.findRefusal(channel);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
     var connection = new Connection(channel, tls, state, refusal);
     channel.config().setRecvByteBufAllocator(new ReadAllocator(connection));
     channel.pipeline().addLast(connection);
     if (refusal != null) {
-      channel
-          .pipeline()
-          .addFirst(
-              new IdleExcessCloser(
-                  connection, tls, () -> refusedChannels.size() > MAX_REFUSED_CONNECTIONS * 3 / 4));
-      // The handshake has its own timeout, and no refusal can be sent before it ends.
-      var _ =
-          (tls == null ? channel.newSucceededFuture() : tls.handshakeFuture())
-              .addListener(_ -> connection.refuseAfter(REFUSED_CONNECTION_MILLIS));
+      limiter.startRefusalTimeout(
+          channel, tls == null ? null : tls.handshakeFuture(), connection::refuseAfter);
     }
   }
 }

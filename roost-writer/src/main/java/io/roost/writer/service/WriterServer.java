@@ -8,25 +8,27 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import io.roost.server.ConnectionLimiter;
 import io.roost.server.DescriptorLimit;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** The writer service: publishes request bodies and collects garbage. The caller owns the store. */
 public final class WriterServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 2048 + LoadAdmission.MAX_SMALL_ADDITION_COUNT;
 
-  /** For jars, the files of loads and connections to the store. */
-  private static final int RESERVED_DESCRIPTOR_COUNT = 640;
+  /** For jars, the files of loads, connections to the store and refused connections. */
+  private static final int RESERVED_DESCRIPTOR_COUNT =
+      640 + ConnectionLimiter.MAX_REFUSED_CONNECTIONS;
 
   /** {@link ArrivalSorter} orders only the requests of one loop. */
   private static final int EVENT_LOOP_COUNT = 1;
@@ -38,19 +40,25 @@ public final class WriterServer implements AutoCloseable {
   private final Publisher publisher;
   private final UnansweredRequests unansweredRequests;
   private final LoadAdmission admission;
+  private final WriterMetrics metrics;
   private final Maintenance maintenance;
   private final StoreIdentity storeIdentity;
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
   private final ArrivalSorter arrivalSorter;
-  private final Semaphore connectionPermits =
-      new Semaphore(
-          DescriptorLimit.readProcessLimit()
-              .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT));
+  private final ConnectionLimiter limiter;
   private final HostPort address;
 
   /** Binds the listen address and starts serving. */
   public WriterServer(WriterSettings settings, ObjectStore store) {
+    this(
+        settings,
+        store,
+        DescriptorLimit.readProcessLimit()
+            .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT));
+  }
+
+  WriterServer(WriterSettings settings, ObjectStore store, int maxConnectionCount) {
     HostPort requested = settings.listenAddress();
     var socketAddress = new InetSocketAddress(requested.host(), requested.port());
     settings.token().validateListenAddress(socketAddress);
@@ -58,7 +66,7 @@ public final class WriterServer implements AutoCloseable {
     publisher = new Publisher(store);
     unansweredRequests = new UnansweredRequests(store, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());
-    var metrics = new WriterMetrics(admission);
+    metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, publisher, unansweredRequests, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
@@ -73,6 +81,7 @@ public final class WriterServer implements AutoCloseable {
             metrics);
     eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
     arrivalSorter = new ArrivalSorter(eventLoops.next());
+    limiter = new ConnectionLimiter("writer", maxConnectionCount, /* keepsArrivalOrder= */ true);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -84,6 +93,7 @@ public final class WriterServer implements AutoCloseable {
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONNECTION_COUNT))
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .handler(limiter)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -121,11 +131,11 @@ public final class WriterServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (!connectionPermits.tryAcquire()) {
-      var _ = channel.close();
+    RoostException refusal = limiter.findRefusal(channel);
+    if (refusal != null) {
+      refuseConnection(channel, refusal);
       return;
     }
-    channel.closeFuture().addListener(_ -> connectionPermits.release());
     ArrivalSorter.SocketObserver arrivalObserver = arrivalSorter.new SocketObserver();
     channel.pipeline().addLast(arrivalObserver);
     if (settings.tls() != null) {
@@ -136,6 +146,22 @@ public final class WriterServer implements AutoCloseable {
         .addLast(
             new HttpServerCodec(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH, MAX_CHUNK_LENGTH),
             new WriterConnection(channel, arrivalObserver, api, settings.readTimeout()));
+  }
+
+  private void refuseConnection(Channel channel, RoostException refusal) {
+    SslHandler tls = settings.tls() == null ? null : settings.tls().newHandler(channel.alloc());
+    if (tls != null) {
+      channel.pipeline().addLast(tls);
+    }
+    var connection =
+        new ExcessConnection(channel, metrics, limiter, refusal, settings.readTimeout());
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH, MAX_CHUNK_LENGTH),
+            connection);
+    limiter.startRefusalTimeout(
+        channel, tls == null ? null : tls.handshakeFuture(), connection::refuseAfter);
   }
 
   /** Sends the queued responses and closes all connections. */

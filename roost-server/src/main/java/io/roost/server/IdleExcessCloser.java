@@ -1,11 +1,11 @@
-package io.roost.reader.net;
+package io.roost.server;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes an idle connection over the limit early while others need its slot, so that a liveness
@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class IdleExcessCloser extends IdleStateHandler {
   private static final int IDLE_INTERVAL_MILLIS = 50;
 
-  private final Connection connection;
-  private final @Nullable TlsHandler tls;
+  private final Runnable refuse;
+  private final Future<?> handshake;
   private final BooleanSupplier isSlotNeeded;
   private boolean hasInput;
 
-  IdleExcessCloser(Connection connection, @Nullable TlsHandler tls, BooleanSupplier isSlotNeeded) {
+  IdleExcessCloser(Runnable refuse, Future<?> handshake, BooleanSupplier isSlotNeeded) {
     super(IDLE_INTERVAL_MILLIS, 0, 0, TimeUnit.MILLISECONDS);
-    this.connection = connection;
-    this.tls = tls;
+    this.refuse = refuse;
+    this.handshake = handshake;
     this.isSlotNeeded = isSlotNeeded;
   }
 
@@ -35,9 +35,9 @@ final class IdleExcessCloser extends IdleStateHandler {
   /** Ignores the first event, which a busy event loop can fire before it has read the socket. */
   @Override
   protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
-    boolean isInHandshake = hasInput && tls != null && !tls.handshakeFuture().isDone();
+    boolean isInHandshake = hasInput && !handshake.isDone();
     if (!event.isFirst() && !isInHandshake && isSlotNeeded.getAsBoolean()) {
-      connection.refuseAfter(0);
+      refuse.run();
     }
   }
 }
