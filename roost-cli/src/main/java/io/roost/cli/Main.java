@@ -86,7 +86,6 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    CarrierWatchdog.startMonitoring();
     applyNegativeDnsTtl();
     System.setOut(new PrintStream(StandardOutput.STREAM, true, System.out.charset()));
     int exitCode = createCommandLine(arguments).execute(arguments);

@@ -2,6 +2,7 @@ package io.roost.reader;
 
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.metadata.ChangeSet;
 import io.roost.storage.store.ObjectStore;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 record ChangeSetReader(ObjectStore store) {
   private static final int TIMEOUT_MILLIS = 500;
   private static final Executor HEDGE_EXECUTOR =
-      CompletableFuture.delayedExecutor(150, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+      CompletableFuture.delayedExecutor(150, TimeUnit.MILLISECONDS, VirtualThreads::startThread);
 
   /** Returns empty if the change set is missing or corrupt, or if the store does not answer. */
   CompletableFuture<Optional<ChangeSet>> readChangeSet(SegmentVersion version) {
@@ -33,7 +34,7 @@ record ChangeSetReader(ObjectStore store) {
             }
           }
         };
-    Thread.startVirtualThread(attempt);
+    VirtualThreads.startThread(attempt);
     HEDGE_EXECUTOR.execute(attempt);
     return result.completeOnTimeout(Optional.empty(), TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }

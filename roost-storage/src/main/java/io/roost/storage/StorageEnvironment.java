@@ -33,7 +33,7 @@ public record StorageEnvironment(
       new StorageEnvironment(
           TimeSource.SYSTEM,
           new SecureRandom(),
-          Thread::startVirtualThread,
+          VirtualThreads::startThread,
           Duration.ofSeconds(30));
 
   public StorageEnvironment(

@@ -6,6 +6,7 @@ import io.roost.client.QueryResult;
 import io.roost.client.RoostClient;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.TemporaryCluster;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
@@ -71,8 +72,8 @@ final class DemoCommand implements Callable<Integer> {
     var publish =
         CompletableFuture.runAsync(
             () -> publishSegment(publisher, OPTED_OUT_VERSIONS.getLast()),
-            Thread::startVirtualThread);
-    var count = CompletableFuture.runAsync(() -> printCount(client), Thread::startVirtualThread);
+            VirtualThreads::startThread);
+    var count = CompletableFuture.runAsync(() -> printCount(client), VirtualThreads::startThread);
     var background = CompletableFuture.allOf(publish, count);
     printCheckLatency(client, background::isDone);
     background.join();

@@ -2,6 +2,7 @@ package io.roost.cli.warmup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreLocation;
@@ -30,7 +31,7 @@ final class RangeServer implements AutoCloseable {
   RangeServer(ObjectStore store) throws IOException {
     this.store = store;
     listener = new ServerSocket(0, 0, InetAddress.ofLiteral(SampleFleet.HOST));
-    Thread.startVirtualThread(this::acceptConnections);
+    VirtualThreads.startThread(this::acceptConnections);
   }
 
   StoreLocation getLocation() {
@@ -42,7 +43,7 @@ final class RangeServer implements AutoCloseable {
     try {
       while (true) {
         Socket socket = listener.accept();
-        Thread.startVirtualThread(() -> serveConnection(socket));
+        VirtualThreads.startThread(() -> serveConnection(socket));
       }
     } catch (IOException _) {
       // close() was called.

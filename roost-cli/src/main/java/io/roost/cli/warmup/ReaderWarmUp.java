@@ -5,6 +5,7 @@ import io.roost.devstore.Polling;
 import io.roost.protocol.HostPort;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -14,7 +15,6 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -83,7 +83,7 @@ public final class ReaderWarmUp {
     // The temporary readers' membership changes would read like those of the real fleet.
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     // An interrupt ends the socket reads of a virtual thread too.
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var executor = VirtualThreads.createExecutor()) {
       Future<Boolean> rounds =
           executor.submit(() -> {
             runRounds(roundCount);

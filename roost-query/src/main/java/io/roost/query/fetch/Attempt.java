@@ -1,5 +1,6 @@
 package io.roost.query.fetch;
 
+import io.roost.storage.VirtualThreads;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ final class Attempt {
   /** Takes a permit. The caller starts {@link #thread}, which runs {@code body}. */
   Attempt(ConcurrencyLimit concurrencyLimit, Consumer<Attempt> body) {
     this.concurrencyLimit = concurrencyLimit;
-    this.thread = Thread.ofVirtual().unstarted(() -> body.accept(this));
+    this.thread = VirtualThreads.createUnstarted(() -> body.accept(this));
     concurrencyLimit.acquirePermit();
   }
 

@@ -6,6 +6,7 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.RangeResponse;
 import io.roost.storage.store.RateLimitedLogger;
@@ -153,7 +154,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     FetchedRange buffer = tryAllocateBuffer(length, priority);
     if (buffer == null && remainingTicks > 0 && !result.isDone()) {
       CompletableFuture.delayedExecutor(
-              TICK_NANOS, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+              TICK_NANOS, TimeUnit.NANOSECONDS, VirtualThreads::startThread)
           .execute(() -> pollBuffer(length, priority, remainingTicks - 1, result));
     } else if (buffer == null) {
       result.completeExceptionally(
@@ -384,7 +385,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         isIdle = activeFetches.isEmpty() && timedOut.isEmpty();
       }
       timedOut.forEach((fetch, error) ->
-          Thread.startVirtualThread(() -> fetch.result.completeExceptionally(error)));
+          VirtualThreads.startThread(() -> fetch.result.completeExceptionally(error)));
       LockSupport.parkNanos(isIdle ? Long.MAX_VALUE : TICK_NANOS);
     }
   }

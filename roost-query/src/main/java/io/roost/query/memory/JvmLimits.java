@@ -39,9 +39,7 @@ public record JvmLimits(long limitBytes, long maxHeapBytes, long tlsHeapBytes, l
         "-Xms" + maxHeapBytes,
         "-Xmx" + maxHeapBytes,
         "-XX:MaxDirectMemorySize=" + (limitBytes + networkBytes),
-        "-D" + NETWORK_PROPERTY + "=" + networkBytes,
-        // Store reads need little CPU time, and each idle carrier thread is woken to look for work.
-        "-Djdk.virtualThreadScheduler.parallelism=" + (2 + limitBytes / (1024 * MIB)));
+        "-D" + NETWORK_PROPERTY + "=" + networkBytes);
   }
 
   /** Returns the limits of the running JVM, whose user may have overridden these. */

@@ -29,13 +29,13 @@ import io.roost.query.scan.result.ExportSink;
 import io.roost.query.scan.result.Exporter;
 import io.roost.query.scan.result.PageCollector;
 import io.roost.query.scan.result.ResultSplitter;
+import io.roost.storage.VirtualThreads;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,7 +79,7 @@ public final class ScanService implements AutoCloseable {
   private final SharedCounts localCounts = new SharedCounts();
   private final LongAdder hedgeCount = new LongAdder();
   private final AtomicInteger countingExportCount = new AtomicInteger();
-  private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService requestThreads = VirtualThreads.createExecutor();
 
   /** Allocates 2 MiB off the heap in addition to the budgets of {@code admission}. */
   public ScanService(

@@ -8,6 +8,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.evidence.PointerDamageException;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
@@ -72,8 +73,8 @@ public final class VersionResolver implements AutoCloseable {
             new CompactMetadataStore(pointerStore), StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
         listener,
         TimeSource.SYSTEM,
-        Thread::startVirtualThread,
-        Thread::startVirtualThread,
+        VirtualThreads::startThread,
+        VirtualThreads::startThread,
         MAX_CATALOG_BYTES);
   }
 

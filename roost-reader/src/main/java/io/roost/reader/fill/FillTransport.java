@@ -12,6 +12,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Request;
+import io.roost.storage.VirtualThreads;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Collection;
@@ -44,7 +45,7 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private static final int MAX_BULK_REQUESTS = 16;
 
   private final RequestWindow bulkWindow =
-      new RequestWindow(MAX_BULK_REQUESTS, Thread::startVirtualThread);
+      new RequestWindow(MAX_BULK_REQUESTS, VirtualThreads::startThread);
   private final EventLoopGroup eventLoop = Transports.createEventLoopGroup("roost-fill-io", 1);
   private final ConnectionPool checkConnections;
   private final ConnectionPool urgentConnections;

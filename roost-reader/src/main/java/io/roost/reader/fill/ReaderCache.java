@@ -12,6 +12,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.version.CompactMetadataStore;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
 import java.lang.foreign.MemorySegment;
@@ -44,7 +45,7 @@ final class ReaderCache implements LocalCache {
     metadata = new MetadataReader(new CompactMetadataStore(pointerStore));
     confirmations =
         Caffeine.newBuilder()
-            .executor(Thread::startVirtualThread)
+            .executor(VirtualThreads::startThread)
             .maximumSize(MAX_CONFIRMATION_COUNT)
             .expireAfterWrite(CONFIRMATION_LIFETIME)
             .buildAsync(this::confirmWithPointer);

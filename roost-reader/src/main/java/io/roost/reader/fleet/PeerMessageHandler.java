@@ -8,6 +8,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
+import io.roost.storage.VirtualThreads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -50,7 +51,7 @@ final class PeerMessageHandler {
     verifiedSenders =
         Caffeine.newBuilder()
             .maximumSize(MAX_VERIFIED_COUNT)
-            .executor(Thread::startVirtualThread)
+            .executor(VirtualThreads::startThread)
             .buildAsync(registry::hasRegistration);
   }
 

@@ -7,6 +7,7 @@ import io.roost.query.version.VersionResolver;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
 import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -191,7 +192,7 @@ final class PlannerService implements AutoCloseable {
       var _ =
           messenger
               .exchangeStatus(peer)
-              .thenAcceptAsync(this::recordProbeReply, Thread::startVirtualThread)
+              .thenAcceptAsync(this::recordProbeReply, VirtualThreads::startThread)
               .handle((_, _) -> probedPeers.remove(peer));
     }
   }

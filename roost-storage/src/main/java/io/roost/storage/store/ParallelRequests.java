@@ -1,10 +1,10 @@
 package io.roost.storage.store;
 
 import io.roost.protocol.RoostException;
+import io.roost.storage.VirtualThreads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 
@@ -18,7 +18,7 @@ final class ParallelRequests {
    */
   static <T> List<T> callAll(int requestCount, IntFunction<T> request) {
     List<Future<T>> futures = new ArrayList<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = VirtualThreads.createExecutor()) {
       for (int i = 0; i < requestCount; i++) {
         int index = i;
         futures.add(executor.submit(() -> request.apply(index)));
