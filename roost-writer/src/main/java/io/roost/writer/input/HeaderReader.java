@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Consumes the lines above the first id of a text part, and derives the part's layout. */
 final class HeaderReader {
+  /** An id after a byte order mark that was decoded with another character set, or replaced. */
+  private static final Pattern PREFIXED_ID =
+      Pattern.compile(
+          "(i>>|[?\\P{ASCII}]){0,12}([?ª]|[\\P{L}&&\\P{ASCII}])\\P{ASCII}?\"?\\d[\\d.]*\"?");
+
   private static final int MAX_TITLE_LINE_COUNT = 50;
   private static final Pattern EXCEL_DELIMITER_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"?");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*(\"|$)");
@@ -282,7 +287,11 @@ final class HeaderReader {
     try {
       return Columns.findColumn(names, column);
     } catch (RoostException error) {
-      throw rows.createError(offset, error.getMessage());
+      boolean isOnlyColumn = names.size() == 1 && Objects.equals(options.hasHeader(), true);
+      throw rows.createError(
+          offset,
+          error.getMessage()
+              + (isOnlyColumn ? "; if that line is the header, pass the index 1 as --column" : ""));
     }
   }
 
@@ -313,7 +322,9 @@ final class HeaderReader {
             && !filterUnquoted(rows.peekLine(0), Fields.DELIMITERS).isEmpty())) {
       return false;
     }
-    if (isPlainText || (row.countValues() > 1 && !Fields.isIdName(value))) {
+    if (isPlainText
+        || PREFIXED_ID.matcher(value).matches()
+        || (row.countValues() > 1 && !Fields.isIdName(value))) {
       throw rows.createError(
           0, Arguments.quoteValue(value) + " is not an id; if it is a header, pass --header");
     }

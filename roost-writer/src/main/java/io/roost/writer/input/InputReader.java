@@ -39,10 +39,14 @@ public final class InputReader {
   /** The buffers of a short part per stored byte, which allows for its compression. */
   private static final int BUFFER_EXPANSION = 16;
 
-  /** The names that Spark and Hadoop, Hive, Redshift, BigQuery and Dask give their parts. */
+  /**
+   * The names that Spark and Hadoop, Hive, Athena, Snowflake, Redshift, BigQuery and Dask give
+   * their parts.
+   */
   private static final Pattern GENERATED_PART_PATH =
       Pattern.compile(
-          "(?<directory>(?:.*/)?)(part-([mr]-)?\\d{5}|0\\d{5}_\\d|[^/]*(\\d{4}_part_\\d\\d|0{6}\\d{6})|part\\.\\d+\\.parquet)[^/]*");
+          "(?<directory>(?:.*/)?)(part-([mr]-)?\\d{5}|0\\d{5}_\\d|\\d{8}_\\d{6}_\\d{5}_|data(_\\d+){3}"
+              + "|[^/]*(\\d{4}_part_\\d\\d|0{6}\\d{6})|part\\.\\d+\\.parquet)[^/]*");
 
   /** What the parts of one export have in common. */
   private record ExportSchema(String directory, List<String> columnNames) {}

@@ -254,6 +254,19 @@ class TextReaderTest {
     assertThat(readIds(table.getBytes(UTF_8), "csv", "id")).containsExactly(1, 2, 1007);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ï»¿101", "ï»¿\"101\"", "?1", "???101", "п»ї101", "Ôªø101", "i>>?101"})
+  void anIdAfterATranscodedByteOrderMarkIsNoHeader(String firstRow) {
+    assertInvalid(
+        () -> readIds((firstRow + "\n202\n").getBytes(UTF_8), "csv", null), "pass --header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?column?", "$1", "_1", "Столбец1", "列1", "Column1", "N° client 1"})
+  void aGeneratedColumnNameIsAHeader(String firstRow) throws IOException {
+    assertThat(readIds((firstRow + "\n202\n").getBytes(UTF_8), "csv", null)).containsExactly(202);
+  }
+
   @Test
   void literalQuotesInTheFirstRowsHideNoRow() {
     byte[] table = "108268\t\t\"\n973124\t\"\t\n".getBytes(UTF_8);
