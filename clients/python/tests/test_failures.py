@@ -110,6 +110,21 @@ def test_ignores_another_stores_answer_and_accepts_a_server_without_an_id(
     assert [request.store_id for request in servers.requests] == [None, "first", "first", "first"]
 
 
+def test_a_fingerprint_binds_without_the_header_that_older_readers_refuse(
+    servers: MockServers,
+) -> None:
+    first = create_count(1)
+    first.headers["Roost-Store-Fingerprint"] = "ffffffff1-url"
+    foreign = create_count(98)
+    foreign.headers["Roost-Store-Fingerprint"] = "ffffffff2-url"
+    older = create_count(99, "1-other"), create_count(2, "1-url")
+    client = servers.create_client(first, foreign, *older)
+    client.count("a")
+
+    assert client.count("a").versions == {"a": 2}
+    assert [request.store_id for request in servers.requests] == [None] * 4
+
+
 def test_another_stores_writer_acknowledges_nothing(servers: MockServers) -> None:
     servers.versions = [create_version(7, {"Roost-Store-Id": "second"})]
     client = servers.create_client(create_count(1, "first"), PUBLISHED, retry_timeout=0)

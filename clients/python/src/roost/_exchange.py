@@ -16,6 +16,7 @@ from .errors import ERROR_TYPES, RoostError
 T = TypeVar("T")
 
 _STORE_ID_HEADER = "Roost-Store-Id"
+_FINGERPRINT_HEADER = "Roost-Store-Fingerprint"
 _RETRYABLE_STATUSES = (429, 502, 503, 504)
 _UNSENT_ERRORS = (
     httpx.ConnectError,
@@ -50,17 +51,30 @@ class StoreBinding:
     """The id of the store that a client first reached. Thread-safe."""
 
     def __init__(self) -> None:
-        self.headers: dict[str, str] = {}
+        self._state: dict[str, tuple[str, str]] = {}  # Its `setdefault` is atomic.
+
+    @property
+    def headers(self) -> dict[str, str]:
+        header = self._state.get("header")
+        return dict([header]) if header else {}
 
     def check_response(self, url: str, response: httpx.Response) -> None:
         """Raise a retryable error if the server names another store."""
-        store_id = response.headers.get(_STORE_ID_HEADER)
-        if store_id and store_id != self.headers.setdefault(_STORE_ID_HEADER, store_id):
-            expected = self.headers[_STORE_ID_HEADER]
-            message = f"{url} serves store {store_id}, but this client is bound to {expected}"
-            # A request that was sent before the client was bound may have been applied.
-            is_refused = _STORE_ID_HEADER in response.request.headers
-            raise RoostError("store_unavailable" if is_refused else "invalid_response", message, 0)
+        name = _STORE_ID_HEADER if _STORE_ID_HEADER in response.headers else _FINGERPRINT_HEADER
+        if not (store_id := response.headers.get(name)):
+            return
+        bound_name, expected = self._state.setdefault("header", (name, store_id))
+        was_ignored = (bound_name, name) == (_FINGERPRINT_HEADER, _STORE_ID_HEADER)
+        # A request that was sent before the client was bound may have been applied.
+        was_sent = bound_name in response.request.headers
+        # A server of release b050df6 ignores a fingerprint, so only the URL hashes are comparable.
+        # A later one refuses the request for another store itself.
+        has_same_url = store_id.partition("-")[2] == expected.partition("-")[2]
+        if store_id == expected or (was_ignored and was_sent and has_same_url):
+            return
+        message = f"{url} serves store {store_id}, but this client is bound to {expected}"
+        is_refused = was_sent and not was_ignored
+        raise RoostError("store_unavailable" if is_refused else "invalid_response", message, 0)
 
 
 class Servers:

@@ -5,11 +5,13 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.StoreIds;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Map;
@@ -23,6 +25,9 @@ import tools.jackson.core.json.JsonFactory;
 public final class HttpResponses {
   /** In a request, the store that the client is bound to. In a response, the server's store. */
   public static final String STORE_ID_HEADER = "Roost-Store-Id";
+
+  /** Replaces {@link #STORE_ID_HEADER} if {@link StoreIds#isFingerprint} holds for the id. */
+  public static final String STORE_FINGERPRINT_HEADER = "Roost-Store-Fingerprint";
 
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -72,10 +77,20 @@ public final class HttpResponses {
     return response.setStatus(HttpResponseStatus.valueOf(code.getHttpStatus()));
   }
 
+  /** Returns the id of the store that the client is bound to, if any. */
+  public static @Nullable String getClientStoreId(HttpRequest request) {
+    String storeId = request.headers().get(STORE_ID_HEADER);
+    return storeId == null ? request.headers().get(STORE_FINGERPRINT_HEADER) : storeId;
+  }
+
   /** Adds {@link #STORE_ID_HEADER} unless {@code storeId} is null. */
   public static void addStoreId(HttpResponse response, @Nullable String storeId) {
     if (storeId != null) {
-      response.headers().add(STORE_ID_HEADER, storeId);
+      response
+          .headers()
+          .add(
+              StoreIds.isFingerprint(storeId) ? STORE_FINGERPRINT_HEADER : STORE_ID_HEADER,
+              storeId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.roost.cli.query;
 
+import static io.roost.server.HttpResponses.STORE_FINGERPRINT_HEADER;
 import static io.roost.server.HttpResponses.STORE_ID_HEADER;
 
 import io.netty.handler.ssl.JdkSslContext;
@@ -9,6 +10,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.StoreIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -200,11 +202,17 @@ final class ExportClient implements AutoCloseable {
       request.setHeader("Authorization", "Bearer " + token);
     }
     if (storeId != null) {
-      request.setHeader(STORE_ID_HEADER, storeId);
+      request.setHeader(
+          StoreIds.isFingerprint(storeId) ? STORE_FINGERPRINT_HEADER : STORE_ID_HEADER, storeId);
     }
     ClassicHttpResponse response = http.executeOpen(reader, request, null);
     if (storeId == null) {
-      storeId = findHeader(response, STORE_ID_HEADER);
+      storeId =
+          findHeader(
+              response,
+              response.containsHeader(STORE_ID_HEADER)
+                  ? STORE_ID_HEADER
+                  : STORE_FINGERPRINT_HEADER);
     }
     return response;
   }

@@ -213,9 +213,13 @@ final class ReaderConnection {
 
   /** The reply to HELLO precedes all others. From a reader of release b4ced8b it is empty. */
   private @Nullable String findStoreMismatch(ByteBuf helloReply) {
-    return endpoint.storeBinding == null || !helloReply.isReadable()
-        ? null
-        : endpoint.storeBinding.bindOrDescribeMismatch(Requests.readStoreIds(helloReply));
+    if (endpoint.storeBinding == null || !helloReply.isReadable()) {
+      return null;
+    }
+    List<String> storeIds = Requests.readStoreIds(helloReply);
+    boolean supportsFingerprints = helloReply.isReadable();
+    return endpoint.storeBinding.bindOrDescribeMismatch(
+        supportsFingerprints ? Requests.readStoreIds(helloReply) : storeIds, supportsFingerprints);
   }
 
   private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {

@@ -1,5 +1,6 @@
 package io.roost.client.connection;
 
+import io.roost.protocol.StoreIds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,21 @@ final class StoreBinding {
 
   /**
    * Binds to the first of {@code readerStoreIds} if unbound. Returns why their reader must not be
-   * used, or null if it may be.
+   * used, or null if it may be. Unless {@code supportsFingerprints}, only the URL hash of a
+   * fingerprint is compared.
    */
-  synchronized @Nullable String bindOrDescribeMismatch(List<String> readerStoreIds) {
+  synchronized @Nullable String bindOrDescribeMismatch(
+      List<String> readerStoreIds, boolean supportsFingerprints) {
     if (storeId == null && !readerStoreIds.isEmpty()) {
       storeId = readerStoreIds.get(0);
     }
     if (storeId == null || readerStoreIds.contains(storeId)) {
+      return null;
+    }
+    String urlHash = StoreIds.getUrlHash(storeId);
+    if (!supportsFingerprints
+        && StoreIds.isFingerprint(storeId)
+        && readerStoreIds.stream().map(StoreIds::getUrlHash).allMatch(urlHash::equals)) {
       return null;
     }
     return (readerStoreIds.isEmpty()

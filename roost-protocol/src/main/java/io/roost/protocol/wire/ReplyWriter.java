@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.StoreIds;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.util.List;
@@ -33,8 +34,12 @@ public final class ReplyWriter {
   /** Answers HELLO. {@code storeIds} is empty while the reader has not read them. */
   public void writeHello(ByteBuf output, int requestId, List<String> storeIds) {
     int frameOffset = beginReply(output, requestId);
-    output.writeShortLE(storeIds.size());
-    storeIds.forEach(storeId -> Frames.writeString(output, storeId));
+    // Clients of release b050df6 read only the first list.
+    boolean hasNonce = !storeIds.stream().allMatch(StoreIds::isFingerprint);
+    for (List<String> ids : List.of(hasNonce ? storeIds : List.<String>of(), storeIds)) {
+      output.writeShortLE(ids.size());
+      ids.forEach(storeId -> Frames.writeString(output, storeId));
+    }
     Frames.endFrame(output, frameOffset);
   }
 

@@ -75,7 +75,7 @@ final class Exchange {
 
   /** Names the store in the response. Throws if {@code request} is for another store. */
   void identifyStore(StoreIdentity identity, HttpRequest request) {
-    String clientId = request.headers().get(HttpResponses.STORE_ID_HEADER);
+    String clientId = HttpResponses.getClientStoreId(request);
     storeId = identity.selectId(clientId);
     StoreIdentity.checkClientId(clientId, storeId);
   }

@@ -49,7 +49,7 @@ final class NativeSession implements Session {
   private int hitCount;
   private int pendingReplyCount;
   private boolean isPeer;
-  private boolean hasSentStoreIds;
+  private List<String> sentStoreIds = List.of();
   private boolean wasStoreIdPending;
 
   /** The rest of a frame that was refused before it was complete. */
@@ -129,15 +129,17 @@ final class NativeSession implements Session {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }
     wasStoreIdPending = services.storeIdentity().isPending();
-    List<String> storeIds = services.storeIdentity().getIds();
-    hasSentStoreIds = !storeIds.isEmpty();
-    replies.writeHello(connection.getOutput(), frame.getRequestId(), storeIds);
+    sentStoreIds = services.storeIdentity().getIds();
+    replies.writeHello(connection.getOutput(), frame.getRequestId(), sentStoreIds);
   }
 
   private boolean isHelloOutdated() {
-    return wasStoreIdPending
-        ? !services.storeIdentity().isPending()
-        : !hasSentStoreIds && !services.storeIdentity().getIds().isEmpty();
+    if (wasStoreIdPending) {
+      return !services.storeIdentity().isPending();
+    }
+    List<String> storeIds = services.storeIdentity().getIds();
+    return !storeIds.isEmpty()
+        && (sentStoreIds.isEmpty() || !storeIds.contains(sentStoreIds.getFirst()));
   }
 
   private PreparedExpression prepareQuery(ByteBuf input) {

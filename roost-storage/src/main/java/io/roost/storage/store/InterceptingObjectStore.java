@@ -47,6 +47,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getEndpoint() {
+    return delegate.getEndpoint();
+  }
+
+  @Override
   public String getUrl() {
     return delegate.getUrl();
   }

@@ -20,6 +20,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the bucket and prefix as a URL, which is the same through every endpoint. */
   String getUrl();
 
+  /** Returns the address of the store's server. It is empty for Amazon S3. */
+  default String getEndpoint() {
+    return "";
+  }
+
   /** Reads a whole object onto the heap. Returns empty if {@code key} does not exist. */
   Optional<StoredObject> get(String key);
 

@@ -70,6 +70,13 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getEndpoint() {
+    return location.endpoints().isEmpty()
+        ? ""
+        : String.valueOf(location.endpoints().getFirst().getAuthority());
+  }
+
+  @Override
   public String getUrl() {
     return location.toString();
   }

@@ -56,6 +56,11 @@ final class ShardedObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getEndpoint() {
+    return shards.getFirst().getEndpoint();
+  }
+
+  @Override
   public String getUrl() {
     return shards.getFirst().getUrl();
   }

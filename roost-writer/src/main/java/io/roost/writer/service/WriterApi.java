@@ -86,7 +86,7 @@ final class WriterApi {
         if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
           throw StoreIdentity.createPendingError();
         }
-        String clientId = request.headers().get(HttpResponses.STORE_ID_HEADER);
+        String clientId = HttpResponses.getClientStoreId(request);
         String storeId = storeIdentity.selectId(clientId);
         identifiedResponder =
             response -> {
