@@ -32,6 +32,8 @@ The clock's id was Linux's boot id, which time namespaces share although their m
 `jumpOfBothWallClocksDoesNotShortenRetentionOnAnotherMachine`, `retentionAddsUpAcrossMachinesWithoutTheJumpOrOverlaps`,
 `timeThatTheStoreClockRepeatsIsNotCountedTwice` and `markWithoutAMonotonicTimeExpiresAfterItsObservation`.
 
+On real processes, with marks of b050df6 and both clocks two hours ahead, `roost gc` ran for 913 s. It then deleted a version with the default retention, and kept one with a policy of an hour.
+
 The fault test reached collections in short runs through this very bug, and its checker added the jumps to every age. It now moves the marks' monotonic
 readings back for three quarters of the segments, which simulates elapsed time. The other quarter get only the jumps, and the
 checker requires 10 real minutes for them.
