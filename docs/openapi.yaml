@@ -4,7 +4,7 @@ info:
   version: 0.1.0
   description: >-
     Exact set queries over segments of unsigned 32-bit ids. Authenticated responses name the store in the header
-    Roost-Store-Id. A request whose header names another store gets 503 store_unavailable.
+    Roost-Store-Id or Roost-Store-Fingerprint. A request whose header names another store gets 503 store_unavailable.
 servers:
   - url: http://127.0.0.1:7400
 security:

@@ -17,16 +17,25 @@ because a copy without it would look like a bucket of b050df6.
 
 `StoreCopyTest` shows all three. `ObjectIdentityTest`, which fakes one store from two, had to share the probe key as well.
 
+A running server whose endpoint moves to a copy that no server has opened used to keep its ids. It now retires them, because
+[`guard/origin`](whole-bucket-restore.md) tells a copy from a lost key. Test: `StoreCopyTest.serversThatRunThroughARestoreRefuseTheirEarlierClients`.
+
 ## What remains
 
-No design can detect a copy that keeps the name, every byte and all metadata, such as a disk snapshot or replication with
-modification times. Each request gets the same reply from both, exactly as from two endpoints of one store, or from a store that has
-moved. Only the operator knows which it is.
+No design can let a server detect a copy that keeps the name, every byte and all metadata, such as a disk snapshot or replication
+with modification times. Each request gets the same reply as from a store that has moved. Only the operator knows which it is.
+`tools/known-issues/test_stores.py` shows it. These options use evidence outside the store, and none was built:
 
-This design also misses three cases that it cannot tell from harmless ones:
+| Option | Assessment |
+| --- | --- |
+| The endpoint is part of the id | Clients would refuse the readers that reach one store through different gateways. |
+| A running server of a known endpoint vouches for a new one, through the key | It separates a snapshot at another address. But restarting the only reader with another spelling would refuse all clients for good, and a cloned cluster has the same host names. |
+| Ids that change periodically, and that clients follow | It detects only a snapshot that is older than the client's id, and no live replica. Servers of b050df6 restore every id, so the key would grow without a bound. |
+| Clients compare the object of a last-seen version | Last-seen versions already refuse a copy that is behind. This adds only the case of equal numbers, not a copy that is ahead. |
+
+This design also misses two cases that it cannot tell from harmless ones:
 
 - A copy that was taken before a server of this release stored the fingerprint looks like an upgrade.
-- A running server whose endpoint moves to a copy that no server has opened sees only a rewritten probe key, and keeps its ids.
 - Two same-named stores whose probe keys were written in the same second have the same fingerprint.
 
 The costs are one more GET per server every 5 s, and a restart of the clients after a bucket is moved or restored by copying.

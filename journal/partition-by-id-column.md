@@ -15,3 +15,7 @@ a key, as in an export by `campaign_id`. A key whose name does not suggest an id
 **Test.** `InputReaderTest.aPartitionKeyMayBeTheIdColumn`.
 
 **Cost.** `customer_id` in an export by `campaign_id` needs `--column`.
+
+**Found later by a model tester.** pyarrow's `write_dataset(partitioning=["user_id"])` writes `101/part-0.parquet`. A part with that
+default name directly below a number now needs `--column` too. Other numeric directories are left alone, because they are usually
+dates. Test: `InputReaderTest.anUnnamedPartitionKeyMayBeTheIdColumn`.

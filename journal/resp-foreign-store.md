@@ -9,6 +9,9 @@ The manual listed it as a limit. An independent model tester showed it on b050df
 **What no design can fix.** A client that names no store sends the same bytes as a rightful client of the other store, and keeps no state that a reply could contradict. A reader that refused it would refuse
 every unmodified Redis client and `curl`. Different tokens for different stores have the same effect as the name.
 
+A file on the host that records which store last used an address was considered. It would refuse the new store's rightful clients
+too, and a pod that inherits an address shares no disk with its predecessor. `tools/known-issues/test_wrong_answers.py` shows the remainder.
+
 **Test.** `ReaderServerTest.refusesARespClientWhoseUserNameNamesAnotherStore`.
 
 **Cost.** None.

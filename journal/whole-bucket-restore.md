@@ -1,24 +1,37 @@
-# A restore of the whole bucket reuses version numbers (not fixed)
+# A restore of the whole bucket reused version numbers (partly fixed)
 
-The project's own earlier notes listed it as a limit. After a restore in place and one publish, `opted-out@>=2` is answered from
-another version 2, which lacks an id that the first one had.
+The project's own earlier notes listed it as a limit.
 
-## What no design can detect
+**Symptom.** After a restore in place and one publish, `opted-out@>=2` was answered from another version 2, which lacked an id that
+the first one had.
 
-After a consistent restore, a new process reads exactly the bytes that it would have read at the time of the backup. It cannot
-know that a later load was acknowledged, so it serves the old ids. Only a party with state outside the bucket can: a running reader,
-which [refuses the segment](restored-stores.md), or a client with a last-seen version.
+**Cause.** All evidence was in the objects' content, which a restore takes back. A server that ran through the restore also wrote
+its store id into the restored bucket, so bound clients accepted the new numbers.
 
-## Attempts for that client
+**Fix.** A restore through the S3 API cannot keep modification times. `guard/origin` holds a nonce, and publishers record its time
+for each store address. While a version's object uploads, `RestoreGuard` compares the two, and a difference fails the load before its
+CAS. So no number is reused, and `@>=2` gets `version_not_found`, until `roost rebuild-catalog` in the documented steps confirms
+the restore. Running servers see the same change and retire their store ids. From then on, no reader accepts a bound client that
+has seen a version of the original.
 
-None was built.
-
-| Option | Why it fails |
+| Other option | Assessment (none was built) |
 | --- | --- |
-| Version numbers from a clock, or a random gap at each start | No number is reused, but the new one is higher, so it still satisfies `@>=N` without the id. |
-| Compare the pointer's last-modified time with its record's time | A snapshot of the store's disks keeps both. A complete migration or a wrong clock changes one, and every segment would be refused. |
-| A last-seen version that names its object, which the reader compares with the history | It would detect the restore. But `@>=N` is a bare number in expressions, the native protocol, RESP and released clients, and must stay valid. The same request on the same bytes is correct for the client that published the second version 2. |
+| The time of `guard/conditions` | That key is empty and is created again after a loss, which would stop all publishes. A nonce tells a new key from a copied one. |
+| One recorded time for all addresses | Every staging copy would refuse publishes, although its clients have seen no version of the original. |
+| Readers refuse an unconfirmed restore | A job that rewrites every object, as for a new encryption key, would stop all queries. |
+| The restore skips version numbers | The higher number still satisfies `@>=N` without the id, unless readers also refuse the skipped range. The highest lost number is unknown, so the range must be huge, but verification, load id blocks, collection and repair all rely on one record for each number. |
+| A last-seen version that names its object | For bound clients the retired store id has the same effect. A bare `@>=N` has no room for an object. |
 
-The third is a new interface beside the old one, and would leave `@>=N` as it is.
+**What no design can detect.** A restore of the store's disks keeps every byte and time, so a new process gets exactly the replies
+that it would have got at the time of the backup. The same holds here for a backup from before `guard/origin` existed.
 
-An inconsistent backup does hold evidence. `verify` now reports any record beyond the pointer, and `repair` [skips those numbers](live-copy-cannot-be-verified-or-repaired.md).
+**What else remains.** After a confirmed restore, numbers are reused. A bare `@>=N` or `@N` that was saved before it, and is sent by
+an unbound or restarted client, equals a request for the new version N. Only skipped ranges could separate them.
+`tools/known-issues/test_wrong_answers.py` shows both remainders. The guard also misses a publisher whose endpoint has a spelling that
+none used before the backup, and a restore within the second of the first publish.
+
+**Tests.** `StoreCopyTest.aRestoredBucketReusesNoVersionNumberUntilTheRestoreIsConfirmed`,
+`serversThatRunThroughARestoreRefuseTheirEarlierClients` and `aLostOrCorruptOriginKeyIsNoRestore`.
+
+**Cost.** One GET per version, in parallel with its upload, a second for a process's first version, and one per server every 5 s.
+Rewriting `guard/origin` in place stops publishes until `roost rebuild-catalog`, and needs a restart of the clients.

@@ -21,7 +21,7 @@ from cluster import (
 )
 
 CHECK_PATH = "/v1/contains?q=opted-out&id=7"
-STORE_ID_HEADER = "Roost-Store-Id"
+STORE_ID_HEADERS = ("Roost-Store-Id", "Roost-Store-Fingerprint")
 
 
 @pytest.fixture
@@ -50,8 +50,9 @@ def read_only_endpoint(cluster: Cluster) -> Iterator[str]:
 
 def send_bound_check(first_reader: Service, second_reader: Service) -> httpx.Response:
     """Checks id 7 at second_reader, with the store id of first_reader."""
-    store_id = first_reader.http.get(CHECK_PATH).raise_for_status().headers[STORE_ID_HEADER]
-    return second_reader.http.get(CHECK_PATH, headers={STORE_ID_HEADER: store_id})
+    headers = first_reader.http.get(CHECK_PATH).raise_for_status().headers
+    (name,) = (name for name in STORE_ID_HEADERS if name in headers)
+    return second_reader.http.get(CHECK_PATH, headers={name: headers[name]})
 
 
 @known_issue
@@ -71,7 +72,6 @@ def test_a_disk_snapshot_has_its_own_store_id(cluster: Cluster, tmp_path: Path) 
     check_promise(body.get("member") is not False, f"the snapshot's reader returned {body}")
 
 
-@known_issue
 @pytest.mark.skipif("B050DF6_LAUNCHER" not in os.environ, reason="needs a build of b050df6")
 def test_a_denied_reader_of_b050df6_accepts_the_client_of_a_new_one(
     cluster: Cluster, read_only_endpoint: str

@@ -2,8 +2,10 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import httpx
 import pytest
@@ -32,7 +34,7 @@ def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
 
 
 @known_issue
-def test_a_last_seen_version_detects_a_restore_of_the_whole_bucket(cluster: Cluster) -> None:
+def test_a_saved_version_detects_a_confirmed_restore(cluster: Cluster) -> None:
     store = cluster.store
     cluster.publish_ids("opted-out", [1])
     backup = {key: store.http.get(f"/roost/{key}").content for key in list_keys(store)}
@@ -41,6 +43,21 @@ def test_a_last_seen_version_detects_a_restore_of_the_whole_bucket(cluster: Clus
         store.http.delete(f"/roost/{key}").raise_for_status()
     for key, content in backup.items():
         store.http.put(f"/roost/{key}", content=content).raise_for_status()
+    cluster.run_command("rebuild-catalog")
+    cluster.publish_ids("opted-out", [8], "--add")
+
+    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
+
+
+@known_issue
+def test_a_saved_version_detects_a_restore_of_disks(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.publish_ids("opted-out", [1])
+    shutil.copytree(tmp_path / "store", tmp_path / "snapshot")
+    version = cluster.publish_ids("opted-out", [7], "--add")
+    cluster.store.process.kill()
+    cluster.store.process.wait()
+    option = f"--data-directory={tmp_path}/snapshot"
+    wait_until(cluster.launch_service("store", option, port=cluster.store.port).is_ready)
     cluster.publish_ids("opted-out", [8], "--add")
 
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")

@@ -24,12 +24,14 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final SingleFlight probe = new SingleFlight();
+  private final RestoreGuard restoreGuard;
   private volatile boolean isChecked;
 
   private ConditionCheckingStore(ObjectStore store, StorageEnvironment environment) {
     super(store);
     this.store = store;
     this.environment = environment;
+    this.restoreGuard = new RestoreGuard(store, environment.createRetrier());
   }
 
   /** Returns a checking view of {@code store}, or {@code store} if it is one. */
@@ -45,6 +47,12 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
     if (!isChecked) {
       probe.runOrJoin(this::probeStore);
     }
+  }
+
+  /** Runs {@link RestoreGuard#checkOrigin}, whose writes are conditional. */
+  public void checkOrigin() {
+    checkConditions();
+    restoreGuard.checkOrigin();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.roost.storage;
 
+import static io.roost.protocol.StoreIds.FINGERPRINT_PREFIX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Arguments;
@@ -17,7 +18,9 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -36,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * For a copy under the same name, the set also holds a fingerprint of the modification time of
  * {@link ConditionCheckingStore#PROBE_KEY}, which is written once. Copying changes that time, and a
  * set with only other fingerprints is discarded. The fingerprint has the form of a nonce, and is
- * the id of a server that is denied the key.
+ * the id of a server that is denied the key. A running server retires its nonces when it finds a
+ * copy of {@link RestoreGuard#ORIGIN_KEY}.
  */
 public final class StoreIdentity implements AutoCloseable {
   /** Under the only prefix that readers may write. */
@@ -46,14 +50,15 @@ public final class StoreIdentity implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int NONCE_LENGTH = 2 * Long.BYTES;
   private static final int MAX_WRITE_COUNT = 4;
-  private static final String FINGERPRINT_PREFIX = "ffffffff";
 
   private final ObjectStore store;
   private final Thread refreshThread =
       Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
   private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
+  private final Set<String> retiredNonces = ConcurrentHashMap.newKeySet();
   private volatile List<String> ids = List.of();
   private volatile @Nullable String lastFingerprint;
+  private volatile RestoreGuard.@Nullable Marker lastOrigin;
   private volatile boolean wasRejected;
   private volatile boolean isClosed;
 
@@ -145,11 +150,13 @@ public final class StoreIdentity implements AutoCloseable {
     }
     // After the key, so that the key cannot hold a newer fingerprint.
     String fingerprint = readFingerprint();
+    retireNoncesOfOriginal();
     List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
     boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
     boolean isCopied = !isConfirmed && !selectRandomNonces(fields).equals(fields);
-    List<String> stored = isCopied ? List.of() : selectOwnNonces(fields, fingerprint);
-    List<String> known = getRandomNonces();
+    List<String> stored =
+        isCopied ? List.of() : removeRetiredNonces(selectOwnNonces(fields, fingerprint));
+    List<String> known = removeRetiredNonces(getRandomNonces());
     if (isConfirmed
         && lastFingerprint != null
         && !lastFingerprint.equals(fingerprint)
@@ -184,6 +191,26 @@ public final class StoreIdentity implements AutoCloseable {
     }
     setIds(merged, fingerprint);
     return true;
+  }
+
+  /**
+   * A copy may lack versions that the clients of the original have seen, and reuse their numbers.
+   */
+  private void retireNoncesOfOriginal() {
+    RestoreGuard.Marker origin =
+        new RestoreGuard(store, StoreRetrier.NONE).readOrigin().orElse(null);
+    if (origin == null) {
+      return;
+    }
+    if (origin.isCopyOf(lastOrigin)) {
+      LOGGER.warn("The store was replaced with a copy; clients of the original are refused");
+      retiredNonces.addAll(getRandomNonces());
+    }
+    lastOrigin = origin;
+  }
+
+  private List<String> removeRetiredNonces(List<String> nonces) {
+    return nonces.stream().filter(nonce -> !retiredNonces.contains(nonce)).toList();
   }
 
   private Optional<StoredObject> readKey() {
@@ -275,7 +302,7 @@ public final class StoreIdentity implements AutoCloseable {
   }
 
   /** Returns no nonces if {@code object} is corrupt. */
-  private static List<String> decodeNonces(StoredObject object) {
+  static List<String> decodeNonces(StoredObject object) {
     List<String> nonces =
         Stream.of(new String(object.content(), UTF_8).split(" "))
             .filter(field -> field.matches("[0-9a-f]{" + NONCE_LENGTH + "}"))
@@ -283,7 +310,7 @@ public final class StoreIdentity implements AutoCloseable {
     return Arrays.equals(encodeNonces(nonces), object.content()) ? nonces : List.of();
   }
 
-  private static String computeChecksum(String text) {
+  static String computeChecksum(String text) {
     var checksum = new CRC32C();
     checksum.update(text.getBytes(UTF_8));
     return HexFormat.of().toHexDigits((int) checksum.getValue());

@@ -1,14 +1,17 @@
 package io.roost.storage;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,66 @@ class StoreCopyTest extends StorageFixture {
     assertThat(startServer().getIds())
         .isEqualTo(startServer().getIds())
         .doesNotContainAnyElementsOf(original.getIds());
+  }
+
+  @Test
+  void aRestoredBucketReusesNoVersionNumberUntilTheRestoreIsConfirmed() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    Map<String, byte[]> backup =
+        listKeys("").stream()
+            .collect(toMap(key -> key, key -> store.get(key).orElseThrow().content()));
+    publisher.publishSegment("other", IdSet.of(7));
+    listKeys("").forEach(store::delete);
+    time.sleep(Duration.ofSeconds(1));
+    backup.forEach((key, content) -> store.put(key, content, WriteCondition.NONE));
+
+    for (Publisher process : List.of(publisher, new Publisher(store, environment))) {
+      assertThatThrownBy(() -> process.publishSegment("vip", IdSet.of(8)))
+          .hasMessageContaining("was restored from a copy");
+    }
+    assertThat(metadata.readPointer("vip").pointer().getVersion()).isOne();
+
+    new RestoreGuard(store, environment.createRetrier()).confirmRestore();
+    assertThat(publisher.publishSegment("vip", IdSet.of(8)).version()).isEqualTo(2);
+
+    replaceStoreWithCopy();
+    assertThatThrownBy(() -> publisher.publishSegment("vip", IdSet.of(9)))
+        .hasMessageContaining("was restored from a copy");
+  }
+
+  @Test
+  void aLostOrCorruptOriginKeyIsNoRestore() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    StoreIdentity server = startServer();
+    List<String> expectedIds = server.getIds();
+    long version = 1;
+    for (String key : listKeys(RestoreGuard.ORIGIN_KEY).reversed()) {
+      for (Runnable damage :
+          List.<Runnable>of(
+              () -> store.delete(key), () -> store.put(key, new byte[3], WriteCondition.NONE))) {
+        time.sleep(Duration.ofSeconds(5));
+        damage.run();
+        assertThat(new Publisher(store, environment).publishSegment("vip", IdSet.of(2)).version())
+            .isEqualTo(++version);
+        server.refreshIds();
+      }
+    }
+    assertThat(version).isEqualTo(5);
+    assertThat(server.getIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void serversThatRunThroughARestoreRefuseTheirEarlierClients() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    List<StoreIdentity> servers = List.of(startServer(), startServer());
+    List<String> originalIds = servers.getFirst().getIds();
+
+    replaceStoreWithCopy();
+    servers.forEach(StoreIdentity::refreshIds);
+
+    List<String> restoredIds = startServer().getIds();
+    assertThat(restoredIds).doesNotContainAnyElementsOf(originalIds);
+    assertThat(servers).allMatch(server -> server.getIds().equals(restoredIds));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.cli.admin;
 
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.SnapshotReference;
@@ -9,7 +10,8 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "rebuild-catalog",
-    description = "Rebuild the catalog from the pointers. Publishes and queries continue.")
+    description =
+        "Rebuild the catalog from the pointers, and confirm a restore. Publishes and queries continue.")
 final class RebuildCatalogCommand extends AdminCommand {
   @Override
   protected int executeCommand(ObjectStore store) {
@@ -19,6 +21,7 @@ final class RebuildCatalogCommand extends AdminCommand {
       printMessage("error: another rebuild or a collector superseded this one; run it again");
       return 1;
     }
+    new RestoreGuard(store, StorageEnvironment.SYSTEM.createRetrier()).confirmRestore();
     printRow(List.of("snapshot", "segments"), snapshot.getKey(), snapshot.entryCount());
     return 0;
   }

@@ -6,6 +6,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.CircuitBreakerStore;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
@@ -178,6 +179,9 @@ public final class StoreInspector {
             () -> metadata.readObject(ClockLog.KEY, object -> ClockLog.decode(object.content())))
         .isEmpty()) {
       errors.add(ClockLog.KEY + " is corrupt; gc replaces it");
+    }
+    for (String key : new RestoreGuard(store, environment.createRetrier()).listCorruptKeys()) {
+      errors.add(key + " is corrupt; rebuild-catalog deletes it");
     }
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {

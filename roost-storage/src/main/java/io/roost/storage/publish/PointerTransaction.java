@@ -272,11 +272,15 @@ final class PointerTransaction {
     SegmentPolicy checkedPolicy = null;
     Map<String, String> markedNotes = null;
     Backoff backoff = null;
+    CompletableFuture<Void> originCheck = null;
     while (committed == null) {
       if (!getPointer().policy().equals(checkedPolicy)) {
         checkedPolicy = getPointer().policy();
         guard.run();
         store.checkConditions();
+      }
+      if (originCheck == null) {
+        originCheck = CompletableFuture.runAsync(store::checkOrigin, environment.executor());
       }
       if (observed.stored().isMissing()) {
         createPointer();
@@ -295,6 +299,7 @@ final class PointerTransaction {
         continue;
       }
       archiveHistory();
+      StorageEnvironment.joinFuture(originCheck);
       options.checkCaller();
       try {
         swapPointer(markedNotes);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ final class PartitionKeys {
 
   /** The rest of a path below a partition directory. */
   private static final Pattern PARTITION_TAIL = Pattern.compile("([^/=]+=[^/]*/|\\.?/)*+[^/]*");
+
+  /** pyarrow's default partitioning omits the key's name. */
+  private static final Pattern UNNAMED_PARTITION =
+      Pattern.compile("(?:.*/)?(\\d+)/+part-\\d{1,4}\\.(?:parquet|csv)");
 
   /** The keys that have several values among the parts of one read, as after a wildcard. */
   private final Set<String> varyingKeys = new HashSet<>();
@@ -40,6 +45,15 @@ final class PartitionKeys {
    * row}.
    */
   void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
+    Matcher unnamed = UNNAMED_PARTITION.matcher(part.getName());
+    if (column == null
+        && unnamed.matches()
+        && row.kind() != FirstRow.Kind.DATA
+        && !USER_ID_NAME.matcher(row.value()).matches()) {
+      throw Arguments.createError(
+          "%s: the ids could be the part's column or the directory name %s; select the column with --column %s, or export without partitioning by the ids"
+              .formatted(part.getName(), unnamed.group(1), Arguments.quoteValue(row.value())));
+    }
     for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
       String key = partition.group(1);
       if (key.equalsIgnoreCase(column)) {

@@ -179,6 +179,18 @@ class InputReaderTest {
   }
 
   @Test
+  void anUnnamedPartitionKeyMayBeTheIdColumn() throws IOException {
+    Path partition = Files.createDirectory(directory.resolve("101"));
+    Path part = Files.writeString(partition.resolve("part-0.csv"), "age\n42\n");
+    assertInvalid(this::readDirectory, "or the directory name 101");
+    assertInvalid(() -> countRows(part), "--column 'age'");
+    assertThat(InputReader.readPath(directory, new InputOptions(null, "age")).rowCount()).isOne();
+
+    Files.move(part, partition.resolve("vip.csv"));
+    assertThat(readDirectory()).containsExactly(42);
+  }
+
+  @Test
   void aKeyAboveAnOrdinaryDirectoryIsNoPartition() throws IOException {
     Path export = Files.createDirectories(directory.resolve("run_id=7/exports"));
     assertThat(countRows(Files.writeString(export.resolve("a.txt"), "5\n"))).isOne();

@@ -1,0 +1,151 @@
+package io.roost.storage;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses new versions in a bucket that was restored in place, until the operator confirms the
+ * restore. They would reuse the numbers of acknowledged versions. Blocking and thread-safe.
+ *
+ * <p>{@link #ORIGIN_KEY} holds a nonce, and no nonce is written twice. So the same nonce with
+ * another modification time is a copy. Publishers record that time for each nonce and store
+ * address. A lost or corrupt key is created again, and never looks like a restore.
+ */
+public final class RestoreGuard {
+  static final String ORIGIN_KEY = "guard/origin";
+
+  private static final String RECORD_PREFIX = "guard/origin-times/";
+  private static final String CONFIRMATION_SUFFIX = "confirmed";
+  private static final int MAX_READ_COUNT = 4;
+
+  /** A key's content and modification time, both as 16 hexadecimal digits. */
+  record Marker(String value, String writeTime) {
+    boolean isCopyOf(@Nullable Marker other) {
+      return other != null && value.equals(other.value) && !writeTime.equals(other.writeTime);
+    }
+  }
+
+  private final ObjectStore store;
+  private final StoreRetrier retrier;
+  private final SingleFlight check = new SingleFlight();
+  private volatile @Nullable Marker verifiedOrigin;
+
+  public RestoreGuard(ObjectStore store, StoreRetrier retrier) {
+    this.store = store;
+    this.retrier = retrier;
+  }
+
+  /** Fails with {@code corrupt_data} after a restore that has not been confirmed. */
+  public void checkOrigin() {
+    check.runOrJoin(this::verifyOrigin);
+  }
+
+  /** Lets publishers at every address use the bucket as it is, and deletes corrupt keys. */
+  public void confirmRestore() {
+    listCorruptKeys().forEach(key -> retrier.run(() -> store.delete(key)));
+    readOrigin()
+        .ifPresent(origin ->
+            retrier.run(() ->
+                store.put(
+                    getRecordKey(origin, CONFIRMATION_SUFFIX),
+                    StoreIdentity.encodeNonces(List.of(origin.writeTime())),
+                    WriteCondition.NONE)));
+  }
+
+  /** Returns the corrupt keys, with which a restore is not detected. */
+  public List<String> listCorruptKeys() {
+    List<String> keys = new ArrayList<>();
+    store.forEachObject(ORIGIN_KEY, retrier, object -> keys.add(object.key()));
+    return keys.stream()
+        .filter(key -> readObject(key).filter(object -> decodeMarker(object).isEmpty()).isPresent())
+        .toList();
+  }
+
+  Optional<Marker> readOrigin() {
+    return readObject(ORIGIN_KEY).flatMap(RestoreGuard::decodeMarker);
+  }
+
+  private void verifyOrigin() {
+    Marker origin =
+        readOrCreateMarker(
+            ORIGIN_KEY,
+            () -> HexFormat.of().toHexDigits(StorageEnvironment.SYSTEM.random().nextLong()));
+    if (origin.equals(verifiedOrigin)) {
+      return;
+    }
+    String addressHash = StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl());
+    Marker recorded = readOrCreateMarker(getRecordKey(origin, addressHash), origin::writeTime);
+    if (!recorded.value().equals(origin.writeTime()) && !isConfirmed(origin)) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          ("the modification time of %s has changed, so %s was restored from a copy and may lack acknowledged versions;"
+                  + " follow \"Restoring a bucket\" in docs/storage.md, where `roost rebuild-catalog` allows publishes again")
+              .formatted(ORIGIN_KEY, store.getUrl()));
+    }
+    verifiedOrigin = origin;
+  }
+
+  private boolean isConfirmed(Marker origin) {
+    return readObject(getRecordKey(origin, CONFIRMATION_SUFFIX))
+        .flatMap(RestoreGuard::decodeMarker)
+        .filter(confirmation -> confirmation.value().equals(origin.writeTime()))
+        .isPresent();
+  }
+
+  private Marker readOrCreateMarker(String key, Supplier<String> initialValue) {
+    Optional<StoredObject> object = readObject(key);
+    if (object.flatMap(RestoreGuard::decodeMarker).isEmpty()) {
+      WriteCondition condition =
+          object
+              .map(StoredObject::etag)
+              .map(WriteCondition::ifMatch)
+              .orElse(WriteCondition.IF_ABSENT);
+      // Each attempt has its own nonce, in case the store applies two of them.
+      var _ =
+          retrier.call(() ->
+              store.tryPut(
+                  key,
+                  StoreIdentity.encodeNonces(List.of(initialValue.get())),
+                  condition,
+                  StoreRetrier.NONE));
+      object = readObject(key);
+    }
+    return object
+        .flatMap(RestoreGuard::decodeMarker)
+        .orElseThrow(() ->
+            new StoreException(
+                StoreException.Kind.UNAVAILABLE, key + " is missing or corrupt after a write"));
+  }
+
+  /** Reads a corrupt object again, since only the response may be corrupt. */
+  private Optional<StoredObject> readObject(String key) {
+    for (int count = 1; ; count++) {
+      Optional<StoredObject> object = retrier.call(() -> store.get(key));
+      if (object.isEmpty() || decodeMarker(object.get()).isPresent() || count == MAX_READ_COUNT) {
+        return object;
+      }
+    }
+  }
+
+  private static Optional<Marker> decodeMarker(StoredObject object) {
+    return StoreIdentity.decodeNonces(object).stream()
+        .findFirst()
+        .map(value ->
+            new Marker(value, HexFormat.of().toHexDigits(object.lastModified().getEpochSecond())));
+  }
+
+  private static String getRecordKey(Marker origin, String suffix) {
+    return RECORD_PREFIX + origin.value() + "-" + suffix;
+  }
+}
