@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.peer.FillStatistics;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -84,15 +86,23 @@ final class PeerFillTest {
             new DirectoryRequest(resolver.findLatestVersion(segment), true, Priority.PREFETCH);
         List<PeerFills> fills =
             readers.stream().map(reader -> reader.getServices().fills()).toList();
+        long initialFailureCount = sumStatistic(fills, FillStatistics::failureCount);
+        long initialReceivedBytes = sumStatistic(fills, FillStatistics::receivedBytes);
         CompletableFuture.allOf(
                 fills.stream()
                     .map(fill ->
                         fill.getPageSource().readDirectory(request).thenAccept(FetchedRange::close))
                     .toArray(CompletableFuture<?>[]::new))
             .join();
-        return fills.stream().anyMatch(fill -> fill.getStatistics().receivedBytes() > 0);
+        return sumStatistic(fills, FillStatistics::failureCount) == initialFailureCount
+            && sumStatistic(fills, FillStatistics::receivedBytes) > initialReceivedBytes;
       });
     }
+  }
+
+  private static long sumStatistic(
+      List<PeerFills> fills, ToLongFunction<FillStatistics> statistic) {
+    return fills.stream().map(PeerFills::getStatistics).mapToLong(statistic).sum();
   }
 
   /** Every page holds a boundary of these ranges, so a count needs them all. */
