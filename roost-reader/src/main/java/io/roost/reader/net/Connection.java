@@ -15,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private final @Nullable TlsHandler tls;
   private final EventLoopState shared;
 
-  private final boolean isOverLimit;
+  private final Semaphore excessPeerPermits;
+  private boolean isOverLimit;
   private @Nullable RoostException refusal;
   private @Nullable WriteStallTimer stallTimer;
   private @Nullable ReplyBacklog replyBacklog;
@@ -66,16 +68,21 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private boolean hasWritten;
   private boolean isReceivingLargeRequest;
 
-  /** Creates a connection. A non-null {@code refusal} is the reply to its first request. */
+  /**
+   * Creates a connection. A non-null {@code refusal} is the reply to its first request, unless that
+   * is a control message and one of {@code excessPeerPermits} is free.
+   */
   Connection(
       SocketChannel channel,
       @Nullable TlsHandler tls,
       EventLoopState shared,
-      @Nullable RoostException refusal) {
+      @Nullable RoostException refusal,
+      Semaphore excessPeerPermits) {
     this.channel = channel;
     this.tls = tls;
     this.shared = shared;
     this.refusal = refusal;
+    this.excessPeerPermits = excessPeerPermits;
     this.isOverLimit = refusal != null;
   }
 
@@ -198,6 +205,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   void refuseAfter(long delayMillis) {
     Runnable task =
         () -> {
+          if (!isOverLimit) {
+            return;
+          }
           try {
             failSession(requireNonNull(refusal));
           } finally {
@@ -541,6 +551,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private void decode(ByteBuf bytes) {
     Session current = getSession(bytes);
     try {
+      // Clients must not keep a reader from joining, or the fleet from reaching a new planner.
+      if (isOverLimit
+          && current.startsWithControlMessage(bytes)
+          && excessPeerPermits.tryAcquire()) {
+        var _ = channel.closeFuture().addListener(_ -> excessPeerPermits.release());
+        isOverLimit = false;
+        refusal = null;
+      }
       if (refusal == null) {
         current.decode(bytes);
       } else if (isOverLimit) {

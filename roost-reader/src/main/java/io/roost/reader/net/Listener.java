@@ -20,12 +20,16 @@ import io.roost.server.ConnectionLimiter;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts connections on one port and bounds their number. */
 public final class Listener implements AutoCloseable {
+  /** Half of the slots for connections over the limit, which the descriptor budget covers. */
+  private static final int MAX_EXCESS_PEER_CONNECTIONS = 128;
+
   /** Connections in the accept queue hold requests that {@link BacklogShedder} cannot see. */
   private static final int MAX_ACCEPTS_PER_ROUND = 1024;
 
@@ -44,6 +48,7 @@ public final class Listener implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> eventLoopStates = new ConcurrentHashMap<>();
   private final ConnectionLimiter limiter;
+  private final Semaphore excessPeerPermits = new Semaphore(MAX_EXCESS_PEER_CONNECTIONS);
   private final Channel serverChannel;
 
   /** Binds {@code address}. Connections wait in the backlog until {@link #startAccepting}. */
@@ -139,7 +144,7 @@ public final class Listener implements AutoCloseable {
     }
     RoostException refusal = limiter.findRefusal(channel);
     EventLoopState state = requireNonNull(eventLoopStates.get(channel.eventLoop()));
-    var connection = new Connection(channel, tls, state, refusal);
+    var connection = new Connection(channel, tls, state, refusal, excessPeerPermits);
     channel.config().setRecvByteBufAllocator(new ReadAllocator(connection));
     channel.pipeline().addLast(connection);
     if (refusal != null) {

@@ -30,6 +30,11 @@ public interface Session {
     return false;
   }
 
+  /** Returns whether a connection's first {@code input} is a peer's report or probe. */
+  default boolean startsWithControlMessage(ByteBuf input) {
+    return false;
+  }
+
   /** Replaces {@link #decode} on a connection over the limit, and throws {@code refusal}. */
   default void decodeOverLimit(ByteBuf input, RoostException refusal) {
     throw refusal;

@@ -365,6 +365,18 @@ final class NativeSession implements Session {
     replies.writeError(connection.getOutput(), requestId, error);
   }
 
+  /** A peer sends HELLO and its first request in one write. */
+  @Override
+  public boolean startsWithControlMessage(ByteBuf input) {
+    int helloLength = Frames.getFrameLength(input, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
+    ByteBuf request = input.duplicate().skipBytes(helloLength);
+    // This validates the header. The payload may be incomplete.
+    var _ = Frames.getFrameLength(request, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
+    return helloLength > 0
+        && request.isReadable(Frames.HEADER_LENGTH)
+        && Frames.getType(request, request.readerIndex()) == FrameType.PEER_MESSAGE;
+  }
+
   @Override
   public boolean carriesControlMessages() {
     return isPeer;
