@@ -134,9 +134,6 @@ class Cluster:
         self.run_command("publish", segment, "--format=roaring", "-", content=content)
         return range(chunk_count << 16)
 
-    def configure_store(self, **settings: int) -> None:
-        self.store.http.patch("/_roost/settings", json=settings).raise_for_status()
-
     def close(self) -> None:
         for process in self.processes:
             process.kill()
