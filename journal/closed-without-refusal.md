@@ -15,3 +15,15 @@ beyond 5 s, because each held its slot for a second. `IdleExcessCloser` now clos
 most slots are taken (`ConnectionLimitsTest.closesIdleExcessConnectionsThatHoldEverySlot`).
 
 **Cost.** In that state, a client that sends nothing for 100 ms after it is accepted gets no refusal.
+
+## The writer
+
+It closed every connection over its limit at once. The mechanism is now `ConnectionLimiter`, which both services use. The writer differs in two ways:
+
+- It also refuses each connection that waited in the accept queue during a pause, even if there is room by then. Later requests on open
+  connections may have overtaken that one, which `ArrivalSorter` cannot see (`ConnectionLimiterTest`).
+- It discards a refused upload for as long as no other connection needs the slot, because a caller may read only after its last byte.
+
+**Test.** `WriterConnectionLimitTest`.
+
+**Cost.** A writer reserves 256 more file descriptors, so `ulimit -n 1024` allows it 128 connections instead of 384.

@@ -9,3 +9,6 @@
 **Test.** `ConnectionLimitsTest.answersOnlyTheLivenessProbeOverTheLimit`.
 
 **Cost.** None. The probe can still wait in the [accept queue](closed-without-refusal.md).
+
+**The writer** closed the probe's connection without reading it. `ExcessConnection` now answers as a reader does
+(`WriterConnectionLimitTest.answersOnlyTheLivenessProbeOverTheLimit`).

@@ -90,7 +90,8 @@ class VirtualThreadsTest {
         "query",
         "reader",
         "server",
-        "storage"
+        "storage",
+        "writer"
       })
   void moduleStartsNoThreadOnTheDefaultScheduler(String module) throws IOException {
     try (var files = Files.walk(Path.of("../roost-" + module, "src/main/java"))) {
@@ -102,8 +103,7 @@ class VirtualThreadsTest {
                   .as("%s must use VirtualThreads", file)
                   .filteredOn(line ->
                       line.matches(
-                              ".*(startVirtualThread|newVirtualThread|mapConcurrent|ofVirtual).*")
-                          && !line.contains("UNSTARTED_THREAD"))
+                          ".*(startVirtualThread|newVirtualThread|mapConcurrent|ofVirtual).*"))
                   .isEmpty());
     }
   }

@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.StoreException.Kind;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -39,7 +40,7 @@ final class ShardedObjectStore implements ObjectStore {
       List.of(HASHED_PREFIX, "catalog/snapshots/");
   private static final String STRIPE_MARKER = " stripe=";
   private static final String LENGTH_MARKER = " length=";
-  private static final Thread UNSTARTED_THREAD = Thread.ofVirtual().unstarted(() -> {});
+  private static final Thread UNSTARTED_THREAD = VirtualThreads.createUnstarted(() -> {});
 
   /** The part of a ranged read that one shard serves. */
   private record StripeRange(

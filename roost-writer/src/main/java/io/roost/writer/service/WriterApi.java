@@ -15,6 +15,7 @@ import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.publish.OutcomeUnknownException;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,7 @@ final class WriterApi {
       Consumer<FullHttpResponse> responder) {
     SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, caller);
     if (call == null) {
-      Thread.startVirtualThread(() ->
+      VirtualThreads.startThread(() ->
           responder.accept(
               createResponse(() -> serveMonitoring(request.method(), parameters.getPath()))));
       return;
@@ -120,7 +121,7 @@ final class WriterApi {
     if (isQueued) {
       body.startReadAhead(call.queueEntry()::enqueue);
     }
-    Thread.startVirtualThread(() -> {
+    VirtualThreads.startThread(() -> {
       try {
         responder.accept(createResponse(() -> serveCall(call)));
       } finally {
