@@ -9,13 +9,16 @@ chunks in batches, and waited up to 10 s for `chunk_counts` before each. Long sp
 the small one into `scan_requests`, and it then queued behind their batches again and again.
 
 **Fix.** Without owner routing, every given address counts as a replica. A split or Roaring export reserves `chunk_counts`
-once, before it reads, and is refused after the usual 2 s. Exports beside the first use batches of a sixteenth of that
-budget, so that seven still start together.
+once, before it reads, and is refused after the usual 2 s. Beside another such request, an export or a small split
+uses batches of a sixteenth of that budget, which fit in its headroom.
 
-Small batches for splits too were rejected by reasoning: each batch would queue behind the long scans' store reads.
+**A regression.** At first only exports beside other exports got small batches. An independent model tester showed that two long
+splits then made a reader refuse a split or export of 1,000 ids.
+
+Small batches for large splits too were rejected by reasoning: each batch would queue behind the long scans' store reads.
 
 **Tests.** `FailoverTest.retriesAnOverloadOnAnotherGivenReader`, and `splitWaitsForChunkCountsOnceAndForTwoSeconds` and
 `sevenRoaringExportsCountTheirChunksAtOnce` in `ScanServiceTest`.
 
 **Cost.** The second reader may forward the request to the overloaded one. The retry budget bounds that. At 512 MiB a third
-simultaneous split of the whole id range is refused after 2 s, and a concurrent Roaring export counts in six times as many batches.
+simultaneous large split is refused after 2 s, and a concurrent Roaring export counts in six times as many batches.

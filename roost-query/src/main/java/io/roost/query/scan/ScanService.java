@@ -67,8 +67,8 @@ public final class ScanService implements AutoCloseable {
   /** The share of {@code chunk_counts} that a split or a Roaring export holds while it counts. */
   private static final double CHUNK_COUNT_SHARE = 0.4;
 
-  /** The share of an export beside others, with which seven exports can count at once. */
-  private static final double CONCURRENT_EXPORT_SHARE = 1.0 / 16;
+  /** The share of an export or a small split beside others. It fits in the headroom. */
+  private static final double SMALL_BATCH_SHARE = 1.0 / 16;
 
   private final ScanFleet fleet;
   private final ScanExecutor executor;
@@ -78,7 +78,7 @@ public final class ScanService implements AutoCloseable {
   private final SharedCounts fleetCounts = new SharedCounts();
   private final SharedCounts localCounts = new SharedCounts();
   private final LongAdder hedgeCount = new LongAdder();
-  private final AtomicInteger countingExportCount = new AtomicInteger();
+  private final AtomicInteger countingRequestCount = new AtomicInteger();
   private final ExecutorService requestThreads = VirtualThreads.createExecutor();
 
   /** Allocates 2 MiB off the heap in addition to the budgets of {@code admission}. */
@@ -182,7 +182,7 @@ public final class ScanService implements AutoCloseable {
         () -> {
           Arguments.checkRange("parts", partCount, 1, MAX_PART_COUNT);
           var splitter =
-              new ResultSplitter(range, countChunks(query, range, CHUNK_COUNT_SHARE), partCount);
+              new ResultSplitter(range, countChunksInBatches(query, range, false), partCount);
           return executor.runScan(
               query, partCount, 2 * RANGE_BYTES * partCount, splitter::findParts);
         });
@@ -204,7 +204,7 @@ public final class ScanService implements AutoCloseable {
               var exporter = new Exporter(executor, query, range, sink);
               switch (format) {
                 case TEXT -> exporter.exportText();
-                case ROARING -> exporter.exportRoaring(countExportChunks(query, range));
+                case ROARING -> exporter.exportRoaring(countChunksInBatches(query, range, true));
               }
               return format;
             });
@@ -273,12 +273,22 @@ public final class ScanService implements AutoCloseable {
     return new DistributedCount(fleet, runner, query, ranges, Readers.of(fleet)).countRanges();
   }
 
-  private int[] countExportChunks(ScanQuery query, IdRange range) throws InterruptedException {
-    boolean isFirst = countingExportCount.getAndIncrement() == 0;
+  /**
+   * Selects the batch size. A large split never gets small batches, since each would wait behind
+   * the store reads of the other scans.
+   */
+  private int[] countChunksInBatches(ScanQuery query, IdRange range, boolean isExport)
+      throws InterruptedException {
+    boolean isLargeSplit =
+        !isExport
+            && query.estimateReadBytes(countKeys(List.of(range)))
+                > ScanExecutor.MAX_SMALL_SCAN_BYTES;
+    boolean isFirst = countingRequestCount.getAndIncrement() == 0;
     try {
-      return countChunks(query, range, isFirst ? CHUNK_COUNT_SHARE : CONCURRENT_EXPORT_SHARE);
+      return countChunks(
+          query, range, isFirst || isLargeSplit ? CHUNK_COUNT_SHARE : SMALL_BATCH_SHARE);
     } finally {
-      countingExportCount.decrementAndGet();
+      countingRequestCount.decrementAndGet();
     }
   }
 

@@ -234,7 +234,9 @@ class ScanServiceTest extends ScanFixture {
 
   @Test
   void splitWaitsForChunkCountsOnceAndForTwoSeconds() throws Exception {
-    ScanQuery query = createQueryOfAllChunks();
+    ScanQuery smallQuery = createQueryOfAllChunks();
+    addDenseSegment("large", 1024);
+    ScanQuery query = storage.createQuery("a OR large");
     storage.gate = new CompletableFuture<>();
     var running =
         List.of(
@@ -242,11 +244,25 @@ class ScanServiceTest extends ScanFixture {
             service.split(query, new IdRange(1, Ids.MAX_ID), 4));
     waitUntil(() -> service.getStatistics().activeCount() == 2);
     var refused = service.split(query, new IdRange(2, Ids.MAX_ID), 4);
-    waitUntil(() -> service.getStatistics().queuedCount() == 1);
+    var smallSplit =
+        service.split(
+            new ScanQuery(smallQuery.expression(), smallQuery.versions(), "split client"),
+            IdRange.ALL,
+            4);
+    var export =
+        service.export(
+            new ScanQuery(smallQuery.expression(), smallQuery.versions(), "export client"),
+            new IdRange(3, Ids.MAX_ID),
+            ExportFormat.ROARING,
+            createSink(new ByteArrayOutputStream(), CompletableFuture.allOf()));
+    waitUntil(
+        () -> service.getStatistics().activeCount() + service.getStatistics().queuedCount() == 5);
     admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
 
     assertThat(refused).failsWithin(Duration.ofSeconds(30));
     storage.gate.complete(null);
+    assertThat(smallSplit.get()).hasSize(4);
+    export.get();
     assertThat(assertFailure(refused, ErrorCode.OVERLOADED)).hasMessageContaining("chunk_counts");
     for (var split : running) {
       assertThat(split.get()).hasSize(4);

@@ -31,7 +31,7 @@ public final class ScanExecutor implements AutoCloseable {
   private static final int THREAD_COUNT = 12;
 
   /** A scan of more stored bytes than this is large. */
-  private static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
+  public static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
 
   /**
    * A large scan reserves at least this fraction of a budget, so that seven fit below its headroom.
