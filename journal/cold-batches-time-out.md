@@ -10,8 +10,9 @@ gave it the 5 s of a single check, and then cancelled it. No admission rule coul
 
 - The Java client still starts attempts for 5 s, but waits up to 60 s for the reply to a batch of over 1,000 ids times
   operands. Pings still detect a silent reader. A timeout that the caller sets applies to the whole call, as before.
-- The Python client cannot ping. Its first attempt keeps `check_timeout`, so that it leaves a paused reader. After a
-  read timeout, a batch of over 100 ids gets twelve times that.
+- The Python client keeps `check_timeout` for the first attempt. After a read timeout, a batch of over 100 ids gets twelve
+  times that on a reader that answers `/healthz`. The first version had no such probe, and an independent model tester
+  showed that two paused readers then failed a batch after 65 s, beside a healthy one.
 - A forwarded part waits for admission for 45 s instead of 10 s. With the longer timeout alone, 2 of 24 batches were
   refused by `forwarded_batch_reads` after 11 s of work.
 

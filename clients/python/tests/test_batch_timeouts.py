@@ -7,25 +7,31 @@ import roost
 from roost._exchange import Attempt
 from roost._queries import contains_each
 
+TIMEOUT = httpx.ReadTimeout("")
+ALIVE = httpx.Response(200)
+
 
 @pytest.mark.parametrize(
-    ("id_count", "failure", "expected_seconds"),
+    ("id_count", "outcomes", "expected_requests"),
     [
-        (10_000, httpx.ReadTimeout(""), 60),
-        (10_000, httpx.ConnectError(""), 5),
-        (100, httpx.ReadTimeout(""), 5),
+        (10_000, [TIMEOUT, ALIVE, TIMEOUT], ["healthz 5", "contains 60", "contains 5"]),
+        (10_000, [TIMEOUT, TIMEOUT, ALIVE], ["healthz 5", "healthz 5", "contains 60"]),
+        (10_000, [httpx.ConnectError("")], ["contains 5"]),
+        (100, [TIMEOUT], ["contains 5"]),
     ],
 )
-def test_only_a_large_batch_that_timed_out_gets_a_longer_attempt(
-    id_count: int, failure: Exception, expected_seconds: int
+def test_a_large_batch_that_timed_out_gets_longer_on_a_responsive_reader(
+    id_count: int, outcomes: list[httpx.Response | Exception], expected_requests: list[str]
 ) -> None:
+    requests = []
     with roost.Client("http://127.0.0.1:1") as client:
         steps = client._begin_exchange(contains_each("a", range(id_count))).run_attempts()
-        first = next(steps)
-        steps.send(failure)
-        retry = next(steps)
+        next(steps)
+        for outcome in outcomes:
+            step = steps.send(outcome)
+            while not isinstance(step, Attempt):
+                step = next(steps)
+            endpoint = step.arguments["url"].rsplit("/", 1)[1]
+            requests.append(f"{endpoint} {step.arguments['timeout'].read:.0f}")
 
-    assert isinstance(first, Attempt)
-    assert isinstance(retry, Attempt)
-    assert first.arguments["timeout"].read == 5
-    assert retry.arguments["timeout"].read == expected_seconds
+    assert requests == expected_requests

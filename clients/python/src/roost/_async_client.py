@@ -118,6 +118,10 @@ async def _send_attempt(http: httpx.AsyncClient, attempt: Attempt) -> httpx.Resp
     body = attempt.content
     content = None if body is None else body.read_blocks_async()
     try:
-        return await http.request(**attempt.arguments, content=content)
+        return await http.request(
+            **attempt.arguments,
+            extensions={"trace": attempt.selector.select_address_async},
+            content=content,
+        )
     except Exception as failure:
         return failure

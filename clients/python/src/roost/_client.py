@@ -105,6 +105,10 @@ def _send_attempt(http: httpx.Client, attempt: Attempt) -> httpx.Response | Exce
     body = attempt.content
     content = None if body is None else body.read_blocks()
     try:
-        return http.request(**attempt.arguments, content=content)
+        return http.request(
+            **attempt.arguments,
+            content=content,
+            extensions={"trace": attempt.selector.select_address},
+        )
     except Exception as failure:
         return failure

@@ -3,11 +3,12 @@
 import random
 import time
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
 import httpx
 
+from ._addresses import AddressSelector
 from ._call import Call, Service, parse_value
 from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, require_versions
@@ -41,6 +42,7 @@ class Attempt:
 
     arguments: dict[str, Any]
     content: Upload | None
+    selector: AddressSelector
 
 
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
@@ -91,6 +93,7 @@ class Servers:
         random.SystemRandom().shuffle(self.urls)
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
         self.index = 0
+        """Advances with each failure, through the URLs and then through their hosts' addresses."""
 
 
 class Exchange(Generic[T]):
@@ -113,11 +116,8 @@ class Exchange(Generic[T]):
         self._store = store
         self._last_seen = last_seen
         self._timeout = timeout
-        self._extended_timeout = timeout
-        """Applies after a read timeout. The first is short, to leave a paused reader quickly."""
-        if call.is_large_batch and timeout.read is not None:
-            seconds = timeout.read * _LARGE_BATCH_TIMEOUT_FACTOR
-            self._extended_timeout = httpx.Timeout(seconds, connect=timeout.connect)
+        self._read_timeout_count = 0
+        self._may_extend_timeout = call.is_large_batch
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._failure_count = 0
@@ -138,11 +138,14 @@ class Exchange(Generic[T]):
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
         while True:
-            url = self._servers.urls[self._index]
+            url = self._servers.urls[self._index % len(self._servers.urls)]
             attempt = self._create_attempt(url, content)
             has_unsettled_attempt = self.may_have_published
             self.may_have_published = True
-            outcome = yield attempt
+            if self._may_extend_timeout and self._read_timeout_count:
+                outcome = yield from self._run_extended_attempt(url, attempt)
+            else:
+                outcome = yield attempt
             assert outcome is not None
             if isinstance(outcome, httpx.Response):
                 try:
@@ -152,12 +155,31 @@ class Exchange(Generic[T]):
                     outcome = error
             self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
             if isinstance(outcome, httpx.ReadTimeout):
-                self._timeout = self._extended_timeout
+                self._read_timeout_count += 1
             if isinstance(outcome, httpx.RequestError):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
             elif isinstance(outcome, httpx.InvalidURL):
                 outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
             yield self._prepare_retry(outcome)
+
+    def _run_extended_attempt(
+        self, url: str, attempt: Attempt
+    ) -> Operation[httpx.Response | Exception | None]:
+        """Give a large batch a longer timeout, unless the reader is paused."""
+        probe = {"method": "GET", "url": url + "/healthz", "timeout": self._timeout}
+        outcome = yield replace(attempt, arguments=probe)
+        if not isinstance(outcome, httpx.Response):
+            return outcome
+        assert self._timeout.read is not None
+        assert self._deadline is not None
+        seconds = self._timeout.read * _LARGE_BATCH_TIMEOUT_FACTOR
+        attempt.arguments["timeout"] = httpx.Timeout(seconds, connect=self._timeout.connect)
+        outcome = yield attempt
+        if isinstance(outcome, httpx.ReadTimeout):
+            # A balancer may have chosen a paused reader, so the short attempts keep their time.
+            self._may_extend_timeout = False
+            self._deadline += seconds
+        return outcome
 
     def _create_attempt(self, url: str, content: Upload | None) -> Attempt:
         headers = self._servers.headers | self._store.headers
@@ -171,7 +193,7 @@ class Exchange(Generic[T]):
             "headers": headers,
             "timeout": self._timeout,
         }
-        return Attempt(arguments, content)
+        return Attempt(arguments, content, AddressSelector(self._index // len(self._servers.urls)))
 
     def _parse_response(self, response: httpx.Response) -> T:
         is_retryable = response.status_code in _RETRYABLE_STATUSES
@@ -195,7 +217,7 @@ class Exchange(Generic[T]):
         if not isinstance(error, RoostError):
             raise error
         if error.retry_after is not None or error.code in _SERVER_FAILURE_CODES:
-            self._index = self._servers.index = (self._index + 1) % len(self._servers.urls)
+            self._index = self._servers.index = self._index + 1
         if error.retry_after is None:
             raise self._add_earlier_errors(error)
         self._errors_by_code[error.code] = error

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -21,7 +22,6 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -39,6 +39,8 @@ final class FrameSocket extends ByteToMessageDecoder {
 
   /** Applies to every address of a host but the last, so that a silent one delays only briefly. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1250;
+
+  @Nullable InetAddress connectedAddress;
 
   private final ReaderConnection connection;
   private final HostPort address;
@@ -68,8 +70,7 @@ final class FrameSocket extends ByteToMessageDecoder {
       // The connection may time out before the last address, so its successor needs another order.
       Collections.shuffle(candidates.subList(1, candidates.size()));
       connection.scheduler.execute(() -> {
-        candidates.sort(
-            Comparator.comparing(candidate -> candidate.equals(connection.silentAddress)));
+        connection.addressOrder.sortAddresses(candidates);
         connect(candidates.iterator());
       });
     } catch (UnknownHostException failure) {
@@ -131,8 +132,11 @@ final class FrameSocket extends ByteToMessageDecoder {
             .connect(candidate, address.port());
     channel = connected.channel();
     connected.addListener(result -> {
+      if (result.cause() instanceof ConnectTimeoutException) {
+        connection.addressOrder.recordConnectTimeout(candidate, System.nanoTime());
+      }
       if (result.isSuccess()) {
-        connection.silentAddress = candidate;
+        connectedAddress = candidate;
         addHandlers(connected.channel());
         isConnected = true;
         flush();

@@ -10,7 +10,6 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
-import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,10 +52,7 @@ final class ReaderConnection {
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
 
-  /**
-   * The last address to accept a socket, until it answers HELLO. A paused reader's kernel accepts.
-   */
-  @Nullable InetAddress silentAddress;
+  final AddressOrder addressOrder = new AddressOrder();
 
   private IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
   private int peakCallCount;
@@ -279,7 +275,6 @@ final class ReaderConnection {
       return;
     }
     isEstablished = true;
-    silentAddress = null;
     establishedNanos = idleStartNanos;
     roundTripNanos = elapsedNanos;
     if (elapsedNanos > MAX_HANDSHAKE_NANOS) {
@@ -408,6 +403,9 @@ final class ReaderConnection {
   void fail(RoostException error) {
     endpoint.options.reportFailure(endpoint.getAddress(), error);
     if (socket != null) {
+      if (!pendingCalls.isEmpty() && socket.connectedAddress != null) {
+        addressOrder.recordFailure(socket.connectedAddress, System.nanoTime());
+      }
       socket.close();
       socket = null;
     }

@@ -1,0 +1,61 @@
+"""A host name with two addresses, of which the first accepts connections but cannot serve."""
+
+import asyncio
+import json
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
+
+import pytest
+
+import roost
+
+HOST_NAME = "readers.test"
+ADDRESSES = ("127.0.0.1", "127.0.0.2")
+
+
+class ReaderHandler(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        is_ready = self.connection.getsockname()[0] == ADDRESSES[1]
+        count = {"count": int(self.headers["Host"].startswith(HOST_NAME)), "versions": {"a": 1}}
+        error = {"code": "store_unavailable", "message": "injected failure"}
+        self.send_response(200 if is_ready else 503)
+        self.end_headers()
+        self.wfile.write(json.dumps(count if is_ready else error).encode())
+
+
+@pytest.fixture
+def url(monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    resolve_address = socket.getaddrinfo
+
+    def resolve_host(host: Any, *arguments: Any, **options: Any) -> list[Any]:
+        hosts = ADDRESSES if host in (HOST_NAME, HOST_NAME.encode()) else [host]
+        return [entry for name in hosts for entry in resolve_address(name, *arguments, **options)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+    monkeypatch.setattr(socket, "getfqdn", str)
+    monkeypatch.setenv("no_proxy", "*")
+    with ExitStack() as stack:
+        port = 0
+        for address in ADDRESSES:
+            server = stack.enter_context(HTTPServer((address, port), ReaderHandler))
+            port = server.server_port
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+        yield f"http://{HOST_NAME}:{port}"
+
+
+def test_retries_on_the_next_address_of_a_host_name(url: str) -> None:
+    with roost.Client(url) as client:
+        assert client.count("a").value == 1
+
+
+def test_async_client_retries_on_the_next_address_of_a_host_name(url: str) -> None:
+    async def count_members() -> int:
+        async with roost.AsyncClient(url) as client:
+            return (await client.count("a")).value
+
+    assert asyncio.run(count_members()) == 1
