@@ -8,10 +8,13 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
@@ -28,7 +31,10 @@ public final class ObjectChecksum {
   private static final Pattern MULTIPART_ETAG = Pattern.compile("(.*)-([1-9]\\d{0,4})");
   private static final Pattern HEADER = Pattern.compile("([A-Za-z0-9+/]+=*)(-\\d+)?");
 
-  private record StoredChecksum(ChecksumAlgorithm algorithm, ByteBuffer value) {}
+  private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 404, 405, 416, 501);
+
+  private record StoredChecksum(
+      ChecksumAlgorithm algorithm, ByteBuffer value, boolean hasPartCount) {}
 
   private final SdkChecksum actual;
   private final ByteBuffer expected;
@@ -65,7 +71,11 @@ public final class ObjectChecksum {
     if (!multipart.matches()
         || head.checksumType() == ChecksumType.FULL_OBJECT
         || head.checksumCRC64NVME() != null) {
-      return header.or(() -> parseEtag(head, etag)).map(stored -> new ObjectChecksum(stored, null));
+      // MinIO's copy of a multipart upload has one part, but keeps the composite checksum.
+      return header
+          .filter(stored -> !stored.hasPartCount())
+          .or(() -> parseEtag(head, etag))
+          .map(stored -> new ObjectChecksum(stored, null));
     }
     return header
         .or(() -> parseEtag(head, multipart.group(1)))
@@ -74,26 +84,34 @@ public final class ObjectChecksum {
                 .map(lengths -> new ObjectChecksum(stored, lengths)));
   }
 
-  /** Returns empty if the store does not support {@code partNumber}. */
+  /** Returns a reply without a length if the store refuses the HEAD of a part. */
+  static HeadObjectResponse readPartHead(Supplier<HeadObjectResponse> request) {
+    try {
+      return request.get();
+    } catch (StoreException failure) {
+      // The reply to a HEAD has no error code, so its kind is always transient.
+      if (failure.getCause() instanceof AwsServiceException error
+          && REFUSAL_STATUSES.contains(error.statusCode())) {
+        return HeadObjectResponse.builder().build();
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns empty if the store refuses {@code partNumber}, or may have ignored it. */
   private static Optional<Queue<Long>> readPartLengths(
       HeadObjectResponse head, int partCount, IntFunction<HeadObjectResponse> partHeads) {
     Queue<Long> lengths = new ArrayDeque<>();
     long remainingLength = requireNonNullElse(head.contentLength(), -1L);
-    try {
-      for (int number = 1; number <= partCount && remainingLength >= 0; number++) {
-        Long length = partHeads.apply(number).contentLength();
-        if (length == null) {
-          return Optional.empty();
-        }
-        lengths.add(length);
-        remainingLength -= length;
+    for (int number = 1; number <= partCount && remainingLength >= 0; number++) {
+      // MinIO refuses a HEAD for an empty last part.
+      Long length =
+          remainingLength == 0 ? Long.valueOf(0) : partHeads.apply(number).contentLength();
+      if (length == null || (number == 1 && partCount > 1 && length == remainingLength)) {
+        return Optional.empty();
       }
-    } catch (StoreException failure) {
-      if (failure.getKind() != StoreException.Kind.REJECTED
-          && failure.getKind() != StoreException.Kind.INVALID_RANGE) {
-        throw failure;
-      }
-      return Optional.empty();
+      lengths.add(length);
+      remainingLength -= length;
     }
     return remainingLength == 0 ? Optional.of(lengths) : Optional.empty();
   }
@@ -111,7 +129,9 @@ public final class ObjectChecksum {
         .filter(Matcher::matches)
         .map(header ->
             new StoredChecksum(
-                algorithm, ByteBuffer.wrap(Base64.getDecoder().decode(header.group(1)))));
+                algorithm,
+                ByteBuffer.wrap(Base64.getDecoder().decode(header.group(1))),
+                header.group(2) != null));
   }
 
   /** An ETag is an MD5, except with SSE-KMS or SSE-C. */
@@ -124,7 +144,9 @@ public final class ObjectChecksum {
         ? Optional.empty()
         : Optional.of(
             new StoredChecksum(
-                DefaultChecksumAlgorithm.MD5, ByteBuffer.wrap(HexFormat.of().parseHex(digest))));
+                DefaultChecksumAlgorithm.MD5,
+                ByteBuffer.wrap(HexFormat.of().parseHex(digest)),
+                false));
   }
 
   /** Adds the next bytes of the object. */

@@ -199,7 +199,10 @@ final class S3ObjectStore implements ObjectStore {
   public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
     return ObjectChecksum.fromHead(
         retrier.call(() -> sendHead(key, request -> request.checksumMode(ChecksumMode.ENABLED))),
-        partNumber -> retrier.call(() -> sendHead(key, request -> request.partNumber(partNumber))));
+        partNumber ->
+            retrier.call(() ->
+                ObjectChecksum.readPartHead(
+                    () -> sendHead(key, request -> request.partNumber(partNumber)))));
   }
 
   private HeadObjectResponse sendHead(String key, Consumer<HeadObjectRequest.Builder> customizer) {

@@ -2,10 +2,12 @@ package io.roost.storage.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class ObjectChecksumTest {
   private static final String MD5 = "25f9e794323b453885f5181f1b624d0b";
@@ -20,6 +22,7 @@ class ObjectChecksumTest {
             createKmsHead().eTag(MD5 + "-2").checksumCRC64NVME("rosUhgp5mIg="),
             createKmsHead().eTag(MD5 + "-2").checksumCRC32("rBMwBw==-2"),
             HeadObjectResponse.builder().eTag("d8399932ce6023ac3365f50fbbcde132-2"),
+            HeadObjectResponse.builder().eTag(MD5).checksumCRC32("uZvblw==-2"),
             createKmsHead().checksumSHA1("98O8HYCOBHMq32eZZczDTKeuNEE="),
             createKmsHead().checksumSHA256("FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="))) {
       for (String content : List.of("123456789", "123456788")) {
@@ -50,13 +53,16 @@ class ObjectChecksumTest {
     HeadObjectResponse head =
         HeadObjectResponse.builder().eTag(MD5 + "-2").contentLength(9L).build();
     assertThat(ObjectChecksum.fromHead(head, _ -> head)).isEmpty();
-    assertThat(
-            ObjectChecksum.fromHead(
-                head,
-                _ -> {
-                  throw new StoreException(StoreException.Kind.REJECTED, "NotImplemented");
-                }))
-        .isEmpty();
+    assertThat(ObjectChecksum.fromHead(head, _ -> readFailingPartHead(416))).isEmpty();
+    assertThat(ObjectChecksum.fromHead(head, _ -> readFailingPartHead(501))).isEmpty();
+    assertThatThrownBy(() -> readFailingPartHead(500)).isInstanceOf(StoreException.class);
+  }
+
+  private static HeadObjectResponse readFailingPartHead(int status) {
+    return ObjectChecksum.readPartHead(() -> {
+      var cause = S3Exception.builder().statusCode(status).build();
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "HEAD failed", cause);
+    });
   }
 
   private static HeadObjectResponse createPartHead(int partNumber) {

@@ -153,7 +153,10 @@ final class ObjectPart implements SeekablePart {
   private StoreException createCorruptionError(String problem) {
     return new StoreException(
         StoreException.Kind.UNAVAILABLE,
-        getName() + ": the store returned " + problem + "; load it again");
+        getName()
+            + ": the store returned "
+            + problem
+            + "; load it again or, if the object is intact, download it and publish the file");
   }
 
   private byte[] fetchRange(long offset, int length) {
