@@ -24,7 +24,8 @@ shared counter, which counts twice while two writers overlap.
 Time that no machine measured cannot count: a new machine receives the same bytes after a jump as after a real wait. The choice is between deleting early and
 deleting late, and Roost now deletes late.
 
-The clock's id was Linux's boot id, which time namespaces share although their monotonic clocks differ. Marks now use `MonotonicClockId`, as loads do.
+The clock's id was Linux's boot id, which time namespaces share although their monotonic clocks differ. It now includes the namespace's offsets.
+The loads' `MonotonicClockId` was tried first, but it changes at each step of the wall clock or suspension, and `roost gc` would then wait. Clones of one running virtual machine still share an id.
 
 ## Tests
 

@@ -8,7 +8,6 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
-import io.roost.storage.TimeSource;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -99,7 +98,7 @@ public final class GarbageCollector {
 
   public GarbageCollector(
       ObjectStore store, CollectorOptions options, StorageEnvironment environment) {
-    this(store, options, environment, TimeSource.SYSTEM.getClockId());
+    this(store, options, environment, MonotonicClock.SYSTEM_ID);
   }
 
   GarbageCollector(

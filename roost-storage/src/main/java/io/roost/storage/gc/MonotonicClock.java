@@ -9,6 +9,9 @@ import io.roost.storage.metadata.RetentionMark.StartTime;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -16,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
@@ -24,6 +28,8 @@ import java.util.function.Function;
  * #observeMarks}; between those calls any thread may use it.
  */
 final class MonotonicClock {
+  static final String SYSTEM_ID = readSystemId(Path.of("/proc"));
+
   private final ObjectStore store;
   private final StorageEnvironment environment;
   private final TimeSource time;
@@ -39,6 +45,22 @@ final class MonotonicClock {
     this.environment = environment;
     this.time = environment.time();
     this.clockId = clockId;
+  }
+
+  /**
+   * On Linux, processes share {@link System#nanoTime} until the next boot, unless their time
+   * namespaces have different offsets. Unlike {@link TimeSource#getClockId}, this id survives a
+   * step of the wall clock and a suspension, after which a collection would otherwise have to wait.
+   */
+  static String readSystemId(Path procDirectory) {
+    try {
+      String bootId = Files.readString(procDirectory.resolve("sys/kernel/random/boot_id")).strip();
+      Path offsetsFile = procDirectory.resolve("self/timens_offsets");
+      String offsets = Files.exists(offsetsFile) ? Files.readString(offsetsFile) : "";
+      return offsets.matches("[^1-9]*") ? bootId : bootId + " " + offsets.replaceAll("\\s+", " ");
+    } catch (IOException _) {
+      return UUID.randomUUID().toString(); // Readings are then compared only within this process.
+    }
   }
 
   /** Adds a reading to the store's {@link ClockLog}. A corrupt log is replaced. */
