@@ -9,6 +9,8 @@ its own load id for its own work.
 
 **Fix.** A version that a request did not attempt itself must be current. Otherwise the outcome is unknown.
 
-**Test.** `RequestIntegrityTest.requestWhoseLoadIdAnEarlierOneUsedIsNotAcknowledged`.
+The tester also saw, by reading, that the earlier request took the later one's start version, and so could undo an addition. It now keeps the lower one.
+
+**Tests.** `RequestIntegrityTest.requestWhoseLoadIdAnEarlierOneUsedIsNotAcknowledged` and `requestDoesNotTakeTheStartOfALaterIdenticalOne`.
 
 **Cost.** A pointer read in that case.

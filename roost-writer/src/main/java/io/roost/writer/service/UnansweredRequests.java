@@ -98,15 +98,24 @@ final class UnansweredRequests {
                   hasAttempted.set(true);
                   origin.callerCheck().run();
                 }));
+    // The marker's request may have been sent after this one.
     OptionalLong startVersion = GeneratedLoadIds.findStartVersion(loadId);
-    if (startVersion.isPresent()) {
+    boolean startsEarlier =
+        GeneratedLoadIds.findStartVersion(ownId).orElse(0) < startVersion.orElse(0);
+    if (startVersion.isPresent() && !startsEarlier) {
       options = options.withStartVersion(startVersion.getAsLong());
     }
-
     VersionRecord record;
     try {
       record = load.apply(options);
     } catch (RoostException failure) {
+      if (startsEarlier && failure.getCode() == ErrorCode.CONFLICT) {
+        throw new RoostException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "This request changed nothing, but an identical one may still commit: "
+                + failure.getMessage(),
+            failure);
+      }
       if (isFinal(failure)) {
         scheduleDeletion(key, loadId, request.caller().watchDelivery());
       }

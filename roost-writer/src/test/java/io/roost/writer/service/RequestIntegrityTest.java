@@ -182,6 +182,26 @@ class RequestIntegrityTest {
   }
 
   @Test
+  void requestDoesNotTakeTheStartOfALaterIdenticalOne() throws Exception {
+    String removal = formatRequest("PUT", "?mode=remove", "7\n");
+    stalledPrefix.set("requests/");
+    try (Socket first = writeRequest(removal);
+        var publisher = new Publisher(backend)) {
+      while (stalledPrefix.get() != null) {
+        Thread.sleep(1);
+      }
+      Thread.sleep(20); // The resolution of a request's arrival time.
+      publisher.addIds("a", IdSet.of(7), LoadOptions.DEFAULT);
+      try (Socket _ = writeRequest(removal)) {
+        waitUntilQueued(1);
+      }
+      resumePermit.release();
+
+      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("outcome_unknown");
+    }
+  }
+
+  @Test
   void markerOfAnUnansweredRequestExpires() throws Exception {
     abandonRequest(formatRequest("PUT", "", "7\n"), "pointers/");
     storeClockOffset = Duration.ofMinutes(16);
