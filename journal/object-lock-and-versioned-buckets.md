@@ -8,9 +8,23 @@ A bucket with a default Object Lock retention refuses an upload without `Content
 signed. Every PUT and part now has `Content-MD5`. `S3RepliesTest.signedUploadsCarryTheChecksumThatObjectLockRequires` shows the
 header. The cost is a second hash of each byte on the upload threads, which was not measured.
 
-## The planner's lease gets 50,000 versions a day: open
+## The planner's lease gets 50,000 versions a day: fixed
 
-S3 throttles a bucket in which a key has millions of versions. Three changes were assessed, and none was built.
+S3 throttles a bucket in which a key has millions of versions. The planner renewed its lease every 1.7 s, although only a reader
+that cannot reach it looks at the time.
+
+**Fix.** Such a reader now writes a request for a renewal into the lease, and takes the lease if the request is 2 s old. The planner reads
+the lease every 400 ms, and writes only to answer. A request is a time with a leading zero, which b050df6 parses as a renewal and its
+planner overwrites. The timeout must be under 2.4 s, one report's timeout plus its interval, or replacing a paused planner would take another round.
+
+**Test.** `PlannerLeaseTest.isNotRewrittenWhileItsHolderIsReachable`. With reader processes, the lease passed on 5.3 and 5.2 s after the
+planner was paused, and 2.9 and 3.1 s after it was killed.
+
+**Cost.** The planner sends 2.5 GETs a second instead of 0.6 GETs and 0.6 PUTs. A fleet that starts after a crash waits 2 s for a planner,
+however old the lease is. A store that takes over about 0.8 s for each request lets a partitioned reader take the lease. During an upgrade, a
+reader of b050df6 takes it after one failed report.
+
+Three other changes were assessed, and not built.
 
 | Option | Objection |
 | --- | --- |

@@ -38,14 +38,3 @@ def test_a_reader_without_a_head_serves_all_segments(cluster: Cluster, tmp_path:
         error_count = sum(executor.map(lambda segment: reader.send_checks(segment, [1]), segments))
 
     check_promise(error_count == 0, f"{error_count} of 1000 checks failed")
-
-
-@known_issue
-def test_an_idle_fleet_does_not_keep_rewriting_one_key(cluster: Cluster) -> None:
-    cluster.start_readers(1)
-    etags = set()
-    for _ in range(20):
-        etags.add(cluster.store.http.get("/roost/members/planner").headers["ETag"])
-        time.sleep(0.5)
-
-    check_promise(len(etags) <= 2, f"the planner's lease had {len(etags)} versions in 10 s")

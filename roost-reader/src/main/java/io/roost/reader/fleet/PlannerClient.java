@@ -3,6 +3,7 @@ package io.roost.reader.fleet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Finds the planner, or makes this reader the planner, and sends it reports. Blocking. */
 final class PlannerClient implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlannerClient.class);
+  private static final Duration PLANNER_START_TIMEOUT = Duration.ofSeconds(10);
 
   /** {@link PeerMessenger#sendMessage}, so that tests can inject failures. */
   interface MessageSender {
@@ -120,7 +122,7 @@ final class PlannerClient implements AutoCloseable {
       firstFailureNanos = nanoClock.getAsLong();
     }
     if (code == ErrorCode.READER_UNAVAILABLE
-        || nanoClock.getAsLong() - firstFailureNanos > 2 * PlannerLease.DURATION.toNanos()) {
+        || nanoClock.getAsLong() - firstFailureNanos > PLANNER_START_TIMEOUT.toNanos()) {
       unreachable = target;
     }
   }

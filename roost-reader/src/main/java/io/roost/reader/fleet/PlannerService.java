@@ -79,7 +79,7 @@ final class PlannerService implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     rates.forEach(planner::restoreRate);
     tasks.start("roost-planner", TICK, this::runTick);
-    tasks.start("roost-planner-lease", PlannerLease.DURATION.dividedBy(3), this::renewLease);
+    tasks.start("roost-planner-lease", PlannerLease.POLL_INTERVAL, this::renewLease);
     tasks.start("roost-planner-probe", PROBE_INTERVAL, this::probeSilentMembers);
     tasks.start("roost-planner-list", LISTING_INTERVAL, registry::deleteObsoleteRegistrations);
     tasks.start("roost-planner-save", Duration.ofSeconds(1), this::saveAssignmentIfDue);

@@ -18,9 +18,10 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** This reader's clock is an hour ahead, so the planner's lease always looks expired to it. */
+/** This reader's clock is an hour ahead, and the planner answers no request for a renewal. */
 final class PlannerClientTest {
   private static final Registration PLANNER = new Registration(new HostPort("localhost", 1), 1);
+  private static final long RENEWAL_TIMEOUT_SECONDS = PlannerLease.RENEWAL_TIMEOUT.toSeconds();
   private static final Member MEMBER = new Member("self", new HostPort("localhost", 2), 2, "");
   private static final Registration SELF = Registration.of(MEMBER);
   private static final ReportMessage REPORT =
@@ -37,7 +38,7 @@ final class PlannerClientTest {
   private final PlannerClient client =
       new PlannerClient(
           new MemberRegistry(store, SELF, () -> 0),
-          new PlannerLease(store, SELF, () -> 4_600_000),
+          new PlannerLease(store, SELF, () -> 4_600_000 + 1000 * elapsedSeconds),
           (_, _) -> CompletableFuture.failedFuture(new RoostException(reportError, "injected")),
           () -> TimeUnit.SECONDS.toNanos(elapsedSeconds),
           () -> {
@@ -46,19 +47,20 @@ final class PlannerClientTest {
 
   @BeforeEach
   void giveLeaseToPlanner() {
+    store.delete(PlannerLease.KEY);
     assertThat(plannerLease.findPlanner(true, SELF)).contains(PLANNER);
   }
 
   @Test
   void leavesTheLeaseWithAStartingPlannerForTenSeconds() {
-    assertLeavesLease(12);
+    assertLeavesLease(12 + RENEWAL_TIMEOUT_SECONDS);
     assertTakesLease();
   }
 
   @Test
   void takesTheLeaseOfAnUnreachablePlannerOnlyAfterANewFailure() {
     reportError = ErrorCode.READER_UNAVAILABLE;
-    assertLeavesLease(1);
+    assertLeavesLease(1 + RENEWAL_TIMEOUT_SECONDS);
     assertTakesLease();
 
     elapsedSeconds += 60;
@@ -68,7 +70,7 @@ final class PlannerClientTest {
   }
 
   /** Sends {@code reportCount} reports, one a second. */
-  private void assertLeavesLease(int reportCount) {
+  private void assertLeavesLease(long reportCount) {
     for (int i = 0; i < reportCount; i++, elapsedSeconds++) {
       assertThat(client.sendReport(REPORT, Assignment.EMPTY)).isNull();
       assertThat(plannerLease.findPlanner(false, null)).contains(PLANNER);

@@ -22,8 +22,35 @@ final class PlannerLeaseTest {
 
     secondClockMillis += 3_600_000;
     assertThat(second.findPlanner(true, null)).contains(FIRST);
+    assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
+    secondClockMillis += PlannerLease.RENEWAL_TIMEOUT.toMillis() - 1;
+    assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
+    assertThat(first.findPlanner(false, null)).as("without a majority").contains(FIRST);
+    secondClockMillis++;
+    assertThat(second.findPlanner(true, null)).contains(FIRST);
     assertThat(second.findPlanner(true, FIRST)).contains(SECOND);
     assertThat(first.findPlanner(true, null)).as("despite the clock skew").contains(SECOND);
+  }
+
+  @Test
+  void isNotRewrittenWhileItsHolderIsReachable() {
+    assertThat(second.findPlanner(true, null)).contains(SECOND);
+    String etag = store.get(PlannerLease.KEY).orElseThrow().etag();
+
+    secondClockMillis += 3_600_000;
+    assertThat(first.findPlanner(true, null)).contains(SECOND);
+    assertThat(second.findPlanner(true, null)).contains(SECOND);
+
+    assertThat(store.get(PlannerLease.KEY).orElseThrow().etag()).isEqualTo(etag);
+  }
+
+  @Test
+  void staysWithAnUnreachableHolderThatAnswersRequests() {
+    for (int round = 0; round < 5; round++) {
+      assertThat(first.findPlanner(true, null)).contains(FIRST);
+      secondClockMillis += PlannerLease.RENEWAL_TIMEOUT.toMillis();
+      assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
+    }
   }
 
   @Test
