@@ -154,6 +154,22 @@ class StoreCopyTest extends StorageFixture {
     assertThat(startServer().getIds()).contains(boundId);
   }
 
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureServerThatStartsAfterARewriteOfTheProbeKeyKeepsTheId() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    StoreIdentity running = startServer();
+    String boundId = running.selectId(null);
+
+    time.sleep(Duration.ofSeconds(1));
+    store.put(ConditionCheckingStore.PROBE_KEY, new byte[0], WriteCondition.NONE);
+    startServer();
+    running.refreshIds();
+
+    assertThatThrownBy(() -> assertThat(running.getIds()).contains(boundId))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"GET", "PUT"})
   void serverThatIsDeniedTheKeyHasAnIdOfItsOwnStoreOnly(Operation deniedOperation) {
