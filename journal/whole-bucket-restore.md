@@ -8,7 +8,7 @@ the first one had.
 **Cause.** All evidence was in the objects' content, which a restore takes back. A server that ran through the restore also wrote
 its store id into the restored bucket, so bound clients accepted the new numbers.
 
-**Fix.** A restore through the S3 API cannot keep modification times. `guard/origin` holds a nonce, and publishers record its time
+**Fix.** A copy through the S3 API cannot keep modification times. `guard/origin` holds a nonce, and publishers record its time
 for each store address. While a version's object uploads, `RestoreGuard` compares the two, and a difference fails the load before its
 CAS. So no number is reused, and `@>=2` gets `version_not_found`, until `roost rebuild-catalog` in the documented steps confirms
 the restore. Running servers see the same change and retire their store ids. From then on, no reader accepts a bound client that
@@ -27,11 +27,12 @@ that it would have got at the time of the backup. The same holds here for a back
 
 **What else remains.** After a confirmed restore, numbers are reused. A bare `@>=N` or `@N` that was saved before it, and is sent by
 an unbound or restarted client, equals a request for the new version N. Only skipped ranges could separate them.
-`tools/known-issues/test_wrong_answers.py` shows both remainders. The guard also misses a publisher whose endpoint has a spelling that
+`tools/known-issues/test_wrong_answers.py` shows both remainders. The guard also misses [a restore of only the changed keys](incremental-restore-undetected.md),
+a publisher whose endpoint has a spelling that
 none used before the backup, and a restore within the second of the first publish.
 
 **Tests.** `StoreCopyTest.aRestoredBucketReusesNoVersionNumberUntilTheRestoreIsConfirmed`,
 `serversThatRunThroughARestoreRefuseTheirEarlierClients` and `aLostOrCorruptOriginKeyIsNoRestore`.
 
-**Cost.** One GET per version, in parallel with its upload, a second for a process's first version, and one per server every 5 s.
+**Cost.** One GET per version, in parallel with its upload, a second for a process's first version, and two per server every 5 s.
 Rewriting `guard/origin` in place stops publishes until `roost rebuild-catalog`, and needs a restart of the clients.

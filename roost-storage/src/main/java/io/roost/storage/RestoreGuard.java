@@ -76,6 +76,19 @@ public final class RestoreGuard {
     return readObject(ORIGIN_KEY).flatMap(RestoreGuard::decodeMarker);
   }
 
+  /** Returns whether a publisher at this address recorded another time for {@code origin}. */
+  boolean hasOtherRecordedTime(Marker origin) {
+    return readObject(getAddressRecordKey(origin))
+        .flatMap(RestoreGuard::decodeMarker)
+        .filter(recorded -> !recorded.value().equals(origin.writeTime()))
+        .isPresent();
+  }
+
+  private String getAddressRecordKey(Marker origin) {
+    return getRecordKey(
+        origin, StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl()));
+  }
+
   private void verifyOrigin() {
     Marker origin =
         readOrCreateMarker(
@@ -84,8 +97,7 @@ public final class RestoreGuard {
     if (origin.equals(verifiedOrigin)) {
       return;
     }
-    String addressHash = StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl());
-    Marker recorded = readOrCreateMarker(getRecordKey(origin, addressHash), origin::writeTime);
+    Marker recorded = readOrCreateMarker(getAddressRecordKey(origin), origin::writeTime);
     if (!recorded.value().equals(origin.writeTime()) && !isConfirmed(origin)) {
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,

@@ -46,6 +46,7 @@ public final class StoreIdentity implements AutoCloseable {
   /** Under the only prefix that readers may write. */
   public static final String KEY = "members/store-id";
 
+  private static final String RETIRED_PREFIX = "members/retired-store-ids/";
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int NONCE_LENGTH = 2 * Long.BYTES;
@@ -197,16 +198,35 @@ public final class StoreIdentity implements AutoCloseable {
    * A copy may lack versions that the clients of the original have seen, and reuse their numbers.
    */
   private void retireNoncesOfOriginal() {
-    RestoreGuard.Marker origin =
-        new RestoreGuard(store, StoreRetrier.NONE).readOrigin().orElse(null);
+    var guard = new RestoreGuard(store, StoreRetrier.NONE);
+    RestoreGuard.Marker origin = guard.readOrigin().orElse(null);
     if (origin == null) {
       return;
     }
-    if (origin.isCopyOf(lastOrigin)) {
+    // A server that started during the restore may have adopted a running server's nonces.
+    if (origin.isCopyOf(lastOrigin)
+        || (!origin.equals(lastOrigin) && !ids.isEmpty() && guard.hasOtherRecordedTime(origin))) {
       LOGGER.warn("The store was replaced with a copy; clients of the original are refused");
+      retiredNonces.clear(); // The endpoint may have returned to the store of those nonces.
       retiredNonces.addAll(getRandomNonces());
     }
     lastOrigin = origin;
+    shareRetiredNonces(RETIRED_PREFIX + origin.value() + "-" + origin.writeTime());
+  }
+
+  /** Merges {@link #retiredNonces} with {@code key}. The next refresh repeats a lost write. */
+  private void shareRetiredNonces(String key) {
+    try {
+      List<String> stored = store.get(key).map(StoreIdentity::decodeNonces).orElse(List.of());
+      retiredNonces.addAll(stored);
+      if (!stored.containsAll(retiredNonces)) {
+        store.put(key, encodeNonces(List.copyOf(retiredNonces)), WriteCondition.NONE);
+      }
+    } catch (StoreException failure) {
+      if (failure.isTransient()) {
+        throw failure;
+      }
+    }
   }
 
   private List<String> removeRetiredNonces(List<String> nonces) {

@@ -11,6 +11,9 @@ final class ColumnTotal {
   private static final Pattern EXACT_LABEL =
       Pattern.compile("(?i)(grand |sub)(totals?|sum|count)\\b.*|(totals?|sum|count)( of .*|\\W*)");
 
+  private static final Pattern STATISTIC_LABEL =
+      Pattern.compile("(?i)(average|avg|mean|median|min(imum)?|max(imum)?|distinct|unique)\\b.*");
+
   private long sum;
   private long rowCount;
   private long previousId;
@@ -63,6 +66,10 @@ final class ColumnTotal {
 
   static boolean hasLabel(List<String> fields) {
     return fields.stream().anyMatch(LABEL.asMatchPredicate());
+  }
+
+  static boolean hasSummaryLabel(List<String> fields) {
+    return hasLabel(fields) || fields.stream().anyMatch(STATISTIC_LABEL.asMatchPredicate());
   }
 
   static boolean hasExactLabel(List<String> fields) {

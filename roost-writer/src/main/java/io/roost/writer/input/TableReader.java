@@ -27,7 +27,7 @@ final class TableReader {
   private record SuspectedTotal(long id, long lineNumber, boolean hasExactLabel) {
     /** An exact label needs the next id of a sequence, and any other only a row without a label. */
     boolean isRefutedBy(Row nextRow, long nextId) {
-      return nextId == id + 1 || (!hasExactLabel && !ColumnTotal.hasLabel(nextRow.fields()));
+      return nextId == id + 1 || (!hasExactLabel && !ColumnTotal.hasSummaryLabel(nextRow.fields()));
     }
 
     RoostException createError(RowBuffer rows) {

@@ -234,6 +234,7 @@ class TextReaderTest {
       strings = {
         "n,id\na,1\nb,2\nTotal users,3\n",
         "n,id\na,1\nb,2\nTotal:,3\n",
+        "n,id\na,1\nb,2\nTotal ids,3\nMaximum,2\n",
         "n,id\na,1\nb,2\nTotal users,3\nn,id\na,1\n",
         "n,id\na,1\nb,2\nTotal ids,3\nTotal users,2\n",
         "n,id\na,3\nTotal EU,1\nb,2\nTotal US,1\n"

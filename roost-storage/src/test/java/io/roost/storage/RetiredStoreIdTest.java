@@ -1,0 +1,66 @@
+package io.roost.storage;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts in the emptied bucket of a restore, beside one running server. */
+class RetiredStoreIdTest extends StorageFixture {
+  private StoreIdentity running;
+  private String originalId;
+  private Map<String, byte[]> backup;
+
+  @BeforeEach
+  void emptyBucket() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    running = startServer();
+    originalId = running.getIds().getFirst();
+    backup =
+        listKeys("").stream()
+            .collect(toMap(key -> key, key -> store.get(key).orElseThrow().content()));
+    listKeys("").forEach(store::delete);
+    running.refreshIds();
+  }
+
+  @Test
+  void aServerThatStartsDuringARestoreRetiresTheIdsThatItAdopted() {
+    StoreIdentity restarted = startServer();
+    restoreBackup();
+
+    restarted.refreshIds();
+
+    assertThat(restarted.getIds()).isNotEmpty().doesNotContain(originalId);
+  }
+
+  @Test
+  void aNewServerIgnoresARetiredIdThatAnOlderServerWritesAgain() {
+    restoreBackup();
+    running.refreshIds();
+    List<String> mergedNonces =
+        Stream.concat(Stream.of(originalId), running.getIds().stream())
+            .map(id -> id.substring(0, id.indexOf('-')))
+            .toList();
+    store.put(StoreIdentity.KEY, StoreIdentity.encodeNonces(mergedNonces), WriteCondition.NONE);
+
+    assertThat(startServer().getIds()).isEqualTo(running.getIds()).doesNotContain(originalId);
+  }
+
+  private StoreIdentity startServer() {
+    var identity = new StoreIdentity(store);
+    identity.refreshIds();
+    return identity;
+  }
+
+  private void restoreBackup() {
+    time.sleep(Duration.ofSeconds(1));
+    backup.forEach((key, content) -> store.put(key, content, WriteCondition.NONE));
+  }
+}
