@@ -34,16 +34,21 @@ def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
 
 
 @known_issue
-def test_a_saved_version_detects_a_confirmed_restore(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_incremental", [False, True])
+def test_a_saved_version_detects_a_restore(cluster: Cluster, is_incremental: bool) -> None:
     store = cluster.store
     cluster.publish_ids("opted-out", [1])
     backup = {key: store.http.get(f"/roost/{key}").content for key in list_keys(store)}
     version = cluster.publish_ids("opted-out", [7], "--add")
     for key in list_keys(store):
-        store.http.delete(f"/roost/{key}").raise_for_status()
+        if is_incremental and store.http.get(f"/roost/{key}").content == backup.get(key):
+            del backup[key]
+        else:
+            store.http.delete(f"/roost/{key}").raise_for_status()
     for key, content in backup.items():
         store.http.put(f"/roost/{key}", content=content).raise_for_status()
-    cluster.run_command("rebuild-catalog")
+    if not is_incremental:
+        cluster.run_command("rebuild-catalog")
     cluster.publish_ids("opted-out", [8], "--add")
 
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
