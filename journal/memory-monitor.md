@@ -42,7 +42,7 @@ These runs logged the sampler's view, and allowed a cache of 50 MiB or more beyo
 | `bench-overload --seed 11` | 301 | 186 | 488 | 6.3 | 135 |
 | The same at 4 GiB | 510 | 3,561 | 4,068 | 5.2 | Under a sample |
 
-The largest growth in any run was 10.5 MiB, with G1 and 600 TLS connections. With Shenandoah it was 8.1 MiB. Samples are 10 ms apart;
+The largest growth in any run was 10.5 MiB, with G1 and 600 TLS connections. With Shenandoah it was 8.1 MiB. Samples were 10 ms apart;
 the longest gaps were 54 ms beside the busy loops and 367 ms under overload at 4 GiB. Twice a release took over 300 ms while the sampler
 ran on time. The suspect is an allocation stall of the cache thread, which was not traced. So the margin holds a whole 15 MiB burst
 with no release at all, and 9 MiB more.
@@ -63,6 +63,23 @@ The first two rows alternated, and the third followed them.
 | Growth every 10 s (chosen) | 3.35, 2.72, 3.49 | 172, 178, 178 | 488, 487, 487 |
 
 The runs of the earlier sections grew every 30 s.
+
+## A burst passed the limit
+
+The project's earlier notes predicted this, but their test did not show it. It reproduced when the agent allocated 150 MiB at once, 2 s after
+a 512 MiB reader's cache had been filled, on 3 cores. The cause was the sampling interval: the burst used up the margin before or soon after the first sample saw it.
+
+| Interval | Peak RSS, MiB |
+| --- | --- |
+| 10 ms | 522, 530, 510, 521 |
+| 2 ms (chosen) | 500, 508, 504 |
+| 1 ms | 509, 498, 499 |
+
+`MemoryMonitorTest.keepsTheLimitThroughAnAllocationOfFourGibPerSecond` simulates the burst. The cost is 500 wake-ups a second instead of 100.
+
+The release still waits for the cache thread (`expectedFailureKeepsTheLimitWhileTheCacheThreadIsStalled`). A release by the sampler was
+designed and not built: a compaction in progress would copy zeros from a released region into a retained one, which is a wrong answer.
+No sampler can give a strict bound, since it may get no CPU time while another thread allocates.
 
 ## Not solved
 

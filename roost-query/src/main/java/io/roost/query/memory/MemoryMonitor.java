@@ -24,10 +24,13 @@ public final class MemoryMonitor implements AutoCloseable {
   /** Absorbs what the process allocates between a sample and the release after the next one. */
   static final long MARGIN_BYTES = 24 * MIB;
 
-  private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
+  /**
+   * A thread can touch new memory at several GiB/s, which must not fill the margin in this time.
+   */
+  static final long SAMPLE_INTERVAL_NANOS = 2_000_000;
 
   /** About 10 s. */
-  static final int WINDOW_SAMPLE_COUNT = 1000;
+  static final int WINDOW_SAMPLE_COUNT = 5000;
 
   private final MemoryPlan plan;
   private final SegmentCache cache;

@@ -3,10 +3,12 @@ package io.roost.query.memory;
 import static io.roost.query.memory.MemoryMonitor.MARGIN_BYTES;
 import static io.roost.query.memory.MemoryMonitor.WINDOW_SAMPLE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.memory.PageArena;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 class MemoryMonitorTest {
@@ -44,6 +46,36 @@ class MemoryMonitorTest {
     assertThat(cache.getStatistics().capacityBytes()).isBetween(1L, MIB);
     assertThat(recordSamples(10 * WINDOW_SAMPLE_COUNT, -50)).isEqualTo(128);
     assertThat(cache.getStatistics().capacityBytes()).isEqualTo(initialCapacityBytes);
+  }
+
+  @Test
+  void keepsTheLimitThroughAnAllocationOfFourGibPerSecond() {
+    assertThat(simulateBurstPeakBytes(Runnable::run)).isLessThanOrEqualTo(PLAN.limitBytes());
+  }
+
+  @Test
+  void expectedFailureKeepsTheLimitWhileTheCacheThreadIsStalled() {
+    long peakBytes = simulateBurstPeakBytes(_ -> {});
+
+    assertThatThrownBy(() -> assertThat(peakBytes).isLessThanOrEqualTo(PLAN.limitBytes()))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the highest resident size while 96 MiB are allocated beside a full cache. */
+  private static long simulateBurstPeakBytes(Executor cacheThread) {
+    var fullCache =
+        new SegmentCache(
+            CacheSettings.of(CACHE_BYTES, MIB), new PageArena(CACHE_BYTES), null, cacheThread);
+    var burstMonitor = new MemoryMonitor(PLAN, fullCache);
+    long bytesPerSample = 4096 * MIB * MemoryMonitor.SAMPLE_INTERVAL_NANOS / 1_000_000_000;
+    long peakBytes = 0;
+    for (long burstBytes = 0; burstBytes <= 96 * MIB; burstBytes += bytesPerSample) {
+      long cacheBytes = fullCache.getStatistics().capacityBytes();
+      long residentBytes = PLAN.limitBytes() - MARGIN_BYTES - CACHE_BYTES + burstBytes + cacheBytes;
+      peakBytes = Math.max(peakBytes, residentBytes);
+      burstMonitor.recordSample(residentBytes, cacheBytes);
+    }
+    return peakBytes;
   }
 
   /**
