@@ -1,6 +1,6 @@
 # The chart accepted wrong values, and rendered invalid objects (partly fixed)
 
-The project's earlier notes recorded these from reading. No cluster was available, so only the rendered objects are tested.
+The project's earlier notes recorded these from reading. The fixes in the table were only rendered.
 
 | Symptom and cause | Fix |
 | --- | --- |
@@ -9,7 +9,9 @@ The project's earlier notes recorded these from reading. No cluster was availabl
 | `ROOST_JAVA_OPTS` in `env` appeared twice | It is appended to the chart's own options |
 | The JDK's security file overrode the negative DNS TTL | `Main` copies the system property to the security property |
 
-**Not attempted.** With a storage class, a changed `disk.limit` changes `volumeClaimTemplates`, which is immutable. Reading the existing size with `lookup` needs an API server to test.
+With a storage class, a changed `disk.limit` changed `volumeClaimTemplates`, which is immutable. The chart now keeps the existing size with
+`lookup`, and [`ReaderRollout`](chart-scheduling.md) expands the claims. `deploy/test/check_upgrade.py` shows that on a real API server.
+`helm template` cannot look anything up, so its output is still rejected after such a change.
 
 **Tests.** `check_unusual_values` in `deploy/test/check_chart.py`, and `NegativeDnsTtlTest`.
 

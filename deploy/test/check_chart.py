@@ -50,6 +50,7 @@ def check_manifests() -> None:
     for zone, spec in zip("ab", specs, strict=True):
         pod = spec["template"]["spec"]
         (container,) = pod["containers"]
+        assert spec["updateStrategy"]["type"] == "OnDelete"
         assert pod["nodeSelector"] == {"topology.kubernetes.io/zone": zone}
         assert {f"--zone={zone}", "--memory-limit=4Gi", "--disk-limit=10Gi"} <= set(
             container["args"]
@@ -58,6 +59,9 @@ def check_manifests() -> None:
         assert spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"] == {
             "storage": "11264Mi"
         }
+    rollout = next(manifest for manifest in manifests if manifest["kind"] == "Deployment")
+    (container,) = rollout["spec"]["template"]["spec"]["containers"]
+    assert container["args"] == ["rollout", "--release=roost", "--volume-mib=11264"]
 
 
 def check_unusual_values() -> None:
@@ -65,7 +69,7 @@ def check_unusual_values() -> None:
         "reader.zones={EU_West}", "env[0].name=ROOST_JAVA_OPTS", "env[0].value=-Da=b"
     )
     reader, writer = (
-        next(manifest for manifest in manifests if manifest["kind"] == kind)
+        next(manifest for manifest in reversed(manifests) if manifest["kind"] == kind)
         for kind in ("StatefulSet", "Deployment")
     )
     assert reader["metadata"]["name"] == "roost-reader-eu-west"
