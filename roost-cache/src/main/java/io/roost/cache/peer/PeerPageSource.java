@@ -145,7 +145,8 @@ public final class PeerPageSource implements PageSource {
       return List.of(
           new Transfer(
               request,
-              roles.listDirectorySources(version.object().firstKey(), transport::isResponsive),
+              () ->
+                  roles.listDirectorySources(version.object().firstKey(), transport::isResponsive),
               mayLoad));
     }
     List<PageEntry> pages = pageRequest.pages();
@@ -159,7 +160,7 @@ public final class PeerPageSource implements PageSource {
       transfers.add(
           new Transfer(
               pageRequest.slice(start, end),
-              roles.listPageSources(firstKey, transport::isResponsive),
+              () -> roles.listPageSources(firstKey, transport::isResponsive),
               mayLoad));
     }
     return List.copyOf(transfers);
@@ -187,8 +188,10 @@ public final class PeerPageSource implements PageSource {
 
   /** Copies a range whose pages have the same sources. Its steps run one after another. */
   private final class Transfer {
-    private final List<FillSource> peers;
+    private final Supplier<List<FillSource>> listPeers;
     private final boolean mayLoad;
+    private List<FillSource> peers;
+    private boolean hasReplacedPeers;
     private RangeRequest remainder;
 
     /** The index of the current source in {@link #peers}, or their count for this reader. */
@@ -197,9 +200,10 @@ public final class PeerPageSource implements PageSource {
     /** Only the first request may load, or else a source could read one page again and again. */
     private boolean isFirstRequest = true;
 
-    Transfer(RangeRequest request, List<FillSource> peers, boolean mayLoad) {
+    Transfer(RangeRequest request, Supplier<List<FillSource>> listPeers, boolean mayLoad) {
       this.remainder = request;
-      this.peers = peers;
+      this.listPeers = listPeers;
+      this.peers = listPeers.get();
       this.mayLoad = mayLoad;
     }
 
@@ -234,6 +238,10 @@ public final class PeerPageSource implements PageSource {
             isFirstRequest = length == 0;
             if (length > 0) {
               remainder = ((PageRequest) remainder).skipBytes(length);
+            } else if (hasLostFirstReplica()) {
+              peers = listPeers.get();
+              hasReplacedPeers = true;
+              sourceIndex = 0;
             } else if (sourceIndex++ == peers.size()) {
               throw new RoostException(
                   ErrorCode.READER_UNAVAILABLE,
@@ -241,6 +249,17 @@ public final class PeerPageSource implements PageSource {
             }
             return copyBytes(destination.asSlice(length), caller);
           });
+    }
+
+    /**
+     * Its successor then loads for all waiting callers, which would otherwise each read the store.
+     */
+    private boolean hasLostFirstReplica() {
+      return mayLoad
+          && !hasReplacedPeers
+          && hasPeer()
+          && peers.get(sourceIndex).mayLoad()
+          && !transport.isResponsive(peers.get(sourceIndex).member());
     }
 
     private CompletableFuture<Integer> readVerifiedPrefix(MemorySegment destination) {

@@ -31,6 +31,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -147,6 +148,7 @@ final class FillFleet {
     final FillServer server;
     final PeerPageSource source;
     final BitSet cachedKeys = new BitSet();
+    final Set<Member> unresponsivePeers = new HashSet<>();
     Assignment assignment;
     Set<String> movedSegments = Set.of();
     boolean hasDirectory;
@@ -206,7 +208,7 @@ final class FillFleet {
 
     @Override
     public boolean isResponsive(Member peer) {
-      return true;
+      return !unresponsivePeers.contains(peer);
     }
 
     @Override
@@ -214,6 +216,7 @@ final class FillFleet {
         FillSource peerSource, RangeRequest request, boolean mayLoad, MemorySegment destination) {
       Reader peer = readers.get(peerSource.member().address().port() - 1);
       if (peer.isUnreachable) {
+        unresponsivePeers.add(peer.member);
         return CompletableFuture.failedFuture(
             new RoostException(ErrorCode.READER_UNAVAILABLE, "injected failure"));
       }

@@ -122,6 +122,29 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void callersThatLoseTheFirstReplicaShareItsSuccessorsRead() {
+    var fleet = new FillFleet(12, SegmentRule.ALL_READERS, RETAINED_BYTES, 1);
+    var placement =
+        fleet
+            .readers
+            .getFirst()
+            .assignment
+            .target()
+            .locateSegment(VERSION.segment(), VERSION.chooseLayout());
+    var first = placement.getTopology().getMember(placement.getChoice(0, 0));
+    fleet.readers.forEach(reader -> reader.isUnreachable = reader.member.equals(first));
+
+    var results =
+        fleet.readers.stream()
+            .filter(reader -> !reader.isUnreachable)
+            .map(reader -> reader.source.readRange(DIRECTORY))
+            .toList();
+
+    results.forEach(result -> fleet.assertResult(DIRECTORY, result));
+    assertThat(fleet.storeBytes).isEqualTo(DIRECTORY.getLength());
+  }
+
+  @Test
   void aPrefetchWithoutABufferDoesNotBypassTheFirstReplica() {
     var fleet = new FillFleet(6, THREE_BY_RANGE, RETAINED_BYTES, 1);
     Reader reader = fleet.readers.getFirst();

@@ -50,9 +50,12 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private final ConnectionPool checkConnections;
   private final ConnectionPool urgentConnections;
   private final ConnectionPool bulkConnections;
+  private final SlowPeerDetector slowPeers;
 
   /** Only the failure detection of {@code checkConnections} is used. */
-  FillTransport(ConnectionPool checkConnections, ConnectionOptions options) {
+  FillTransport(
+      ConnectionPool checkConnections, ConnectionOptions options, SlowPeerDetector slowPeers) {
+    this.slowPeers = slowPeers;
     this.checkConnections = checkConnections;
     urgentConnections = new ConnectionPool(eventLoop, options);
     bulkConnections = new ConnectionPool(eventLoop, options);
@@ -60,8 +63,9 @@ final class FillTransport implements PeerTransport, AutoCloseable {
 
   @Override
   public boolean isResponsive(Member member) {
-    return Stream.of(checkConnections, urgentConnections, bulkConnections)
-        .allMatch(pool -> pool.getEndpoint(member).isResponsive());
+    return !slowPeers.isBypassed(member)
+        && Stream.of(checkConnections, urgentConnections, bulkConnections)
+            .allMatch(pool -> pool.getEndpoint(member).isResponsive());
   }
 
   @Override
@@ -76,11 +80,16 @@ final class FillTransport implements PeerTransport, AutoCloseable {
                 ? LOAD_TIMEOUT
                 : priority == Priority.CHECK ? CACHE_TIMEOUT : BULK_CACHE_TIMEOUT;
     Supplier<CompletableFuture<Integer>> send =
-        () ->
-            (priority == Priority.CHECK ? urgentConnections : bulkConnections)
-                .getEndpoint(source.member())
-                .sendWhileResponsive(call, timeout)
-                .whenComplete((_, _) -> call.detachDestination());
+        () -> {
+          CompletableFuture<Integer> reply =
+              (priority == Priority.CHECK ? urgentConnections : bulkConnections)
+                  .getEndpoint(source.member())
+                  .sendWhileResponsive(call, timeout);
+          if (source.mayLoad() && priority != Priority.SCAN) {
+            slowPeers.trackFill(source.member(), request.version().getObjectKey(), reply);
+          }
+          return reply.whenComplete((_, _) -> call.detachDestination());
+        };
     // A request that may load spends its time waiting for the store, not on the link.
     return mayLoad || priority == Priority.CHECK
         ? send.get()

@@ -17,7 +17,9 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,7 @@ public final class PeerFills implements AutoCloseable {
   final FillServer server;
 
   private final ReaderCache cache;
+  private final SlowPeerDetector slowPeers;
   private final FillTransport transport;
   private final PeerPageSource pageSource;
   private final Supplier<LocalAssignment> assignment;
@@ -73,7 +76,12 @@ public final class PeerFills implements AutoCloseable {
     cache = new ReaderCache(store.pointers);
     server =
         new FillServer(store.pages, store.bufferBytes / RETAINED_BUFFER_DIVISOR, cache, worker);
-    transport = new FillTransport(checkConnections, options);
+    slowPeers =
+        new SlowPeerDetector(
+            key -> store.pointers.getRange(key, 0, MemorySegment.ofArray(new byte[1])),
+            VirtualThreads::startThread,
+            System::nanoTime);
+    transport = new FillTransport(checkConnections, options, slowPeers);
     pageSource = new PeerPageSource(server, transport, store.allocator, assignment);
   }
 
@@ -111,6 +119,7 @@ public final class PeerFills implements AutoCloseable {
    */
   public void runMaintenance() {
     server.runMaintenance();
+    slowPeers.runMaintenance();
     pendingPreparations.removeIf(CompletableFuture::isDone);
     if (!pendingPreparations.isEmpty() && !cache.services.resultNow().resolver().isReady()) {
       var error =
