@@ -145,6 +145,18 @@ class RetryBudgetTest extends StorageFixture {
   }
 
   @Test
+  void unreadableKeyOfNoSegmentHidesNoDamage() {
+    runCollections(1);
+    flipByte(Pointer.getKey("segment-0"), 20);
+
+    for (String key : List.of("collectors/clock-log", "guard/origin")) {
+      assertThat(verifySegments(interceptAll(Operation.GET, key, _ -> throwTimeout())).errors())
+          .hasSize(2)
+          .anyMatch(error -> error.contains("pointers/segment-0 is corrupt"));
+    }
+  }
+
+  @Test
   void oneUnreadableKeyAffectsOnlyItsSegment() {
     ObjectStore failing =
         interceptAll(Operation.GET, Pointer.getKey("segment-0"), _ -> throwTimeout());

@@ -20,6 +20,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -169,20 +170,35 @@ public final class StoreInspector {
         report -> report.errors().stream().anyMatch(error -> !error.contains(UNAVAILABLE_PREFIX)));
   }
 
+  /** Verifies the keys that belong to no segment. An unreadable one is an error like any other. */
+  private void verifyStoreKeys(Consumer<String> errors) {
+    StoreRetrier retrier = environment.createRetrier();
+    MetadataReader reader = new MetadataReader(circuitBreaker, retrier);
+    try {
+      for (String key : new RestoreGuard(circuitBreaker, retrier).listCorruptKeys()) {
+        errors.accept(key + " is corrupt; rebuild-catalog deletes it");
+      }
+      if (MetadataReader.ignoreCorruption(
+              () -> reader.readObject(ClockLog.KEY, object -> ClockLog.decode(object.content())))
+          .isEmpty()) {
+        errors.accept(ClockLog.KEY + " is corrupt; gc replaces it");
+      }
+    } catch (RoostException failure) {
+      errors.accept(describeFailure(failure));
+    }
+  }
+
+  private static String describeFailure(RoostException failure) {
+    boolean isUnavailable = failure.getCode() == ErrorCode.STORE_UNAVAILABLE;
+    return (isUnavailable ? UNAVAILABLE_PREFIX : "") + failure.getMessage();
+  }
+
   private VerificationReport runVerification(Collection<String> names) {
     Queue<String> errors = new ConcurrentLinkedQueue<>();
     Queue<String> warnings = new ConcurrentLinkedQueue<>();
     LongAdder byteCount = new LongAdder();
     boolean hasCatalog =
         catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
-    if (MetadataReader.ignoreCorruption(
-            () -> metadata.readObject(ClockLog.KEY, object -> ClockLog.decode(object.content())))
-        .isEmpty()) {
-      errors.add(ClockLog.KEY + " is corrupt; gc replaces it");
-    }
-    for (String key : new RestoreGuard(store, environment.createRetrier()).listCorruptKeys()) {
-      errors.add(key + " is corrupt; rebuild-catalog deletes it");
-    }
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {
       segments.addAll(metadata.listSegmentNames(() -> {}));
@@ -204,10 +220,10 @@ public final class StoreInspector {
                 segmentVerifier.verifySegment(
                     entry, !names.isEmpty(), errorListener, warnings::add));
           } catch (RoostException failure) {
-            boolean isUnavailable = failure.getCode() == ErrorCode.STORE_UNAVAILABLE;
-            errorListener.accept((isUnavailable ? UNAVAILABLE_PREFIX : "") + failure.getMessage());
+            errorListener.accept(describeFailure(failure));
           }
         });
+    verifyStoreKeys(errors::add);
     return new VerificationReport(
         segments.size(),
         byteCount.sum(),
