@@ -71,6 +71,8 @@ and markers expire.
 Additions first had no marker, so a copy could add a removed id back. They now have one, at the cost of a PUT before each addition without a load id,
 and a GET and a DELETE after it. A copy is published again unless the history shows a removal of its ids, so the retries after a writer's crash succeed.
 
+A review showed that one check at the copy's arrival missed a removal that was queued before it, so each attempt checks again.
+
 **Wrong guess: a copy of an addition can share the original's load id,** as other copies do. That was built first. But the copy may be a new
 request. It then got the original's version, and a removal that had been sent between the two erased it without a conflict.
 

@@ -3,6 +3,7 @@ package io.roost.storage.publish;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CombinedLoads;
@@ -75,14 +76,25 @@ public final class PendingUpdate {
     if (startData == null || pointer.getData() == null) {
       throw Load.createMissingBaseError(segment);
     }
-    LoadOrigin origin = options.origin();
-    if (origin != null && lookup.undone() != null && rules.hasRollback(pointer, startVersion)) {
-      origin.replayCheck().run();
-    }
     if (getChange().hasRemoval()) {
       rules.checkRemoval(pointer, startVersion, checkedVersion, getChange().removed());
       checkedVersion = pointer.getVersion();
       options.checkCaller();
+    }
+  }
+
+  /** Runs the origin's {@link LoadOrigin.AdditionCheck}, which may read the store. */
+  void checkOrigin(Pointer pointer, RebaseRules rules) {
+    LoadOrigin origin = options.origin();
+    if (origin != null && lookup.committed() == null && !getChange().hasRemoval()) {
+      try {
+        origin
+            .additionCheck()
+            .checkAttempt(
+                pointer, lookup.undone() != null && rules.hasRollback(pointer, startVersion));
+      } catch (RoostException failure) {
+        result.completeExceptionally(failure);
+      }
     }
   }
 

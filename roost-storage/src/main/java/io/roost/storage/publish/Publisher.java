@@ -124,9 +124,8 @@ public final class Publisher implements AutoCloseable {
   }
 
   /** Returns whether a version after {@code version} may have removed one of {@code ids}. */
-  public boolean mayHaveRemoved(String segment, long version, IdSet ids) {
-    SegmentPublisher publisher = getSegment(segment);
-    return publisher.rules.mayHaveRemoved(publisher.readStartPointer(), version, ids);
+  public boolean mayHaveRemoved(Pointer pointer, long version, IdSet ids) {
+    return getSegment(pointer.segment()).rules.mayHaveRemoved(pointer, version, ids);
   }
 
   /** Returns the latest version that this process has read or published, or 0. */

@@ -92,7 +92,7 @@ final class SegmentPublisher {
 
   LoadOptions startLoad(LoadOptions options) {
     long readStartNanos = getNanoTime();
-    timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
+    timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).sentNanos());
     if (!options.needsStart()) {
       return options;
     }
@@ -109,8 +109,9 @@ final class SegmentPublisher {
 
   PendingUpdate beginUpdate(LoadOptions options) {
     options.checkUpdateOptions();
-    long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
-    timeline.recordArrival(segment, arrivalNanos);
+    LoadOrigin origin = options.resolveOrigin(getNanoTime());
+    long arrivalNanos = origin.arrivalNanos();
+    timeline.recordArrival(segment, origin.sentNanos());
     Pointer shared = readStartPointer();
     Long startVersion = options.startVersion();
     if (startVersion == null) {

@@ -143,9 +143,13 @@ public final class UpdateBatch {
   private List<PendingUpdate> selectUpdates(Pointer pointer) {
     List<PendingUpdate> pending = listPending();
     new LookupRefresher(publisher, pointer).refreshLookups(pending);
+    publisher.environment.forEachInParallel(
+        pending,
+        SegmentPublisher.HISTORY_READ_PARALLELISM,
+        update -> update.checkOrigin(pointer, publisher.rules));
     repeats.clear();
     Map<String, PendingUpdate> selected = new LinkedHashMap<>();
-    for (PendingUpdate update : pending) {
+    for (PendingUpdate update : listPending()) {
       VersionRecord committed = update.lookup.committed();
       if (committed != null) {
         repeats.put(update.lookup.storedId(), committed);

@@ -8,7 +8,10 @@ interface Caller {
   /** Returns when the request reached this machine, as {@link System#nanoTime} does. */
   long getArrivalNanos();
 
-  /** Throws if the caller has closed the connection or its half of it. */
+  /** Returns false if the caller has closed the connection or its half of it. */
+  boolean isConnected();
+
+  /** Throws unless the caller {@link #isConnected}. */
   void checkConnection();
 
   /** Throws if the caller has ended its TLS session, which moves the request's arrival time. */

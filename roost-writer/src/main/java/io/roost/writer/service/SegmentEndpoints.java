@@ -137,9 +137,17 @@ final class SegmentEndpoints {
           getFlag("allow_empty"),
           getFlag("override_policy"),
           getFlag("allow_removals"),
-          new LoadOrigin(caller.getArrivalNanos(), getFlag("dry_run"))
-              .withCallerCheck(getCallerCheck())
-              .withReplayCheck(caller::checkConnection));
+          new LoadOrigin(
+              caller.getArrivalNanos(),
+              System.nanoTime(),
+              getFlag("dry_run"),
+              getCallerCheck(),
+              (_, undoesRollback) -> {
+                if (undoesRollback) {
+                  caller.checkConnection();
+                }
+              },
+              false));
     }
 
     private Runnable getCallerCheck() {
@@ -307,14 +315,16 @@ final class SegmentEndpoints {
         mode.equals("replace")
             ? call.getLoadOptions()
             : call.getLoadOptions().withNote("mode", mode);
-    LoadOptions options =
+    boolean hasAdditionMarker = call.needsMarker() && call.isPlainAddition();
+    var marker = unansweredRequests.new AdditionMarker(call.segment(), call.caller());
+    LoadOptions started =
         call.isPlainAddition() ? requested : publisher.startLoad(call.segment(), requested);
+    LoadOptions options = hasAdditionMarker ? marker.addCheck(started) : started;
     Function<IdSource, Map<String, ?>> load =
         source ->
             executeLoad(
                 call, new LoadRequest(call.segment(), change.apply(source), options, rowCount));
-    if (call.needsMarker() && call.isPlainAddition()) {
-      var marker = unansweredRequests.new AdditionMarker(call.segment(), call.caller());
+    if (hasAdditionMarker) {
       return marker.runLoad(() ->
           load.apply(listener -> {
             InputIds input =

@@ -8,8 +8,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.GeneratedLoadIds;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
@@ -20,10 +22,12 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +77,10 @@ final class UnansweredRequests {
       String segment, byte[] digest, Predicate<VersionRecord> hasSameSources, Caller caller) {}
 
   private final Queue<CompletableFuture<?>> pendingDeletions = new ConcurrentLinkedQueue<>();
+
+  /** By marker content, the callers of this writer's running additions. */
+  private final Map<String, Caller> additionCallers = new ConcurrentHashMap<>();
+
   private final ObjectStore store;
   private final Publisher publisher;
   private final StoreRetrier retrier = StorageEnvironment.SYSTEM.createRetrier();
@@ -141,7 +150,13 @@ final class UnansweredRequests {
   final class AdditionMarker {
     private final String segment;
     private final Caller caller;
-    private Runnable release = () -> {};
+    private String key = "";
+    private String ownId = "";
+    private String markerId = "";
+    private @Nullable IdSet copiedIds;
+
+    /** No version between the first request and this one removed any of {@code copiedIds}. */
+    private long checkedVersion;
 
     AdditionMarker(String segment, Caller caller) {
       this.segment = segment;
@@ -152,41 +167,73 @@ final class UnansweredRequests {
     <T> T runLoad(Supplier<T> load) {
       try {
         T result = load.get();
-        release.run();
+        releaseMarker();
         return result;
       } catch (RoostException failure) {
         if (isFinal(failure)) {
-          release.run();
+          releaseMarker();
         }
         throw failure;
+      } finally {
+        additionCallers.remove(ownId);
       }
     }
 
     void claimRequest(byte[] digest, IdSet ids) {
-      String key = getKey(digest);
-      String ownId =
+      key = getKey(digest);
+      ownId =
           GeneratedLoadIds.formatId(
               UUID.randomUUID().toString(),
               LoadOptions.DEFAULT.withStartVersion(publisher.getObservedVersion(segment)));
-      Predicate<String> isAmbiguous =
-          loadId ->
-              !loadId.equals(ownId)
-                  && publisher.mayHaveRemoved(
-                      segment, GeneratedLoadIds.findStartVersion(loadId).orElse(0), ids);
+      additionCallers.put(ownId, caller);
       // Later loads are queued behind this one, so it waits only before a refusal.
-      String loadId = claimMarker(key, ownId, false);
-      if (isAmbiguous.test(loadId)) {
-        loadId = claimMarker(key, ownId, true);
-        if (isAmbiguous.test(loadId)) {
-          scheduleDeletion(key, loadId, CompletableFuture.completedFuture(false));
-          throw new RoostException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "The response to an identical addition to %s was not received, and its ids may have been removed since. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
-                  .formatted(segment));
-        }
+      if (!tryClaim(ids, false) && !tryClaim(ids, true)) {
+        throw refuseCopy();
       }
-      String markerId = loadId;
-      release = () -> scheduleDeletion(key, markerId, caller.watchDelivery());
+    }
+
+    /** Adds a check of the versions that commit while a possible copy is queued. */
+    LoadOptions addCheck(LoadOptions options) {
+      return options.withOrigin(
+          requireNonNull(options.origin()).withAdditionCheck((base, _) -> checkAttempt(base)));
+    }
+
+    private void checkAttempt(Pointer base) {
+      if (copiedIds != null && publisher.mayHaveRemoved(base, checkedVersion, copiedIds)) {
+        throw refuseCopy();
+      }
+      checkedVersion = base.getVersion();
+    }
+
+    private boolean tryClaim(IdSet ids, boolean awaitsDeletion) {
+      markerId = claimMarker(key, ownId, awaitsDeletion);
+      copiedIds = null;
+      if (markerId.equals(ownId)) {
+        return true;
+      }
+      // A proxy closes its first connection before it sends a copy.
+      Caller firstCaller = additionCallers.get(markerId);
+      if (firstCaller == null || !firstCaller.isConnected()) {
+        copiedIds = IdUpdate.encodeIds(ids);
+      }
+      Pointer pointer = publisher.readPointer(segment);
+      checkedVersion = pointer.getVersion();
+      return !publisher.mayHaveRemoved(
+          pointer, GeneratedLoadIds.findStartVersion(markerId).orElse(0), ids);
+    }
+
+    private RoostException refuseCopy() {
+      scheduleDeletion(key, markerId, CompletableFuture.completedFuture(false));
+      return new RoostException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The response to an identical addition to %s was not received, and its ids may have been removed since. This request changed nothing, because it may be a copy of that one. If it is a new load, send it with a new load_id"
+              .formatted(segment));
+    }
+
+    private void releaseMarker() {
+      if (!markerId.isEmpty()) {
+        scheduleDeletion(key, markerId, caller.watchDelivery());
+      }
     }
   }
 

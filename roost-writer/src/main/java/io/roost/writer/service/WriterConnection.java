@@ -140,6 +140,11 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   }
 
   @Override
+  public boolean isConnected() {
+    return !channel.eventLoop().submit(() -> isCallerGone).syncUninterruptibly().getNow();
+  }
+
+  @Override
   public void checkConnection() {
     dropLoadIf(() -> isCallerGone, "its caller closed the connection");
     dropLoadIf(() -> hasSurplus, SURPLUS_REASON);

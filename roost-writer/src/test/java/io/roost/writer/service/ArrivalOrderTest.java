@@ -10,6 +10,8 @@ import io.netty.pkitesting.X509Bundle;
 import io.roost.bitmap.IdSet;
 import io.roost.client.connection.Transports;
 import io.roost.server.ServerTls;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -192,6 +194,22 @@ class ArrivalOrderTest {
     acceptPermit.release();
 
     assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
+  }
+
+  @Test
+  void requestAfterAStallDoesNotPrecedeAnEarlierLoad() throws Exception {
+    Socket socket = openTlsSocket();
+    stallEventLoop();
+    Thread.sleep(HANDSHAKE_TIMEOUT);
+    var origin = new LoadOrigin(System.nanoTime(), false);
+    acceptPermit.release();
+    writeText(socket, formatRequest("PUT", "?mode=add", "1\n"));
+    assertThat(readVersion(socket)).isEqualTo(2);
+
+    try (var publisher = new Publisher(store)) {
+      assertThat(publisher.startLoad("a", LoadOptions.DEFAULT.withOrigin(origin)).startVersion())
+          .isOne();
+    }
   }
 
   @Test

@@ -137,9 +137,7 @@ class RequestIntegrityTest {
     String removal = formatRequest("PUT", "?mode=remove", "7\n");
     stalledPrefix.set("requests/");
     try (Socket first = writeRequest(removal)) {
-      while (stalledPrefix.get() != null) {
-        Thread.sleep(1);
-      }
+      waitUntilStalled();
       try (Socket addition = writeRequest(formatRequest("PUT", "?mode=add", "7\n"))) {
         waitUntilQueued(1);
         try (Socket last = writeRequest(removal)) {
@@ -187,10 +185,7 @@ class RequestIntegrityTest {
     stalledPrefix.set("requests/");
     try (Socket first = writeRequest(removal);
         var publisher = new Publisher(backend)) {
-      while (stalledPrefix.get() != null) {
-        Thread.sleep(1);
-      }
-      Thread.sleep(20); // The resolution of a request's arrival time.
+      waitUntilStalled();
       publisher.addIds("a", IdSet.of(7), LoadOptions.DEFAULT);
       try (Socket _ = writeRequest(removal)) {
         waitUntilQueued(1);
@@ -198,6 +193,25 @@ class RequestIntegrityTest {
       resumePermit.release();
 
       assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("outcome_unknown");
+    }
+  }
+
+  @Test
+  void copyOfAnAdditionUndoesNoRemovalThatIsQueuedBeforeIt() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "8\n");
+    abandonRequest(addition, "pointers/");
+    stalledPrefix.set("pointers/");
+    try (Socket _ = writeRequest(formatRequest("PUT", "?mode=remove", "8\n"))) {
+      waitUntilStalled();
+      try (Socket copy = writeRequest(addition)) {
+        waitUntilQueued(1);
+        resumePermit.release();
+
+        assertThat(copy.getInputStream().readAllBytes())
+            .asString(UTF_8)
+            .contains("outcome_unknown");
+        assertThat(readVersion()).isEqualTo(3);
+      }
     }
   }
 
@@ -224,9 +238,7 @@ class RequestIntegrityTest {
       publisher.publishSegment("b", IdSet.of(1, 2));
       stalledPrefix.set("pointers/");
       try (Socket first = writeRequest(freeze)) {
-        while (stalledPrefix.get() != null) {
-          Thread.sleep(1);
-        }
+        waitUntilStalled();
         publisher.publishSegment("b", IdSet.of(1));
 
         assertThat(sendRequest(freeze)).contains("\"cardinality\":1");
@@ -279,9 +291,7 @@ class RequestIntegrityTest {
       throws Exception {
     stalledPrefix.set(keyPrefix);
     try (Socket socket = writeRequest(request)) {
-      while (stalledPrefix.get() != null) {
-        Thread.sleep(1);
-      }
+      waitUntilStalled();
       socket.shutdownOutput();
       // The event loop reads the end of the stream before it answers a later request.
       assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
@@ -301,6 +311,12 @@ class RequestIntegrityTest {
     var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
+  }
+
+  private void waitUntilStalled() throws InterruptedException {
+    while (stalledPrefix.get() != null) {
+      Thread.sleep(1);
+    }
   }
 
   private void waitUntilQueued(int loadCount) throws Exception {
