@@ -1,5 +1,6 @@
 package io.roost.storage.publish;
 
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
@@ -31,6 +32,9 @@ final class StartSelector {
 
   /** The store rounds its times to seconds, and may take them from different servers. */
   private static final Duration STORE_TIME_ERROR = Duration.ofSeconds(2);
+
+  /** A store that is younger than this, and than one of its versions, counts as a copy. */
+  private static final Duration NEW_COPY_AGE = Duration.ofSeconds(30);
 
   private final SegmentPublisher publisher;
   private final StartRecords records;
@@ -104,7 +108,9 @@ final class StartSelector {
   private boolean matchesStoreTime(VersionRecord record) {
     Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
     return minAge.isNegative()
-        || readStoredAges(record.version()).anyMatch(age -> age.compareTo(minAge) >= 0);
+        || readStoredAges(record.version()).anyMatch(age -> age.compareTo(minAge) >= 0)
+        || readStoredAge(ConditionCheckingStore.PROBE_KEY).toMillis()
+            < Math.min(minAge.toMillis(), NEW_COPY_AGE.toMillis());
   }
 
   /** Lazily reads lower bounds of the age of {@code version} on the store's clock. */
@@ -112,15 +118,18 @@ final class StartSelector {
     // Both keys were last written at or after the commit. Release f3adcc0 wrote no record.
     return Stream.of(
             VersionRecord.getKey(publisher.segment, version), Pointer.getKey(publisher.segment))
-        .map(key ->
-            publisher
-                .metadata
-                .readObject(key, StoredObject::lastModified)
-                .map(time ->
-                    Duration.between(
-                        time,
-                        publisher.environment.createRetrier().call(publisher.store::getStoreTime)))
-                .orElse(Duration.ZERO));
+        .map(this::readStoredAge);
+  }
+
+  /** Returns zero if {@code key} is missing. */
+  private Duration readStoredAge(String key) {
+    return publisher
+        .metadata
+        .readObject(key, StoredObject::lastModified)
+        .map(time ->
+            Duration.between(
+                time, publisher.environment.createRetrier().call(publisher.store::getStoreTime)))
+        .orElse(Duration.ZERO);
   }
 
   private StartQuery.Result findStart(StartQuery query, Pointer pointer, long readStartNanos) {
