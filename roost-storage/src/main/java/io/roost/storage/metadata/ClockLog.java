@@ -3,6 +3,7 @@ package io.roost.storage.metadata;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,7 +20,10 @@ public record ClockLog(List<Interval> intervals) {
   /** Covers timestamps that are truncated to seconds, and the latency of their requests. */
   private static final long TOLERANCE_MILLIS = 3000;
 
-  private static final int MAX_EXTENSIBLE_COUNT = 256;
+  /** The id of an empty interval at a reading that no monotonic clock confirmed. */
+  private static final String UNCONFIRMED_ID = "unconfirmed";
+
+  private static final int MAX_EXTENSIBLE_COUNT = 1024;
   private static final int MAX_MERGED_COUNT = 8192;
 
   /**
@@ -42,8 +46,16 @@ public record ClockLog(List<Interval> intervals) {
   public ClockLog withReading(String clockId, long nanos, Instant storeTime) {
     long nowMillis = storeTime.toEpochMilli();
     Interval latest = new Interval(clockId, nanos, nowMillis, nowMillis);
+    boolean isConfirmed = false;
+    long limitMillis = nowMillis;
     List<Interval> next = new ArrayList<>();
-    for (Interval interval : intervals) {
+    for (Interval interval : intervals.reversed()) {
+      // The store's clock may have been behind at such a reading, and so for the marks that
+      // followed
+      // it. An interval that was last extended before it must not grow past it.
+      if (interval.clockId.equals(UNCONFIRMED_ID)) {
+        limitMillis = Math.min(limitMillis, interval.startMillis);
+      }
       // A store's clock that has moved back must pass the same range again.
       if (interval.startMillis > nowMillis) {
         continue;
@@ -54,19 +66,25 @@ public record ClockLog(List<Interval> intervals) {
         continue;
       }
       long expectedMillis = interval.computeStoreMillis(nanos);
-      if (Math.abs(nowMillis - expectedMillis) <= TOLERANCE_MILLIS) {
+      long errorMillis = Math.abs(nowMillis - expectedMillis);
+      // Drift of up to 0.1% costs only itself. A jump may have happened at any time since the end.
+      isConfirmed = errorMillis <= Math.max(TOLERANCE_MILLIS, (nowMillis - endMillis) / 1000);
+      if (errorMillis <= TOLERANCE_MILLIS && limitMillis == nowMillis) {
         latest = interval.withEnd(nowMillis);
       } else {
-        // Drift of up to 0.1% costs only itself. A jump may have happened at any time since the
-        // end.
-        boolean isDrift = Math.abs(nowMillis - expectedMillis) <= (nowMillis - endMillis) / 1000;
         next.add(
             new Interval(
                 "",
                 0,
                 interval.startMillis,
-                isDrift ? Math.min(nowMillis, expectedMillis) : endMillis));
+                isConfirmed
+                    ? Math.max(endMillis, Math.min(limitMillis, expectedMillis))
+                    : endMillis));
       }
+    }
+    Collections.reverse(next);
+    if (!isConfirmed) {
+      next.add(new Interval(UNCONFIRMED_ID, 0, nowMillis, nowMillis));
     }
     next.add(latest);
     List<Interval> old = next.subList(0, Math.max(0, next.size() - MAX_EXTENSIBLE_COUNT));

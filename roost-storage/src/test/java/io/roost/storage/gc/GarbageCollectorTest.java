@@ -141,6 +141,20 @@ class GarbageCollectorTest extends StorageFixture {
     assertDeletionAtMinute(16, () -> remote);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void markFromClocksThatWereBrieflyBehindGetsItsWholeRetention(int idleMinutes) {
+    var remote = new GarbageCollector(store, CollectorOptions.DEFAULT, environment, "remote");
+    remote.collectGarbage();
+    time.sleep(Duration.ofHours(1));
+    remote.collectGarbage();
+    time.sleep(Duration.ofMinutes(idleMinutes - 5L)); // Also moves the marking collector's clocks.
+    startRetention();
+    time.sleep(Duration.ofMinutes(5));
+
+    assertDeletionAtMinute(16, () -> remote);
+  }
+
   @Test
   void jobOnANewMachineDeletesAfterOneWaitDespiteACorruptClockLog() {
     startRetention();
