@@ -52,7 +52,7 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
   /** Runs {@link RestoreGuard#checkOrigin}, whose writes are conditional. */
   public void checkOrigin() {
     checkConditions();
-    restoreGuard.checkOrigin();
+    restoreGuard.checkOrigin(environment.random());
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,8 @@ public final class RestoreGuard {
   }
 
   /** Fails with {@code corrupt_data} after a restore that has not been confirmed. */
-  public void checkOrigin() {
-    check.runOrJoin(this::verifyOrigin);
+  public void checkOrigin(RandomGenerator random) {
+    check.runOrJoin(() -> verifyOrigin(random));
   }
 
   /** Lets publishers at every address use the bucket as it is, and deletes corrupt keys. */
@@ -89,11 +90,9 @@ public final class RestoreGuard {
         origin, StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl()));
   }
 
-  private void verifyOrigin() {
+  private void verifyOrigin(RandomGenerator random) {
     Marker origin =
-        readOrCreateMarker(
-            ORIGIN_KEY,
-            () -> HexFormat.of().toHexDigits(StorageEnvironment.SYSTEM.random().nextLong()));
+        readOrCreateMarker(ORIGIN_KEY, () -> HexFormat.of().toHexDigits(random.nextLong()));
     if (origin.equals(verifiedOrigin)) {
       return;
     }
