@@ -79,7 +79,7 @@ final class FaultyStore extends InterceptingObjectStore {
   }
 
   private void simulateCorruption(String key, byte[] content) {
-    if (!drawFault(1)) {
+    if (!drawFault(1) || content.length == 0) {
       consecutiveCorruptReadCounts.remove(key);
       return;
     }

@@ -7,6 +7,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
@@ -19,6 +20,7 @@ import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -126,6 +128,8 @@ public final class ResolverFixture implements TimeSource {
     return () -> {
       store.list(prefix).forEach(object -> store.delete(object.key()));
       contentByKey.forEach((key, content) -> store.put(key, content, WriteCondition.NONE));
+      // The tests of a running reader need publishes that reuse version numbers.
+      new RestoreGuard(store, StoreRetrier.NONE).confirmRestore();
     };
   }
 
