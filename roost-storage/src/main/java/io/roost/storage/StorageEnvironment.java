@@ -111,4 +111,18 @@ public record StorageEnvironment(
       }
     }
   }
+
+  /** Returns the first outcome of up to three runs of {@code call}, started {@code delay} apart. */
+  public <T> T callHedged(Duration delay, Supplier<T> call) {
+    var result = new CompletableFuture<T>();
+    for (int count = 0; count < 3 && !result.isDone(); count++) {
+      if (!result.completeAsync(call, executor).isDone()) {
+        joinFuture(
+            CompletableFuture.anyOf(
+                result, CompletableFuture.runAsync(() -> time.sleep(delay), executor)));
+      }
+    }
+    joinFuture(result);
+    return result.join();
+  }
 }

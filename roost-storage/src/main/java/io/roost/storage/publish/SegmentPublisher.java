@@ -17,7 +17,6 @@ import io.roost.storage.metadata.VersionRecord;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ final class SegmentPublisher {
   /** Further reads of a start pointer share one request. */
   private static final int MAX_UNSHARED_READ_COUNT = 4;
 
-  private static final int MAX_HEDGED_READ_COUNT = 3;
   static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
 
   final String segment;
@@ -96,7 +94,11 @@ final class SegmentPublisher {
     if (!options.needsStart()) {
       return options;
     }
-    Pointer pointer = timeline.followsCatalog() ? readStartPointer() : readHedgedPointer();
+    // Without earlier observations, a wait for a lost response would cause a conflict.
+    Pointer pointer =
+        timeline.followsCatalog()
+            ? readStartPointer()
+            : environment.callHedged(HEDGE_DELAY, this::readStartPointer);
     return starts.fixStart(options, pointer, readStartNanos);
   }
 
@@ -208,20 +210,5 @@ final class SegmentPublisher {
     Pointer pointer = metadata.readPointer(segment).pointer();
     timeline.recordVersion(segment, pointer.getVersion(), readStartNanos);
     return pointer;
-  }
-
-  /** Without earlier observations, a wait for a lost response would cause a conflict. */
-  private Pointer readHedgedPointer() {
-    var result = new CompletableFuture<Pointer>();
-    for (int count = 0; count < MAX_HEDGED_READ_COUNT && !result.isDone(); count++) {
-      if (!result.completeAsync(this::readStartPointer, environment.executor()).isDone()) {
-        CompletableFuture<Void> delay =
-            CompletableFuture.runAsync(
-                () -> environment.time().sleep(HEDGE_DELAY), environment.executor());
-        StorageEnvironment.joinFuture(CompletableFuture.anyOf(result, delay));
-      }
-    }
-    StorageEnvironment.joinFuture(result);
-    return result.join();
   }
 }

@@ -16,6 +16,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,6 +61,8 @@ final class UnansweredRequests {
   private static final int MAX_POLL_COUNT = 10;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
   /** How long a marker waits for copies after a response that may not have arrived. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
@@ -95,7 +99,7 @@ final class UnansweredRequests {
       Request request, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
     String key = getKey(request.digest());
     String ownId = GeneratedLoadIds.formatId(UUID.randomUUID().toString(), started);
-    String loadId = claimMarker(key, ownId, true);
+    String loadId = claimMarker(key, ownId, true, () -> false);
     // The caller is checked only in an attempt, which shows that the load id had not won by then.
     var hasAttempted = new AtomicBoolean();
     LoadOrigin origin = requireNonNull(started.origin());
@@ -206,7 +210,12 @@ final class UnansweredRequests {
     }
 
     private boolean tryClaim(IdSet ids, boolean awaitsDeletion) {
-      markerId = claimMarker(key, ownId, awaitsDeletion);
+      var isClaimed = new AtomicBoolean();
+      // A wait for a lost response would hold up the loads that are queued behind this one.
+      markerId =
+          StorageEnvironment.SYSTEM.callHedged(
+              HEDGE_DELAY, () -> claimMarker(key, ownId, awaitsDeletion, isClaimed::get));
+      isClaimed.set(true);
       copiedIds = null;
       if (markerId.equals(ownId)) {
         return true;
@@ -258,11 +267,12 @@ final class UnansweredRequests {
   }
 
   /** Returns {@code ownId}, or the load id of an identical request that remains unanswered. */
-  private String claimMarker(String key, String ownId, boolean awaitsDeletion) {
+  private String claimMarker(
+      String key, String ownId, boolean awaitsDeletion, BooleanSupplier isCancelled) {
     WriteCondition condition = WriteCondition.IF_ABSENT;
     String previousId = "";
     int pollCount = 0;
-    while (!store.tryPut(key, ownId.getBytes(UTF_8), condition, retrier)) {
+    while (!tryPutMarker(key, ownId, condition, isCancelled)) {
       StoredObject marker = retrier.call(() -> store.get(key)).orElse(null);
       condition = WriteCondition.IF_ABSENT;
       if (marker != null) {
@@ -280,6 +290,24 @@ final class UnansweredRequests {
       TimeSource.SYSTEM.sleep(POLL_INTERVAL);
     }
     return ownId;
+  }
+
+  /** A cancelled call is not retried, since it could write the marker after its deletion. */
+  private boolean tryPutMarker(
+      String key, String loadId, WriteCondition condition, BooleanSupplier isCancelled) {
+    try {
+      retrier.run(() -> {
+        if (!isCancelled.getAsBoolean()) {
+          store.put(key, loadId.getBytes(UTF_8), condition);
+        }
+      });
+      return true;
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      return false;
+    }
   }
 
   /** A failed read must not report a committed load as a definite failure. */

@@ -216,6 +216,14 @@ class RequestIntegrityTest {
   }
 
   @Test
+  void additionDoesNotWaitForALostMarkerResponse() throws Exception {
+    stalledPrefix.set("requests/");
+
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("200 OK");
+    resumePermit.release();
+  }
+
+  @Test
   void markerOfAnUnansweredRequestExpires() throws Exception {
     abandonRequest(formatRequest("PUT", "", "7\n"), "pointers/");
     storeClockOffset = Duration.ofMinutes(16);
