@@ -73,6 +73,8 @@ Additions first had no marker, so a copy could add a removed id back. They now h
 and a GET and a DELETE after it. A copy is published again unless the history shows a removal of its ids, so the retries after a writer's crash succeed.
 
 A review showed that one check at the copy's arrival missed a removal that was queued before it, so each attempt checks again.
+It also showed that each lost response to a marker's PUT stalled the queue: at 300 additions a second and 1% lost responses, 22-29% got 429.
+That PUT is now hedged after 400 ms (`additionDoesNotWaitForALostMarkerResponse`). One such run then refused none, with a p99 of 14.7 s against 11-12 s without markers.
 
 **Wrong guess: a copy of an addition can share the original's load id,** as other copies do. That was built first. But the copy may be a new
 request. It then got the original's version, and a removal that had been sent between the two erased it without a conflict.
