@@ -13,5 +13,8 @@ rejected, because that changes which proxy applies and needs overrides for the H
 
 **Tests.** `AddressOrderTest` and `test_addresses.py`.
 
+**A regression.** A model tester's review showed that each refusing address then cost Python a backoff, so a name with 40 stale addresses failed.
+It now backs off once for each round of them (`test_addresses.py`).
+
 **Cost.** After a failure, each new Python connection resolves its name once more. httpcore does not document that a trace
 callback may change the arguments; if it stops using them, `test_addresses.py` fails.

@@ -9,9 +9,12 @@ from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
+import httpx
 import pytest
 
 import roost
+from roost._exchange import Attempt
+from roost._queries import contains_each
 
 HOST_NAME = "readers.test"
 ADDRESSES = ("127.0.0.1", "127.0.0.2")
@@ -59,3 +62,18 @@ def test_async_client_retries_on_the_next_address_of_a_host_name(url: str) -> No
             return (await client.count("a")).value
 
     assert asyncio.run(count_members()) == 1
+
+
+def test_a_refusing_address_costs_no_backoff_until_all_have_refused(url: str) -> None:
+    has_backoff = []
+    with roost.Client(url) as client:
+        steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+        for outcome in [httpx.ReadError("")] + [httpx.ConnectError("")] * 4:
+            attempt = next(steps)
+            assert isinstance(attempt, Attempt)
+            attempt.selector.select_address(
+                "connection.connect_tcp.started", {"host": HOST_NAME, "port": 1}
+            )
+            has_backoff.append(steps.send(outcome) != 0)
+
+    assert has_backoff == [True, False, True, False, True]

@@ -14,10 +14,12 @@ from typing import Any
 _CONNECT_EVENT = "connection.connect_tcp.started"
 
 
-@dataclass(frozen=True)
+@dataclass
 class AddressSelector:
     offset: int
     """The number of addresses to skip, modulo their count."""
+    address_count: int = 1
+    """The number of addresses, once `select_address` has resolved the name."""
 
     def select_address(self, event: str, arguments: dict[str, Any]) -> None:
         if event != _CONNECT_EVENT or not self.offset:
@@ -28,6 +30,7 @@ class AddressSelector:
             )
             # The addresses of another family belong to the same servers, and may have no route.
             addresses = [address[0] for family, *_, address in entries if family == entries[0][0]]
+            self.address_count = len(addresses)
             if index := self.offset % len(addresses):
                 arguments["host"] = addresses[index]
 

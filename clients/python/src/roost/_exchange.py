@@ -121,6 +121,7 @@ class Exchange(Generic[T]):
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._failure_count = 0
+        self._connect_failure_count = 0
         self._errors_by_code: dict[str, RoostError] = {}
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
@@ -156,11 +157,17 @@ class Exchange(Generic[T]):
             self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
             if isinstance(outcome, httpx.ReadTimeout):
                 self._read_timeout_count += 1
+            has_untried_address = False
+            if isinstance(outcome, httpx.ConnectError):
+                self._connect_failure_count += 1
+                has_untried_address = (
+                    self._connect_failure_count % attempt.selector.address_count > 0
+                )
             if isinstance(outcome, httpx.RequestError):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
             elif isinstance(outcome, httpx.InvalidURL):
                 outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
-            yield self._prepare_retry(outcome)
+            yield self._prepare_retry(outcome, has_untried_address)
 
     def _run_extended_attempt(
         self, url: str, attempt: Attempt
@@ -212,7 +219,7 @@ class Exchange(Generic[T]):
             self._last_seen.record_versions(self._call.get_result_versions(result))
         return result
 
-    def _prepare_retry(self, error: Exception) -> float:
+    def _prepare_retry(self, error: Exception, has_untried_address: bool) -> float:
         """Select the next server and return the delay in seconds, or raise `error`."""
         if not isinstance(error, RoostError):
             raise error
@@ -223,7 +230,9 @@ class Exchange(Generic[T]):
         self._errors_by_code[error.code] = error
         self._failure_count += 1
         exponent = min(self._failure_count - len(self._servers.urls), _MAX_BACKOFF_EXPONENT)
-        backoff = 0 if exponent < 0 else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
+        backoff = (
+            0 if exponent < 0 or has_untried_address else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
+        )
         delay = max(error.retry_after, backoff) * random.uniform(1, 1.5)
         if self._deadline is None:
             self._deadline = time.monotonic() + self._retry_timeout
