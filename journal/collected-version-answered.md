@@ -1,17 +1,19 @@
-# A query of a collected version was answered
+# A scan of a collected version was answered
 
 **Found by** an independent model tester. A count or page of a collected version returned its exact result instead of
-`version_expired`. So did a cached check.
+`version_expired`.
 
 **Cause.** Only a store read noticed the missing object. The count of a whole segment comes from its history record, and
-other queries can use cached pages.
+other scans can use cached pages.
 
-**Fix.** Before a query of a pinned version that is not the latest, `RetentionProbe` reads one byte of its object. A
-success is valid for 2 s, and is renewed in the background after 1 s, so steady checks do not wait. Forwarded parts rely on
-their coordinator, so a version switch delays no check. If the probe fails for another reason, a check is still answered,
-exactly: a throttled store must not fail cached checks.
+**Fix.** Before a scan of a pinned version that is not the latest, `RetentionProbe` reads one byte of its object. A
+success is valid for 2 s. Forwarded parts rely on their coordinator. Checks are unchanged: cached pages still answer
+them, exactly, because a store read would delay every check that a peer forwards during a version switch.
+
+**Failed attempt.** ce9ab41 probed before checks too. A model tester's review showed that cached checks of a replaced version then waited for the
+store: 63% were refused while data reads were throttled, and all while they were lost. That is worse than an exact answer, so it was reverted.
+`ScanRetentionTest` has the expected failure.
 
 **Test.** `ScanRetentionTest.collectedVersionIsNotAnsweredFromItsRecordOrTheCache`.
 
-**Cost.** One store request a second per reader and replaced version while it is queried. The first query after a pause
-waits for it. Checks with `name@N` leave the allocation-free path; that was not measured.
+**Cost.** One store round trip per reader and replaced version every 2 s while it is scanned.

@@ -33,7 +33,6 @@ import io.roost.reader.service.ReaderMonitor;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
-import io.roost.reader.service.RetentionProbe;
 import io.roost.reader.service.ScanRunner;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.store.ObjectStore;
@@ -184,15 +183,7 @@ public final class ReaderServer implements AutoCloseable {
             new AdmissionController.Limits(
                 checkBytes, memory.getScanHeapBytes(), fetcher.getScanBudgetBytes()),
             System::nanoTime);
-    var retention = new RetentionProbe(resolver, fetcher);
-    var checks =
-        new CheckEngine(
-            resolver,
-            cache,
-            peers.createCheckRouter(),
-            admission,
-            retention::rejectExpiredVersions,
-            checkBytes);
+    var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(
@@ -233,7 +224,7 @@ public final class ReaderServer implements AutoCloseable {
         resolver,
         cache,
         checks,
-        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), retention),
+        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher),
         admission,
         fills,
         fleet,

@@ -22,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +51,11 @@ public final class CheckEngine {
           Thread.ofPlatform().name("roost-batch-", 0).daemon().factory());
 
   private final PeerRouter peers;
-  private final Function<List<SegmentVersion>, CompletableFuture<?>> retentionCheck;
   private final ExpressionCache expressions;
 
   /**
    * Creates an engine.
    *
-   * @param retentionCheck fails with {@code version_expired} if one of the versions was collected
    * @param expressionBytes the heap for prepared expressions, which take about 450 bytes each
    */
   public CheckEngine(
@@ -67,9 +63,7 @@ public final class CheckEngine {
       SegmentCache cache,
       PeerRouter peers,
       AdmissionController admission,
-      Function<List<SegmentVersion>, CompletableFuture<?>> retentionCheck,
       long expressionBytes) {
-    this.retentionCheck = retentionCheck;
     this.resolver = resolver;
     this.cache = cache;
     this.peers = peers;
@@ -241,41 +235,20 @@ public final class CheckEngine {
       Object client, PreparedExpression prepared, RequestedVersions requested, int idCount) {
     try {
       ResolvedVersions versions = resolver.tryResolve(prepared, requested);
-      CompletableFuture<ResolvedVersions> known =
-          versions == null ? null : confirmPinnedVersions(prepared, versions);
-      if (known != null && known.isDone()) {
-        return known;
+      if (versions != null) {
+        return CompletableFuture.completedFuture(versions);
       }
       Expression expression = prepared.getExpression();
       long byteCount =
           (long) RESOLUTION_BYTES_PER_SEGMENT * expression.getSegmentCount()
               + estimateRequestBytes(expression, idCount);
       Reservation heap = admission.admitSingleCheck(client, byteCount);
-      CompletableFuture<ResolvedVersions> resolution =
-          known != null
-              ? known
-              : resolver
-                  .resolve(expression, requested)
-                  .thenCompose(resolved -> confirmPinnedVersions(prepared, resolved));
+      CompletableFuture<ResolvedVersions> resolution = resolver.resolve(expression, requested);
       // Cancelling the copy leaves the shared pointer reads running, and the reservation with them.
       return resolution.whenComplete((_, _) -> heap.close()).copy();
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-  }
-
-  /** Cached pages outlive a collection. A peer's exact versions are its coordinator's concern. */
-  private CompletableFuture<ResolvedVersions> confirmPinnedVersions(
-      PreparedExpression prepared, ResolvedVersions versions) {
-    if (!prepared.hasPinnedVersion()) {
-      return CompletableFuture.completedFuture(versions);
-    }
-    List<SegmentVersion> pinned =
-        IntStream.range(0, versions.getSegmentCount())
-            .filter(index -> prepared.getExpression().getPinnedVersion(index) != 0)
-            .mapToObj(versions::getVersion)
-            .toList();
-    return retentionCheck.apply(pinned).thenApply(_ -> versions);
   }
 
   private CompletableFuture<Explanation> explainVersions(

@@ -67,9 +67,7 @@ public final class Checker {
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (versions == null
-        || prepared.hasPinnedVersion()
-        || (long) idCount * versions.getSegmentCount() > values.length) {
+    if (versions == null || (long) idCount * versions.getSegmentCount() > values.length) {
       return engine.check(client, prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
     }
     Expression expression = prepared.getExpression();
@@ -116,8 +114,7 @@ public final class Checker {
       PreparedExpression prepared = expressions[i];
       if (!prepared.equals(previous)) {
         previous = prepared;
-        versions =
-            prepared.hasPinnedVersion() ? null : resolveOrNull(prepared, nowNanos, nowMillis);
+        versions = resolveOrNull(prepared, nowNanos, nowMillis);
       }
       if (versions == null) {
         results[i] = UNKNOWN;

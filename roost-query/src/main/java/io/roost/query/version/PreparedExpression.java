@@ -1,27 +1,18 @@
 package io.roost.query.version;
 
 import io.roost.protocol.Expression;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed expression that remembers its last resolution for the next request. Thread-safe. */
 public final class PreparedExpression {
   private final Expression expression;
   private final boolean isSingleOperand;
-  private final boolean hasPinnedVersion;
 
   volatile @Nullable ResolvedVersions lastResolution;
 
   public PreparedExpression(Expression expression) {
     this.expression = expression;
     this.isSingleOperand = expression.getRoot() instanceof Expression.Operand;
-    this.hasPinnedVersion =
-        IntStream.range(0, expression.getSegmentCount())
-            .anyMatch(index -> expression.getPinnedVersion(index) != 0);
-  }
-
-  public boolean hasPinnedVersion() {
-    return hasPinnedVersion;
   }
 
   public Expression getExpression() {

@@ -78,8 +78,7 @@ class CheckEngineTest {
           new AdmissionController.Limits(4 << 20, 0, 0),
           fixture.resolver.getTimeSource()::nanoTime);
   private final CheckEngine engine =
-      new CheckEngine(
-          fixture.resolver, cache, fleet, admission, _ -> CompletableFuture.allOf(), 4 << 20);
+      new CheckEngine(fixture.resolver, cache, fleet, admission, 4 << 20);
   private final Checker checker = engine.createChecker();
 
   @BeforeEach

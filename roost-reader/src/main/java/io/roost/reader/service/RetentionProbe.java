@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import io.roost.cache.load.RangeFetcher;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
@@ -14,23 +13,22 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Confirms that replaced versions are still in the store. A query could otherwise answer for a
+ * Confirms that replaced versions are still in the store. A scan could otherwise answer for a
  * collected version from its history record or from cached pages.
  */
-public final class RetentionProbe {
+final class RetentionProbe {
   private static final Duration RESULT_LIFETIME = Duration.ofSeconds(2);
   private static final int MAX_RESULT_COUNT = 1024;
 
   private final VersionResolver resolver;
   private final AsyncLoadingCache<String, Optional<RoostException>> failureByObjectKey;
 
-  public RetentionProbe(VersionResolver resolver, RangeFetcher fetcher) {
+  RetentionProbe(VersionResolver resolver, RangeFetcher fetcher) {
     this.resolver = resolver;
     failureByObjectKey =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_RESULT_COUNT)
-            .refreshAfterWrite(RESULT_LIFETIME.dividedBy(2))
             .expireAfter(
                 Expiry.<String, Optional<RoostException>>writing(
                     (_, failure) -> failure.isEmpty() ? RESULT_LIFETIME : Duration.ZERO))
@@ -53,25 +51,10 @@ public final class RetentionProbe {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /**
-   * As {@link #checkVersions}, but succeeds if the store gives no answer, so that a throttled read
-   * fails no check that the cache decides.
-   */
-  public CompletableFuture<?> rejectExpiredVersions(List<SegmentVersion> versions) {
-    return checkVersions(versions)
-        .handle((_, failure) -> {
-          if (failure != null
-              && RoostException.from(failure).getCode() == ErrorCode.VERSION_EXPIRED) {
-            throw RoostException.from(failure);
-          }
-          return true;
-        });
-  }
-
   private static CompletableFuture<Optional<RoostException>> readFirstByte(
       RangeFetcher fetcher, String key) {
     return fetcher
-        .fetch(key, 0, 1, RangeFetcher.Priority.CHECK, _ -> {})
+        .fetch(key, 0, 1, RangeFetcher.Priority.BATCH, _ -> {})
         .thenAccept(RangeFetcher.FetchedRange::close)
         .handle((_, failure) -> Optional.ofNullable(failure).map(RoostException::from));
   }

@@ -1,5 +1,6 @@
 package io.roost.reader.service;
 
+import io.roost.cache.load.RangeFetcher;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
@@ -28,11 +29,11 @@ public final class ScanRunner {
   private final RetentionProbe retention;
 
   public ScanRunner(
-      VersionResolver resolver, ScanService scans, Budget pendingScans, RetentionProbe retention) {
+      VersionResolver resolver, ScanService scans, Budget pendingScans, RangeFetcher fetcher) {
     this.resolver = resolver;
     this.scans = scans;
     this.pendingScans = pendingScans;
-    this.retention = retention;
+    this.retention = new RetentionProbe(resolver, fetcher);
   }
 
   /** Counts the members of {@code expression} in {@code range}, on the current versions. */
