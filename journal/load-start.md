@@ -44,6 +44,7 @@ That left a loss for any clock that is behind. Two rules narrow it. A command co
 the duration of that version's load is harmless. And the store's clock must agree with the wall clocks to within 2 s, which detects every skew of over 3 s.
 That costs a GET and a LIST when a command replaces another machine's version. The rule first made a load conflict for 3 s after a bucket was copied,
 because a copy's keys are younger than its versions. So it does not apply in a store that is under 30 s old and younger than the version.
+A review confirmed that any skew can still lose an addition there.
 A skew between the two bounds remains an expected failure in `LoadStartTest`. Closing that gap needs either a conflict for every command
 that follows another machine's load within 3 s, or a delay of every commit by 1.5 s.
 

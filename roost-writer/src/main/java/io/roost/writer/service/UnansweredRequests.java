@@ -154,6 +154,8 @@ final class UnansweredRequests {
   final class AdditionMarker {
     private final String segment;
     private final Caller caller;
+    private final CompletableFuture<CompletableFuture<Boolean>> releasedDelivery =
+        new CompletableFuture<>();
     private String key = "";
     private String ownId = "";
     private String markerId = "";
@@ -214,7 +216,17 @@ final class UnansweredRequests {
       // A wait for a lost response would hold up the loads that are queued behind this one.
       markerId =
           StorageEnvironment.SYSTEM.callHedged(
-              HEDGE_DELAY, () -> claimMarker(key, ownId, awaitsDeletion, isClaimed::get));
+              HEDGE_DELAY,
+              () -> {
+                String loadId = claimMarker(key, ownId, awaitsDeletion, isClaimed::get);
+                if (isClaimed.get()) {
+                  // This run's PUT may have arrived after the marker's deletion.
+                  var _ =
+                      releasedDelivery.thenAccept(
+                          delivery -> scheduleDeletion(key, ownId, delivery));
+                }
+                return loadId;
+              });
       isClaimed.set(true);
       copiedIds = null;
       if (markerId.equals(ownId)) {
@@ -241,7 +253,8 @@ final class UnansweredRequests {
 
     private void releaseMarker() {
       if (!markerId.isEmpty()) {
-        scheduleDeletion(key, markerId, caller.watchDelivery());
+        releasedDelivery.complete(caller.watchDelivery());
+        scheduleDeletion(key, markerId, releasedDelivery.join());
       }
     }
   }

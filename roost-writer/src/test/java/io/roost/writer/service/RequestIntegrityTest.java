@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
@@ -39,6 +40,7 @@ class RequestIntegrityTest {
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
 
   private final Semaphore resumePermit = new Semaphore(0);
+  private final Semaphore markerDeletions = new Semaphore(0);
   @AutoClose private WriterServer server;
 
   @BeforeEach
@@ -52,6 +54,9 @@ class RequestIntegrityTest {
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
             if (operation == Operation.DELETE && key.startsWith("requests/")) {
               TimeSource.SYSTEM.sleep(Duration.ofMillis(50));
+              T result = request.get();
+              markerDeletions.release();
+              return result;
             }
             String prefix = stalledPrefix.get();
             if (operation == Operation.PUT
@@ -220,7 +225,23 @@ class RequestIntegrityTest {
     stalledPrefix.set("requests/");
 
     assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("200 OK");
-    resumePermit.release();
+    markerDeletions.acquire();
+    resumePermit.release(); // The first PUT creates the marker again.
+    markerDeletions.acquire();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureCopyAfterAnAnsweredDuplicateAddsNoIdBack() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "8\n");
+    abandonRequest(addition, "pointers/");
+    assertThat(sendRequest(addition)).contains("200 OK");
+    markerDeletions.acquire();
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
+    String response = sendRequest(addition);
+
+    assertThatThrownBy(() -> assertThat(response).contains("outcome_unknown"))
+        .hasMessageContaining("200 OK");
   }
 
   @Test
