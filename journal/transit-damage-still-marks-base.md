@@ -8,3 +8,6 @@ Every message now has the checksum of the whole range, and [the check](transit-d
 version counted equal messages in any order, which had the same flaw.
 
 `TransitDamageTest.varyingDamageOfAFooterDoesNotMarkABaseAsDamaged` shows it. The cost is that such a replacement fails with `store_unavailable` after 30 s.
+
+A model's review found the same omission in `ObjectLoader.readDescriptor`, through which `repair --object` reads an object without a record. It could
+report that intact object as corrupt. `varyingDamageOfAFooterDoesNotFailTheDescriptionOfAnObject` shows it.

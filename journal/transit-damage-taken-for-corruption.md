@@ -20,7 +20,7 @@ and the replaced version can be rolled back to during its retention time.
 
 ## Test
 
-`TransitDamageTest`.
+`TransitDamageTest`. Its `expectedFailureVerificationReportsNoDamageAfterALongBurst` shows the open remainder.
 
 ## Cost
 

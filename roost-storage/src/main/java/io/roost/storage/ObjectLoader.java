@@ -75,8 +75,22 @@ public final class ObjectLoader {
     try {
       return PageDirectory.readDescriptor(tail, tailOffset);
     } catch (CorruptDataException failure) {
-      throw new RoostException(ErrorCode.CORRUPT_DATA, key + ": " + failure.getMessage(), failure);
+      throw createCorruptionError(key, tailOffset, tail, failure);
     }
+  }
+
+  /**
+   * {@link CorruptionCheck} compares messages, and those about a header or footer lack a checksum.
+   */
+  private static RoostException createCorruptionError(
+      String key, int offset, MemorySegment bytes, CorruptDataException failure) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.asByteBuffer());
+    return new RoostException(
+        ErrorCode.CORRUPT_DATA,
+        "%s: %s (the %d bytes at offset %d have CRC32C %08x)"
+            .formatted(key, failure.getMessage(), bytes.byteSize(), offset, checksum.getValue()),
+        failure);
   }
 
   private <T> T downloadRange(
@@ -99,14 +113,7 @@ public final class ObjectLoader {
           });
       return verifier.apply(bytes);
     } catch (CorruptDataException failure) {
-      // CorruptionCheck compares messages, and those about a header or footer have no checksum.
-      var checksum = new CRC32C();
-      checksum.update(bytes.asByteBuffer());
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          "%s: %s (the %d bytes at offset %d have CRC32C %08x)"
-              .formatted(key, failure.getMessage(), length, start, checksum.getValue()),
-          failure);
+      throw createCorruptionError(key, start, bytes, failure);
     } catch (StoreException failure) {
       boolean isMissing = failure.getKind() == StoreException.Kind.NOT_FOUND;
       if (isMissing

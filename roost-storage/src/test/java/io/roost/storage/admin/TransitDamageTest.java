@@ -2,9 +2,12 @@ package io.roost.storage.admin;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.DamageFixture;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.metadata.MetadataReader;
@@ -99,15 +102,38 @@ class TransitDamageTest extends DamageFixture {
         ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
   }
 
+  @Test
+  void varyingDamageOfAFooterDoesNotFailTheDescriptionOfAnObject() {
+    // The footer starts with the directory's offset, whose upper 16 bits this damages.
+    ObjectStore damaging = damageReads("data/", 14, count -> count <= 8 ? count : 0);
+    ObjectKey key = ObjectKey.parse(firstKey).orElseThrow();
+
+    assertThat(new ObjectLoader(damaging, environment).describeObject(key))
+        .isEqualTo(new ObjectLoader(store, environment).describeObject(key));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureVerificationReportsNoDamageAfterALongBurst() {
+    ObjectStore damaging = damageReads("data/", count -> count <= 200 ? 1 : 0);
+    var errors = new StoreInspector(damaging, environment).verifySegments(List.of()).errors();
+
+    assertThatThrownBy(() -> assertThat(errors).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
   private ObjectStore damageFirstReads(String prefix) {
     return damageReads(prefix, count -> count <= 30 ? 1 : 0);
   }
 
-  /**
-   * XORs the last 16 bits of each response under {@code prefix} with the mask for its 1-based
-   * number.
-   */
   private ObjectStore damageReads(String prefix, IntUnaryOperator masks) {
+    return damageReads(prefix, 2, masks);
+  }
+
+  /**
+   * XORs the 16 bits at {@code offsetFromEnd} of each response under {@code prefix} with the mask
+   * for its 1-based number.
+   */
+  private ObjectStore damageReads(String prefix, int offsetFromEnd, IntUnaryOperator masks) {
     return new InterceptingObjectStore(store) {
       private int readCount;
 
@@ -131,7 +157,7 @@ class TransitDamageTest extends DamageFixture {
 
       private void damageBytes(String key, MemorySegment response) {
         if (key.startsWith(prefix)) {
-          MemorySegment bytes = response.asSlice(response.byteSize() - 2);
+          MemorySegment bytes = response.asSlice(response.byteSize() - offsetFromEnd);
           int mask = masks.applyAsInt(++readCount);
           bytes.set(JAVA_BYTE, 0, (byte) (bytes.get(JAVA_BYTE, 0) ^ mask));
           bytes.set(JAVA_BYTE, 1, (byte) (bytes.get(JAVA_BYTE, 1) ^ (mask >> 8)));
