@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.Future;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final String serviceName;
   private final int maxConnections;
   private final boolean keepsArrivalOrder;
+  private final Duration requestTimeout;
   private final AtomicInteger admittedCount = new AtomicInteger();
   private final Set<Channel> refusedChannels = ConcurrentHashMap.newKeySet();
   private long acceptCount;
@@ -41,9 +43,20 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
    *     queue, because later requests on open connections may have overtaken theirs
    */
   public ConnectionLimiter(String serviceName, int maxConnections, boolean keepsArrivalOrder) {
+    this(
+        serviceName,
+        maxConnections,
+        keepsArrivalOrder,
+        Duration.ofMillis(REFUSED_CONNECTION_MILLIS));
+  }
+
+  /** A connection over the limit is closed if it sends no request within {@code requestTimeout}. */
+  public ConnectionLimiter(
+      String serviceName, int maxConnections, boolean keepsArrivalOrder, Duration requestTimeout) {
     this.serviceName = serviceName;
     this.maxConnections = maxConnections;
     this.keepsArrivalOrder = keepsArrivalOrder;
+    this.requestTimeout = requestTimeout;
   }
 
   public int getConnectionCount() {
@@ -82,7 +95,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         .addFirst(
             new IdleExcessCloser(() -> refuseAfter.accept(0), established, this::isSlotNeeded));
     // The handshake has its own timeout, and no refusal can be sent before it ends.
-    var _ = established.addListener(_ -> refuseAfter.accept(REFUSED_CONNECTION_MILLIS));
+    var _ = established.addListener(_ -> refuseAfter.accept(requestTimeout.toMillis()));
   }
 
   @Override

@@ -54,15 +54,19 @@ public final class WriterServer implements AutoCloseable {
     this(
         settings,
         store,
-        DescriptorLimit.readProcessLimit()
-            .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT));
+        new ConnectionLimiter(
+            "writer",
+            DescriptorLimit.readProcessLimit()
+                .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT),
+            /* keepsArrivalOrder= */ true));
   }
 
-  WriterServer(WriterSettings settings, ObjectStore store, int maxConnectionCount) {
+  WriterServer(WriterSettings settings, ObjectStore store, ConnectionLimiter limiter) {
     HostPort requested = settings.listenAddress();
     var socketAddress = new InetSocketAddress(requested.host(), requested.port());
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
+    this.limiter = limiter;
     publisher = new Publisher(store);
     unansweredRequests = new UnansweredRequests(store, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());
@@ -81,7 +85,6 @@ public final class WriterServer implements AutoCloseable {
             metrics);
     eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
     arrivalSorter = new ArrivalSorter(eventLoops.next());
-    limiter = new ConnectionLimiter("writer", maxConnectionCount, /* keepsArrivalOrder= */ true);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)

@@ -3,13 +3,16 @@ package io.roost.writer.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
+import io.roost.server.ConnectionLimiter;
 import io.roost.server.ServerTls;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.store.InMemoryObjectStore;
@@ -20,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,7 +47,7 @@ class WriterConnectionLimitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void answersOnlyTheLivenessProbeOverTheLimit(boolean hasTls) throws Exception {
-    startFullServer(hasTls ? createTlsContext() : null);
+    startFullServer(hasTls ? createTlsContext() : null, createLimiterWithoutTimeout());
 
     assertThat(sendRequest("GET /healthz", "")).startsWith("HTTP/1.1 200").contains("alive");
     assertRefusal(sendRequest("GET /readyz", ""));
@@ -52,14 +56,14 @@ class WriterConnectionLimitTest {
 
   @Test
   void refusalReachesACallerThatSendsALargeBodyFirst() throws Exception {
-    startFullServer(null);
+    startFullServer(null, createLimiterWithoutTimeout());
 
     assertRefusal(sendRequest("PUT /v1/segments/a", "1\n".repeat(16 << 20)));
   }
 
   @Test
   void refusesEveryConnectionOfABurstAndRecovers() throws Exception {
-    startFullServer(null);
+    startFullServer(null, new ConnectionLimiter("writer", 1, /* keepsArrivalOrder= */ true));
     for (int index = 0; index < 600; index++) {
       openSocket();
     }
@@ -81,6 +85,11 @@ class WriterConnectionLimitTest {
         .contains("retry-after: 1", "\"retry_after_ms\":1000", "limit of 1 connections");
   }
 
+  private static ConnectionLimiter createLimiterWithoutTimeout() {
+    return new ConnectionLimiter("writer", 1, /* keepsArrivalOrder= */ true, Duration.ofDays(1));
+  }
+
+  /** Returns a context without a handshake timeout. */
   private SslContext createTlsContext() throws Exception {
     X509Bundle identity =
         new CertificateBuilder()
@@ -92,11 +101,20 @@ class WriterConnectionLimitTest {
         ((JdkSslContext) Transports.createClientTlsContext(certificate))
             .context()
             .getSocketFactory();
-    return ServerTls.loadContext(certificate, identity.toTempPrivateKeyPem().toPath());
+    return new DelegatingSslContext(
+        ServerTls.loadContext(certificate, identity.toTempPrivateKeyPem().toPath())) {
+      @Override
+      protected void initEngine(SSLEngine engine) {}
+
+      @Override
+      protected void initHandler(SslHandler handler) {
+        handler.setHandshakeTimeoutMillis(0);
+      }
+    };
   }
 
   /** Starts a writer, and opens the one connection that it admits. */
-  private void startFullServer(SslContext tls) throws IOException {
+  private void startFullServer(SslContext tls, ConnectionLimiter limiter) throws IOException {
     var settings =
         new WriterSettings(
             new HostPort("127.0.0.1", 0),
@@ -106,7 +124,7 @@ class WriterConnectionLimitTest {
             Duration.ofMinutes(5),
             CollectorOptions.DEFAULT,
             Duration.ofHours(1));
-    server = new WriterServer(settings, new InMemoryObjectStore(), 1);
+    server = new WriterServer(settings, new InMemoryObjectStore(), limiter);
     openSocket();
   }
 
