@@ -10,8 +10,8 @@ refuses every bound client with `store_unavailable`.
 to HELLO. A client that is bound to a fingerprint accepts an old reader, unless that reports an id with another URL hash. It was a
 wrong guess that the old reader's refusal left only the choice of unbound clients.
 
-**Tests.** `StoreBindingTest`, `test_a_fingerprint_binds_without_the_header_that_older_readers_refuse` in the Python client, and
-`test_a_denied_reader_of_b050df6_accepts_the_client_of_a_new_one` in `tools/known-issues/test_stores.py`, which runs that release.
+**Tests.** `StoreBindingTest`, `HttpResponsesTest`, and `test_a_fingerprint_binds_without_the_header_that_older_readers_refuse` in the
+Python client.
 
 **Cost.** In such a fleet, clients of earlier releases are unbound, as they were with b050df6. A Java client of ca33540 that is
 already bound to the fingerprint refuses the new readers until it is restarted.
