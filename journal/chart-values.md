@@ -12,6 +12,7 @@ The project's earlier notes recorded these from reading. The fixes in the table 
 With a storage class, a changed `disk.limit` changed `volumeClaimTemplates`, which is immutable. The chart now keeps the existing size with
 `lookup`, and [`ReaderRollout`](chart-scheduling.md) expands the claims. `deploy/test/check_upgrade.py` shows that on a real API server.
 `helm template` cannot look anything up, so its output is still rejected after such a change.
+`check_disk_limit_change_expected_failure` shows that the rendered templates differ.
 
 **Tests.** `check_unusual_values` in `deploy/test/check_chart.py`, and `NegativeDnsTtlTest`.
 

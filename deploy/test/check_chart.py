@@ -89,6 +89,20 @@ def check_unusual_values() -> None:
         raise AssertionError(f"the chart accepts {setting}")
 
 
+def check_disk_limit_change_expected_failure() -> None:
+    """A known issue: Kubernetes rejects a StatefulSet whose volumeClaimTemplates have changed."""
+    before, after = (
+        manifest["spec"]["volumeClaimTemplates"]
+        for limit in ("10Gi", "20Gi")
+        for manifest in render_chart(
+            "reader.zones={a}", f"reader.disk.limit={limit}", "reader.disk.storageClassName=local"
+        )
+        if manifest["kind"] == "StatefulSet"
+    )
+    assert before != after, "unexpected pass: remove disk.limit from the README's known issues"
+    print("Expected failure: with `helm template`, disk.limit changes volumeClaimTemplates")
+
+
 def create_identity(directory: Path) -> Path:
     """Creates an authority, and a certificate that it signs for all pods."""
     directory.mkdir()
@@ -341,6 +355,7 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
 def main() -> None:
     check_manifests()
     check_unusual_values()
+    check_disk_limit_change_expected_failure()
     os.umask(0o022)
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
         directory = Path(name)
