@@ -13,5 +13,5 @@ and the object is read twice.
 
 **Tests.** `ObjectChecksumTest.verifiesEachKindOfChecksum` and `ignoresACompositeChecksumWithoutPartLengths`.
 
-**Cost.** Uploads whose parts' lengths are unknown are not compared with their checksum. The random ETags of `minio --no-compat` cannot
+**Cost.** Uploads whose parts' lengths are unknown are not compared with their checksum. The [random ETags](random-etag-input-refused.md) of `minio --no-compat` cannot
 be told from the MD5 of a damaged object, so such an input must be uploaded with a checksum, or downloaded.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -56,6 +57,21 @@ class ObjectChecksumTest {
     assertThat(ObjectChecksum.fromHead(head, _ -> readFailingPartHead(416))).isEmpty();
     assertThat(ObjectChecksum.fromHead(head, _ -> readFailingPartHead(501))).isEmpty();
     assertThatThrownBy(() -> readFailingPartHead(500)).isInstanceOf(StoreException.class);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureAcceptsAnIntactObjectWithARandomEtag() {
+    HeadObjectResponse head =
+        HeadObjectResponse.builder()
+            .eTag("3f2b8c1e9d4a4e6fb1c07a5d2e8f9c34")
+            .contentLength(9L)
+            .build();
+    Optional<ObjectChecksum> checksum = ObjectChecksum.fromHead(head, _ -> head);
+    checksum.ifPresent(actual -> actual.addBytes("123456789".getBytes(UTF_8)));
+    boolean isAccepted = checksum.map(ObjectChecksum::matchesBytes).orElse(true);
+
+    assertThatThrownBy(() -> assertThat(isAccepted).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   private static HeadObjectResponse readFailingPartHead(int status) {
