@@ -12,8 +12,7 @@ import io.roost.protocol.placement.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -136,17 +135,21 @@ class RoostClientTest {
 
   @Test
   void largeBatchOutlastsOnlyTheDefaultCheckTimeout() {
-    reader.fault = Fault.STALLED;
+    assertReplyTimeout(client, 500, Duration.ofSeconds(5));
+    assertReplyTimeout(client, 501, Duration.ofSeconds(60));
     try (var shortTimeoutClient =
         reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
-      var limited = shortTimeoutClient.containsEachAsync("a OR b", new long[501]);
-      var large = client.containsEachAsync("a OR b", new long[501]);
-      assertThatThrownBy(() -> client.containsEach("a OR b", new long[500]))
-          .hasMessageContaining("timeout");
-      assertThatThrownBy(limited::join).hasMessageContaining("timeout");
-
-      assertThatThrownBy(() -> large.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      assertReplyTimeout(shortTimeoutClient, 501, Duration.ofSeconds(2));
     }
+  }
+
+  private static void assertReplyTimeout(RoostClient sender, int idCount, Duration expected) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<?> batch = sender.containsEachAsync("a OR b", new long[idCount]);
+    long elapsedNanos = System.nanoTime() - startNanos;
+
+    assertThat(((PendingQuery<?, ?>) batch).getReplyDeadline().getRemainingNanos(startNanos))
+        .isBetween(expected.toNanos(), expected.toNanos() + elapsedNanos);
   }
 
   @Test

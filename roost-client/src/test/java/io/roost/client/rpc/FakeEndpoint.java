@@ -11,6 +11,7 @@ final class FakeEndpoint implements Endpoint {
   final Member member;
   final FailureDetector detector;
   CallListener<?> lastCall;
+  Deadline lastDeadline;
   int callCount;
   int cancellationCount;
   int pendingCount;
@@ -59,6 +60,7 @@ final class FakeEndpoint implements Endpoint {
   public <R> Cancellable startCall(
       Request<R> request, Deadline deadline, CallListener<R> listener) {
     lastCall = listener;
+    lastDeadline = deadline;
     callCount++;
     return () -> cancellationCount++;
   }

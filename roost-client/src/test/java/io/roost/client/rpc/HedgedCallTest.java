@@ -30,6 +30,7 @@ class HedgedCallTest {
   private final List<Kind> attempts = new ArrayList<>();
   private final Queue<Runnable> timerTasks = new ArrayDeque<>();
   private final CompletableFuture<String> localResult = new CompletableFuture<>();
+  private Deadline replyDeadline = DEADLINE;
   private long nowNanos;
   private long lastDelayNanos;
   private int fallbackCount;
@@ -106,6 +107,34 @@ class HedgedCallTest {
 
     assertFailure(call, ErrorCode.OVERLOADED);
     assertThat(standby.callCount).isZero();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureReportsSlowRefusalsAsOverload() {
+    var call = startCall(null);
+    for (int round = 0; round < 2; round++) {
+      nowNanos += 2_000_000_000L;
+      replica.sendError(ErrorCode.OVERLOADED);
+      nowNanos += lastDelayNanos;
+      runRound(() -> {});
+    }
+    expireDeadline(replica);
+
+    assertThat(call).isCompletedExceptionally();
+    assertThatThrownBy(() -> assertFailure(call, ErrorCode.OVERLOADED))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void attemptsOutlastTheDeadlineUntilTheReplyDeadlineButAreNotRetried() {
+    replyDeadline = new Deadline(12 * DEADLINE.nanos());
+    var call = startCall(null);
+    assertThat(replica.lastDeadline).isEqualTo(replyDeadline);
+
+    nowNanos = DEADLINE.nanos();
+    replica.sendError(ErrorCode.OVERLOADED);
+    assertFailure(call, ErrorCode.OVERLOADED);
   }
 
   @Test
@@ -279,6 +308,11 @@ class HedgedCallTest {
                 .filter(endpoint -> ReplicaSelector.isEligible(endpoint, excluded))
                 .findFirst()
                 .orElse(null);
+          }
+
+          @Override
+          protected Deadline getReplyDeadline() {
+            return replyDeadline;
           }
 
           @Override

@@ -1,6 +1,7 @@
 package io.roost.query.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.query.admission.Budget.Reservation;
 import java.time.Duration;
@@ -73,6 +74,25 @@ class AdmissionQueueTest {
 
     first.close();
     assertThat(part).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureForwardedPartOfASmallBatchLeavesTheQueueWithinTheCheckTimeout() {
+    var clockNanos = new AtomicLong();
+    var admission =
+        new AdmissionController(new AdmissionController.Limits(4 << 20, 0, 0), clockNanos::get);
+    assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
+    assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
+    var expired = admission.admitBatchReads("peer", 3000, 0, true);
+    clockNanos.addAndGet(Duration.ofSeconds(40).toNanos());
+    var smallPart = admission.admitBatchReads("other peer", 111, 0, true);
+    clockNanos.addAndGet(Duration.ofSeconds(5).toNanos());
+    // This refusal shows that the queue has applied its delay limits at the final time.
+    assertThat(expired.handle((_, failure) -> failure).join()).hasMessageContaining("queued for");
+    boolean wasQueued = smallPart.cancel(false);
+
+    assertThatThrownBy(() -> assertThat(wasQueued).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test

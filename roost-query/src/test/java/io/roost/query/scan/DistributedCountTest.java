@@ -2,11 +2,13 @@ package io.roost.query.scan;
 
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
 import io.roost.query.scan.plan.ScanQuery;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -70,6 +72,31 @@ class DistributedCountTest extends ScanFixture {
     waitUntil(() -> silentReplies.size() >= 2);
     assertThat(count.cancel(false)).isTrue();
     waitUntil(() -> silentReplies.stream().allMatch(Future::isCancelled));
+  }
+
+  /** A known issue: the inner assertions are the promises. */
+  @Test
+  void expectedFailureBusyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork() throws Exception {
+    // No part may wait for a window, because its refusal would release running_scans.
+    ScanService coordinator = startReaders(3, 16 * WINDOW_BYTES);
+    storage.gate = new CompletableFuture<>();
+    peerBehavior = (_, _) -> CompletableFuture.completedFuture(new long[1]);
+    var forwardedParts =
+        LongStream.range(1, 8)
+            .mapToObj(
+                id -> coordinator.countRanges(query, List.of(new IdRange(id, 400 << 16)), false))
+            .toList();
+    waitUntil(() -> coordinator.getStatistics().activeCount() == forwardedParts.size());
+    CompletableFuture<Long> count = coordinator.count(query, IdRange.ALL);
+    waitUntil(() -> coordinator.getStatistics().queuedCount() == 1);
+    admissionClockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
+    RoostException refusal = assertFailure(count, ErrorCode.OVERLOADED);
+    forwardedParts.forEach(part -> part.cancel(false));
+
+    assertThat(refusal).hasMessageContaining("running_scans");
+    assertThatThrownBy(() -> assertThat(refusal).hasMessageContaining("queued for 2000 ms"))
+        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(sentParts).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private static CompletableFuture<long[]> addSilentReply(List<CompletableFuture<long[]>> replies) {
