@@ -154,7 +154,10 @@ public final class StoreIdentity implements AutoCloseable {
     retireNoncesOfOriginal();
     List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
     boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
-    boolean isCopied = !isConfirmed && !selectRandomNonces(fields).equals(fields);
+    boolean isCopied =
+        !isConfirmed
+            && (!selectRandomNonces(fields).equals(fields)
+                || (fingerprint != null && isRestored()));
     List<String> stored =
         isCopied ? List.of() : removeRetiredNonces(selectOwnNonces(fields, fingerprint));
     List<String> known = removeRetiredNonces(getRandomNonces());
@@ -212,6 +215,12 @@ public final class StoreIdentity implements AutoCloseable {
     }
     lastOrigin = origin;
     shareRetiredNonces(RETIRED_PREFIX + origin.value() + "-" + origin.writeTime());
+  }
+
+  private boolean isRestored() {
+    RestoreGuard.Marker origin = lastOrigin;
+    return origin != null
+        && new RestoreGuard(store, StoreRetrier.NONE).hasOtherRecordedTime(origin);
   }
 
   /** Merges {@link #retiredNonces} with {@code key}. The next refresh repeats a lost write. */

@@ -108,6 +108,19 @@ class StoreCopyTest extends StorageFixture {
   }
 
   @Test
+  void idThatAServerWroteIntoTheEmptiedBucketDoesNotSurviveTheRestore() {
+    List<String> originalIds = startServer().getIds();
+    byte[] keyWithoutFingerprint = store.get(StoreIdentity.KEY).orElseThrow().content();
+    publisher.publishSegment("vip", IdSet.of(1));
+    assertThat(startServer().getIds()).containsAll(originalIds);
+
+    replaceStoreWithCopy();
+    store.put(StoreIdentity.KEY, keyWithoutFingerprint, WriteCondition.NONE);
+
+    assertThat(startServer().getIds()).doesNotContainAnyElementsOf(originalIds);
+  }
+
+  @Test
   void idsThatAnOlderServerMergesIntoACopyAreIgnored() {
     publisher.publishSegment("vip", IdSet.of(1));
     List<String> originalIds = startServer().getIds();
