@@ -20,11 +20,11 @@ import java.util.stream.Stream;
  */
 final class RateEstimator {
   /** The heap of one segment's history, its name, its map entry and its listed rate. */
-  static final int SEGMENT_BYTES = 220;
+  static final int SEGMENT_BYTES = 228;
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then four more.
+  // A history is one array: three exponentially decayed fields per window, then five more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -37,16 +37,20 @@ final class RateEstimator {
   /** The number of saves that had started before the segment's first probe. */
   private static final int SAVE_COUNT = NEW_COUNT + 3;
 
+  /** The highest uncapped count of an interval, decayed like the second window. */
+  private static final int PEAK_COUNT = NEW_COUNT + 4;
+
   /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
   private static final float MAX_BURST_COUNT = 5;
 
   private static final float MAX_GROWTH_PER_INTERVAL = 30;
+  private static final float MAX_COUNT_WITHOUT_PRECEDENT = 100;
   private static final float MIN_SIGNIFICANT_COUNT = 10;
   private static final int MIN_SINGLETON_COUNT = 100;
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[SAVE_COUNT + 1];
+  private final float[] emptyHistory = new float[PEAK_COUNT + 1];
   private final int maxSegmentCount;
   private boolean hasNewProbes;
   private boolean hasChangedSinceSave;
@@ -176,10 +180,14 @@ final class RateEstimator {
   }
 
   private static void advanceHistory(float[] history, float seconds, float[] decays) {
-    float count =
+    // A count above twice the rate needs a recent precedent, or one batch would move replicas.
+    float precedentCount = Math.max(2 * getRate(history) * seconds, history[PEAK_COUNT]);
+    float maxCount =
         Math.min(
-            history[NEW_COUNT],
-            MAX_BURST_COUNT + MAX_GROWTH_PER_INTERVAL * history[WINDOW_LENGTH + COUNT]);
+            MAX_GROWTH_PER_INTERVAL * history[WINDOW_LENGTH + COUNT],
+            Math.max(MAX_COUNT_WITHOUT_PRECEDENT, precedentCount));
+    float count = Math.min(history[NEW_COUNT], MAX_BURST_COUNT + maxCount);
+    history[PEAK_COUNT] = Math.max(history[NEW_COUNT], decayCount(history[PEAK_COUNT], decays[1]));
     float spreadCount = count == 0 ? 0 : history[NEW_SPREAD_COUNT] * count / history[NEW_COUNT];
     for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
       float decay = decays[window / WINDOW_LENGTH];

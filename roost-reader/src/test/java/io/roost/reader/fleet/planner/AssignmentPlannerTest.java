@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -62,6 +63,43 @@ final class AssignmentPlannerTest {
 
     fleet.runSeconds(1);
     assertThat(fleet.getAssignment().serving().rules()).containsOnlyKeys("vip");
+  }
+
+  @Test
+  void oneLargeBatchMovesNoReplica() {
+    assertThat(listCopiedSegmentsAfter(10_400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(10_400, 400, 400)).containsExactly("copied");
+  }
+
+  @Test
+  void oneLargeBatchAfterTheRetriesOfAnOutageMovesNoReplica() {
+    assertThat(listCopiedSegmentsAfter(1400, 10_400)).containsExactly("copied");
+  }
+
+  @Test
+  void aLastingSurgeGetsTheReplicaInItsSecondInterval() {
+    assertThat(listCopiedSegmentsAfter(10_400, 10_400)).containsExactly("uncopied");
+  }
+
+  @Test
+  void expectedFailureTwoLargeBatchesSecondsApartMoveNoReplica() {
+    List<String> segments = listCopiedSegmentsAfter(10_400, 400, 400, 400, 10_400);
+    assertThatThrownBy(() -> assertThat(segments).containsExactly("copied"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
+  private static List<String> listCopiedSegmentsAfter(int... probeCounts) {
+    var fleet = new PlannerFixture(3, 16 * MIB);
+    fleet.addSegment("copied", MIB, 800);
+    fleet.runSeconds(10);
+    fleet.addSegment("uncopied", MIB, 400);
+    fleet.runSeconds(60);
+    for (int probeCount : probeCounts) {
+      fleet.probeRates.put("uncopied", probeCount);
+      fleet.runSeconds(1);
+    }
+    return List.copyOf(fleet.getAssignment().target().rules().keySet());
   }
 
   private static PlannerFixture runCampaign(int readerCount, long cacheBytes, int sizeDivisor) {
