@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * read a partition from the store. Thread-safe, except where stated.
  */
 final class SlowPeerDetector {
-  /** The age at which a fill starts a probe, and the time in which that probe must succeed. */
+  /** The age at which a fill starts a probe, and the limit for each of that probe's reads. */
   static final Duration SLOW_READ_DURATION = Duration.ofMillis(400);
 
   static final Duration BYPASS_DURATION = Duration.ofSeconds(5);
@@ -87,15 +87,18 @@ final class SlowPeerDetector {
   }
 
   private boolean isReadQuickly(String objectKey) {
-    long startNanos = nanoClock.getAsLong();
     try {
-      for (int i = 0; i < READS_PER_PROBE && !isSlow(startNanos); i++) {
+      for (int i = 0; i < READS_PER_PROBE; i++) {
+        long startNanos = nanoClock.getAsLong();
         readObject.accept(objectKey);
+        if (isSlow(startNanos)) {
+          return false;
+        }
       }
     } catch (StoreException _) {
       return false;
     }
-    return !isSlow(startNanos);
+    return true;
   }
 
   private boolean isSlow(long startNanos) {

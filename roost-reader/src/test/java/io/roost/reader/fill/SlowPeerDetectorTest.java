@@ -1,6 +1,7 @@
 package io.roost.reader.fill;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -34,6 +35,22 @@ final class SlowPeerDetectorTest {
 
     nowNanos += SlowPeerDetector.BYPASS_DURATION.toNanos();
     assertThat(detector.isBypassed(FIRST)).isFalse();
+  }
+
+  @Test
+  void bypassesAPeerThatOutlastsThreeModeratelySlowReads() {
+    storeRead = () -> nowNanos += SlowPeerDetector.SLOW_READ_DURATION.toNanos() / 2;
+
+    assertThat(delayFill(FIRST)).isCancelled();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureBypassesASecondSlowPeer() {
+    assertThat(delayFill(FIRST)).isCancelled();
+
+    assertThatThrownBy(() -> assertThat(delayFill(SECOND)).isCancelled())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
