@@ -6,9 +6,9 @@ The project's earlier notes recorded these from reading.
 
 Both were only rendered (`check_unusual_values` in `deploy/test/check_chart.py`).
 
-**Upgrades.** Each zone has a StatefulSet, so an upgrade restarted one reader in every zone at once, which no disruption budget limits, and
-`podManagementPolicy: Parallel` did not wait for `minReadySeconds`. The sets now use `OnDelete`, and `ReaderRollout` evicts one outdated pod
-when all are available.
+**Upgrades (open).** Each zone has a StatefulSet, so an upgrade restarted one reader in every zone at once, which no disruption budget limits, and
+`podManagementPolicy: Parallel` did not wait for `minReadySeconds`. In 29a51d3 the sets used `OnDelete`, and a controller evicted one outdated pod
+when all were available.
 
 | Rejected, by reasoning | Objection |
 | --- | --- |
@@ -19,7 +19,8 @@ when all are available.
 **A wrong guess.** `rollingUpdate: null` was expected to remove the earlier chart's defaults. Helm 4's server-side apply kept them, and the
 API server rejected the upgrade. That upgrade needs `--server-side=false`.
 
-**Tests.** `ReaderRolloutTest`. `deploy/test/check_upgrade.py` passed with Kubernetes 1.34.3's API server and controller manager, from
-b050df6's chart and from this one. It sets the pods' status itself, so no container ran.
+Upgrades from b050df6's chart worked with Kubernetes 1.34.3's API server and controller manager, without containers.
 
-**Cost.** A reader is not scheduled on a node without that space. There is one more pod of 384 MiB, with a Role. An upgrade takes over 30 s for each reader.
+**Why it was reverted.** A model tester's review showed that one pod on a dead node silently stopped the upgrade of all zones, as did `maxUnavailable: 0`.
+`helm --wait` no longer waited for the readers, and the chart needed one more pod, with a Role that may delete pods. That is worse than
+restarting one reader in each zone, which the chart documents. `tools/known-issues/test_deployment.py` shows the bug.

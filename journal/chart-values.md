@@ -9,10 +9,8 @@ The project's earlier notes recorded these from reading. The fixes in the table 
 | `ROOST_JAVA_OPTS` in `env` appeared twice | It is appended to the chart's own options |
 | The JDK's security file overrode the negative DNS TTL | `Main` copies the system property to the security property |
 
-With a storage class, a changed `disk.limit` changed `volumeClaimTemplates`, which is immutable. The chart now keeps the existing size with
-`lookup`, and [`ReaderRollout`](chart-scheduling.md) expands the claims. `deploy/test/check_upgrade.py` shows that on a real API server.
-`helm template` cannot look anything up, so its output is still rejected after such a change.
-`check_disk_limit_change_expected_failure` shows that the rendered templates differ.
+**Open.** With a storage class, a changed `disk.limit` changes `volumeClaimTemplates`, which is immutable. 29a51d3 kept the existing size with `lookup`, and
+its controller expanded the claims. That worked on a real API server, but was [reverted with the controller](chart-scheduling.md).
 
 **Tests.** `check_unusual_values` in `deploy/test/check_chart.py`, and `NegativeDnsTtlTest`.
 

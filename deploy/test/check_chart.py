@@ -50,7 +50,6 @@ def check_manifests() -> None:
     for zone, spec in zip("ab", specs, strict=True):
         pod = spec["template"]["spec"]
         (container,) = pod["containers"]
-        assert spec["updateStrategy"]["type"] == "OnDelete"
         assert pod["nodeSelector"] == {"topology.kubernetes.io/zone": zone}
         assert {f"--zone={zone}", "--memory-limit=4Gi", "--disk-limit=10Gi"} <= set(
             container["args"]
@@ -59,9 +58,6 @@ def check_manifests() -> None:
         assert spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"] == {
             "storage": "11264Mi"
         }
-    rollout = next(manifest for manifest in manifests if manifest["kind"] == "Deployment")
-    (container,) = rollout["spec"]["template"]["spec"]["containers"]
-    assert container["args"] == ["rollout", "--release=roost", "--volume-mib=11264"]
 
 
 def check_unusual_values() -> None:
@@ -69,7 +65,7 @@ def check_unusual_values() -> None:
         "reader.zones={EU_West}", "env[0].name=ROOST_JAVA_OPTS", "env[0].value=-Da=b"
     )
     reader, writer = (
-        next(manifest for manifest in reversed(manifests) if manifest["kind"] == kind)
+        next(manifest for manifest in manifests if manifest["kind"] == kind)
         for kind in ("StatefulSet", "Deployment")
     )
     assert reader["metadata"]["name"] == "roost-reader-eu-west"
@@ -87,20 +83,6 @@ def check_unusual_values() -> None:
         except subprocess.CalledProcessError:
             continue
         raise AssertionError(f"the chart accepts {setting}")
-
-
-def check_disk_limit_change_expected_failure() -> None:
-    """A known issue: Kubernetes rejects a StatefulSet whose volumeClaimTemplates have changed."""
-    before, after = (
-        manifest["spec"]["volumeClaimTemplates"]
-        for limit in ("10Gi", "20Gi")
-        for manifest in render_chart(
-            "reader.zones={a}", f"reader.disk.limit={limit}", "reader.disk.storageClassName=local"
-        )
-        if manifest["kind"] == "StatefulSet"
-    )
-    assert before != after, "unexpected pass: remove disk.limit from the README's known issues"
-    print("Expected failure: with `helm template`, disk.limit changes volumeClaimTemplates")
 
 
 def create_identity(directory: Path) -> Path:
@@ -355,7 +337,6 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
 def main() -> None:
     check_manifests()
     check_unusual_values()
-    check_disk_limit_change_expected_failure()
     os.umask(0o022)
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
         directory = Path(name)

@@ -129,8 +129,7 @@ class Pod:
 def create_pods(manifests: list[Manifest], work_directory: Path) -> list[Pod]:
     pods: list[Pod] = []
     for manifest in manifests:
-        needs_api_server = manifest["metadata"]["name"].endswith("-rollout")
-        if manifest["kind"] in ("StatefulSet", "Deployment") and not needs_api_server:
+        if manifest["kind"] in ("StatefulSet", "Deployment"):
             for index in range(manifest["spec"]["replicas"]):
                 name = f"{manifest['metadata']['name']}-{index}"
                 spec = manifest["spec"]["template"]["spec"]

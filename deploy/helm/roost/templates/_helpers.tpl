@@ -7,12 +7,7 @@
 {{- mul (regexFind "^[0-9]+" $size | atoi) (contains "G" $size | ternary 1024 1) -}}
 {{- end }}
 
-{{/* The volume size for a disk limit. The file system needs space of its own. */}}
-{{- define "roost.volumeMebibytes" -}}
-{{- div (mul (include "roost.mebibytes" .) 11) 10 -}}
-{{- end }}
-
-{{/* The other templates take a dict with "root" and "component", such as reader or writer. */}}
+{{/* The other templates take a dict with "root" and "component", which is reader or writer. */}}
 {{- define "roost.labels" -}}
 app.kubernetes.io/name: roost
 app.kubernetes.io/instance: {{ .root.Release.Name | quote }}

@@ -21,7 +21,6 @@ spec:
     - {name: roost, port: {{ $reader.port }}, targetPort: roost}
 
 {{- range $zone := $reader.zones | default (list "") | toStrings }}
-{{- $name := list $.Release.Name "reader" (lower $zone | replace "_" "-") | compact | join "-" }}
 {{- $memory := add (include "roost.mebibytes" $reader.memoryLimit) (include "roost.mebibytes" $reader.socketBufferMemory) }}
 {{- $pod := dict "root" $ "component" "reader" "zone" $zone "memory" (printf "%dMi" $memory) }}
 {{- $args := list "--id=$(POD_NAME)" "--token-file=/etc/roost/read/tokens" (printf "--memory-limit=%s" $reader.memoryLimit) }}
@@ -34,7 +33,8 @@ spec:
 {{- end }}
 {{- $volumeSize := "" }}
 {{- with $reader.disk.limit }}
-{{- $volumeSize = printf "%sMi" (include "roost.volumeMebibytes" .) }}
+{{- /* The file system needs space of its own. */}}
+{{- $volumeSize = printf "%dMi" (div (mul (include "roost.mebibytes" .) 11) 10) }}
 {{- $args = concat $args (list "--disk-cache=/var/cache/roost" (printf "--disk-limit=%s" .)) }}
 {{- $_ := set $pod "volumeMounts" (list (dict "name" "cache" "mountPath" "/var/cache/roost")) }}
 {{- if not $reader.disk.storageClassName }}
@@ -46,24 +46,18 @@ spec:
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $name }}
+  name: {{ list $.Release.Name "reader" (lower $zone | replace "_" "-") | compact | join "-" }}
   labels: {{- include "roost.labels" $pod | nindent 4 }}
 spec:
   serviceName: {{ $peers }}
   replicas: {{ $reader.replicas }}
   podManagementPolicy: Parallel
-  # The controller in rollout.yaml deletes outdated pods.
-  updateStrategy: {type: OnDelete, rollingUpdate: null}
   # Cluster DNS caches a restarted reader's old address for up to this long.
   minReadySeconds: 30
   selector:
     matchLabels: {{- include "roost.labels" $pod | nindent 6 }}
   template: {{- include "roost.pod" (set $pod "args" $args) | nindent 4 }}
   {{- if and $volumeSize $reader.disk.storageClassName }}
-  {{- /* The template is immutable, so the controller in rollout.yaml expands the claims. */}}
-  {{- range dig "spec" "volumeClaimTemplates" list (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name) }}
-  {{- $volumeSize = .spec.resources.requests.storage }}
-  {{- end }}
   volumeClaimTemplates:
     - metadata: {name: cache}
       spec:

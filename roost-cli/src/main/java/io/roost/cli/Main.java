@@ -58,7 +58,7 @@ public final class Main {
   private static final List<CommandGroup> COMMAND_GROUPS =
       List.of(
           new CommandGroup("io.roost.cli.dev", "demo", "dev"),
-          new CommandGroup("io.roost.cli.service", "reader", "writer", "store", "rollout"),
+          new CommandGroup("io.roost.cli.service", "reader", "writer", "store"),
           new CommandGroup("io.roost.cli.publish", "publish", "publish-all"),
           new CommandGroup(
               "io.roost.cli.query", "contains", "count", "export", "explain", "split", "status"),
