@@ -74,8 +74,7 @@ Additions first had no marker, so a copy could add a removed id back. They now h
 and a GET and a DELETE after it. A copy is published again unless the history shows a removal of its ids, so the retries after a writer's crash succeed.
 
 A review showed that one check at the copy's arrival missed a removal that was queued before it, so each attempt checks again.
-It also showed that each lost response to a marker's PUT stalled the queue: at 300 additions a second and 1% lost responses, 22-29% got 429.
-That PUT is now hedged after 400 ms (`additionDoesNotWaitForALostMarkerResponse`). One such run then refused none, with a p99 of 14.7 s against 11-12 s without markers.
+Markers also [delay the queue](addition-markers-block-queue.md) when responses are lost.
 
 **Wrong guess: a copy of an addition can share the original's load id,** as other copies do. That was built first. But the copy may be a new
 request. It then got the original's version, and a removal that had been sent between the two erased it without a conflict.
@@ -121,3 +120,6 @@ it was not divided among them. No run lost an update.
 | Addition on every reader, p99 | 4.01-4.50 s | 6.21-6.77 s |
 | Slowest removal | 1.91-2.68 s | 3.34-3.66 s |
 | CPU time of all processes | 371-406 s | 427-476 s |
+
+The same comparison of ca33540 and 8b1d392 showed no difference beyond noise: p99 of 5.0, 5.1 and 9.4 s against 5.1, 5.3 and 8.3 s.
+The host was contended in both slow runs.
