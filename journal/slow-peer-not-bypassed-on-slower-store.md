@@ -1,0 +1,3 @@
+# A slow peer was not bypassed at 150 ms of store latency
+
+An independent model tester found it while reviewing another fix. [one-slow-reader-stalls-peers.md](one-slow-reader-stalls-peers.md) has the cause and the fix.
