@@ -45,8 +45,7 @@ the duration of that version's load is harmless. And the store's clock must agre
 That costs a GET and a LIST when a command replaces another machine's version. The rule first made a load conflict for 3 s after a bucket was copied,
 because a copy's keys are younger than its versions. So it does not apply in a store that is under 30 s old and younger than the version.
 A review confirmed that any skew can still lose an addition there.
-A skew between the two bounds remains an expected failure in `LoadStartTest`. Closing that gap needs either a conflict for every command
-that follows another machine's load within 3 s, or a delay of every commit by 1.5 s.
+[clock-skew-misorders-command.md](clock-skew-misorders-command.md) closes both gaps. These two rules remain the only ones for versions of earlier releases.
 
 An addition falls back on wall clocks too. Its start only decides whether a deletion refuses it, and without a proof an old deletion would refuse unsubscribes.
 
@@ -81,7 +80,7 @@ request. It then got the original's version, and a removal that had been sent be
 
 ## What no design can fix
 
-- The order of a process's first load and another machine's recent version, or of a load and a version that commits faster than the writer reads.
+- The order of a process's first load and another machine's version, if the wall clocks and the store's clock are all wrong.
 - The time that a plain request spends before the writer's machine, and a first attempt that dies before it reaches the store. Nothing records either.
 - A resend without a load id after a proxy has received the response. It equals a new request in every byte and in its timing.
 

@@ -1,3 +1,4 @@
-# In a new bucket, any clock skew can lose an addition (open)
+# In a new bucket, any clock skew could lose an addition
 
-An independent model tester found it while reviewing another fix. [load-start.md](load-start.md) has the cause and the trade-off.
+An independent model tester found it while reviewing another fix. [clock-skew-misorders-command.md](clock-skew-misorders-command.md) has the fix, and
+`LoadStartTest.commandInANewBucketUndoesNoLaterLoad` shows it.

@@ -24,6 +24,7 @@ class IgnoredConditionTest extends StorageFixture {
   @ParameterizedTest
   @ValueSource(strings = {"If-Match", "If-None-Match"})
   void nothingIsWrittenToAStoreThatIgnoresACondition(String header) {
+    publisher.pollCatalog(); // Measures the store's clock, so that the publish takes no time.
     publisher.publishSegment("vip", IdSet.of(1));
     store.delete(CatalogHead.KEY);
     List<ObjectSummary> before = store.list("");

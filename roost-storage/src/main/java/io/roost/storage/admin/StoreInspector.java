@@ -76,6 +76,7 @@ public final class StoreInspector {
       notes.remove(CombinedLoads.NOTE);
       notes.remove(HistoryLinks.NOTE);
       notes.remove(SendTime.NOTE);
+      notes.remove(SendTime.STORE_TIME_NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());
       fields.put("state", state.name().toLowerCase(Locale.ROOT));

@@ -15,6 +15,11 @@ import java.util.regex.Pattern;
 public record SendTime(String clockId, long nanos, long ageNanos) {
   public static final String NOTE = "roost.sent";
 
+  /** An upper bound of the store's clock at that time, in epoch milliseconds. */
+  public static final String STORE_TIME_NOTE = "roost.sent_store";
+
+  private static final Pattern STORE_TIME_FORMAT = Pattern.compile("\\p{XDigit}{1,16}");
+
   private static final Pattern FORMAT =
       Pattern.compile("(\\w*) (\\p{XDigit}{1,16}) (\\p{XDigit}{1,15})");
 
@@ -27,6 +32,13 @@ public record SendTime(String clockId, long nanos, long ageNanos) {
                 note.group(1),
                 HexFormat.fromHexDigitsToLong(note.group(2)),
                 HexFormat.fromHexDigitsToLong(note.group(3))));
+  }
+
+  /** Returns empty for a version of a repair, or of release 11b557a or an earlier one. */
+  public static Optional<Long> parseStoreMillis(VersionRecord record) {
+    return Optional.ofNullable(record.notes().get(STORE_TIME_NOTE))
+        .filter(STORE_TIME_FORMAT.asMatchPredicate())
+        .map(HexFormat::fromHexDigitsToLong);
   }
 
   public String formatNote() {

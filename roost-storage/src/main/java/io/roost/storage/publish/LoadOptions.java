@@ -47,6 +47,7 @@ public record LoadOptions(
           CombinedLoads.NOTE,
           HistoryLinks.NOTE,
           SendTime.NOTE,
+          SendTime.STORE_TIME_NOTE,
           VersionKind.ALLOW_REMOVALS_NOTE,
           VersionKind.ROLLBACK_NOTE);
 

@@ -22,7 +22,6 @@ import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
-import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
@@ -280,6 +279,7 @@ final class PointerTransaction {
         store.checkConditions();
       }
       if (originCheck == null) {
+        timeline.storeClock.refreshBounds();
         originCheck = CompletableFuture.runAsync(store::checkOrigin, environment.executor());
       }
       if (observed.stored().isMissing()) {
@@ -300,6 +300,7 @@ final class PointerTransaction {
       }
       archiveHistory();
       StorageEnvironment.joinFuture(originCheck);
+      timeline.awaitProvableOrder(sentNanos);
       options.checkCaller();
       try {
         swapPointer(markedNotes);
@@ -414,7 +415,7 @@ final class PointerTransaction {
     Instant now = Instant.ofEpochMilli(environment.time().currentTimeMillis());
     Map<String, String> linkedNotes = new HashMap<>(notes);
     linkedNotes.put(HistoryLinks.NOTE, links.formatNote(getPointer()));
-    linkedNotes.put(SendTime.NOTE, timeline.formatNote(sentNanos));
+    linkedNotes.putAll(timeline.formatNotes(sentNanos));
     VersionRecord record =
         new VersionRecord(
             segment,

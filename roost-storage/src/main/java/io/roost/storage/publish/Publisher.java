@@ -55,7 +55,7 @@ public final class Publisher implements AutoCloseable {
     this.environment = environment;
     this.announcer = new Announcer(this.store, environment);
     this.verifier = new ObjectVerifier(store, environment);
-    this.timeline = new VersionTimeline(store, environment.time());
+    this.timeline = new VersionTimeline(store, environment);
     this.catalog =
         new CatalogView(
             new MetadataReader(store, environment.createRetrier()), environment.executor());

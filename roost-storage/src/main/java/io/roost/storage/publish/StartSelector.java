@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * version without a proof counts as later, which can cost a conflict but no data. Wall clocks
  * decide only for an addition, which undoes nothing if it starts late, and where no proof can
  * exist: the version has no {@link SendTime} or a very short one, or the process had not observed
- * the segment before the load. The store's own clock must then agree with them, and unless the
- * store answered promptly, it must confirm the order by itself.
+ * the segment before the load. The {@link StoreClock} must then confirm that order, so one wrong
+ * clock loses nothing.
  */
 final class StartSelector {
   /** A read that takes longer has met a fault or a pause. */
@@ -104,6 +104,21 @@ final class StartSelector {
     return publisher.getNanoTime() - age.minus(STORE_TIME_ERROR).toNanos();
   }
 
+  /**
+   * Returns false if {@code record} has a send time on the store's clock that may follow {@code
+   * nanos}.
+   */
+  private boolean precedesOnStoreClock(VersionRecord record, long nanos) {
+    // A measurement's error can exceed a very short load, which then counts as sent earlier.
+    long toleranceNanos =
+        Math.max(
+            0,
+            MIN_USEFUL_AGE_NANOS - SendTime.parseNote(record).map(SendTime::ageNanos).orElse(0L));
+    return SendTime.parseStoreMillis(record)
+        .map(millis -> publisher.timeline.storeClock.hadReached(millis, nanos + toleranceNanos))
+        .orElse(true);
+  }
+
   /** Returns false if wall clocks call {@code record} older than the store's clock allows. */
   private boolean matchesStoreTime(VersionRecord record) {
     Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
@@ -162,6 +177,7 @@ final class StartSelector {
                     record, isPromptCommand ? query.callNanos() : promptNanos);
             if (wallNanos < sentNanos
                 && wallNanos <= query.callNanos()
+                && precedesOnStoreClock(record, query.callNanos())
                 && matchesStoreTime(record)) {
               return wallNanos;
             }

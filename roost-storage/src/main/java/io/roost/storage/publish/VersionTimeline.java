@@ -1,5 +1,6 @@
 package io.roost.storage.publish;
 
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
@@ -31,12 +32,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class VersionTimeline {
   /** A load that takes longer, such as a slow upload, counts as sent this long before its swap. */
-  private static final long MAX_SEND_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SEND_AGE_NANOS = SegmentPublisher.HEDGE_DELAY.toNanos();
 
   /** Of the observations that are older, only a segment's latest is kept. */
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private static final int MAX_OBSERVATION_COUNT = 128;
+
+  final StoreClock storeClock;
 
   private final ObjectStore store;
   private final TimeSource time;
@@ -53,9 +56,10 @@ final class VersionTimeline {
   /** Only the thread that polls the catalog uses it. */
   private @Nullable String headEtag;
 
-  VersionTimeline(ObjectStore store, TimeSource time) {
+  VersionTimeline(ObjectStore store, StorageEnvironment environment) {
     this.store = store;
-    this.time = time;
+    this.time = environment.time();
+    this.storeClock = new StoreClock(store, environment);
     this.follower = new CatalogFollower(new MetadataReader(store));
   }
 
@@ -82,6 +86,7 @@ final class VersionTimeline {
           });
       headEtag = head.etag();
     }
+    storeClock.refreshBounds();
   }
 
   /** Observes the result of a request that began at {@code readStartNanos}. */
@@ -159,11 +164,21 @@ final class VersionTimeline {
         : Math.max(arrivalNanos, getSentNanos(base.history().getLast()));
   }
 
-  /** Returns the {@link SendTime#NOTE} for a compare-and-swap that has not been sent yet. */
-  String formatNote(long sentNanos) {
+  /** Waits until another machine can order a version, by the store's clock or by its age alone. */
+  void awaitProvableOrder(long sentNanos) {
+    storeClock.awaitBounds(sentNanos + MAX_SEND_AGE_NANOS);
+  }
+
+  /** Returns the {@link SendTime} notes for a compare-and-swap that has not been sent yet. */
+  Map<String, String> formatNotes(long sentNanos) {
     long nowNanos = time.nanoTime();
     long ageNanos = Math.clamp(nowNanos - sentNanos, 0, MAX_SEND_AGE_NANOS);
-    return new SendTime(time.getClockId(), nowNanos - ageNanos, ageNanos).formatNote();
+    var sent = new SendTime(time.getClockId(), nowNanos - ageNanos, ageNanos);
+    return Map.of(
+        SendTime.NOTE,
+        sent.formatNote(),
+        SendTime.STORE_TIME_NOTE,
+        Long.toHexString(storeClock.getMaxMillis(sent.nanos())));
   }
 
   private boolean hasSameClock(SendTime sent) {

@@ -200,6 +200,7 @@ class PointerDamageTest extends DamageFixture {
 
   @Test
   void publishesBetweenAPointerReadAndItsEvidenceAreNotDamage() {
+    publisher.pollCatalog(); // Measures the store's clock, so that the publishes take no time.
     assertThat(
             new Publisher(publishAfterFirstPointerRead(), environment)
                 .beginLoad("vip", LoadOptions.DEFAULT)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
+import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
@@ -278,18 +279,18 @@ class LoadStartTest extends StorageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 300, 3100, 86_400_000})
+  @ValueSource(longs = {0, 300, 600, 1000, 2900, 3100, 86_400_000})
   void commandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind(long skewMillis) {
     assertFails(ErrorCode.CONFLICT, () -> removeBeforeAddition(Duration.ofMillis(skewMillis)));
     assertContent("a", 1, 7);
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureCommandUndoesNoLaterLoadWithASkewOfOneSecond() {
-    removeBeforeAddition(SECOND);
+  void commandInANewBucketUndoesNoLaterLoad() {
+    store.delete(ConditionCheckingStore.PROBE_KEY);
 
-    assertThatThrownBy(() -> assertContent("a", 1, 7)).isInstanceOf(AssertionError.class);
+    assertFails(ErrorCode.CONFLICT, () -> removeBeforeAddition(Duration.ofDays(1)));
+    assertContent("a", 1, 7);
   }
 
   @Test
