@@ -8,10 +8,13 @@ interface Caller {
   /** Returns when the request reached this machine, as {@link System#nanoTime} does. */
   long getArrivalNanos();
 
-  /** Returns false if the caller has closed the connection or its half of it. */
+  /**
+   * Returns false if the event loop has seen the caller close the connection or its half of it. It
+   * does not block.
+   */
   boolean isConnected();
 
-  /** Throws unless the caller {@link #isConnected}. */
+  /** Waits for the event loop, and throws unless the caller {@link #isConnected}. */
   void checkConnection();
 
   /** Throws if the caller has ended its TLS session, which moves the request's arrival time. */

@@ -316,7 +316,7 @@ final class SegmentEndpoints {
             ? call.getLoadOptions()
             : call.getLoadOptions().withNote("mode", mode);
     boolean hasAdditionMarker = call.needsMarker() && call.isPlainAddition();
-    var marker = unansweredRequests.new AdditionMarker(call.segment(), call.caller());
+    var marker = unansweredRequests.createAddition(call.segment(), call.caller());
     LoadOptions started =
         call.isPlainAddition() ? requested : publisher.startLoad(call.segment(), requested);
     LoadOptions options = hasAdditionMarker ? marker.addCheck(started) : started;

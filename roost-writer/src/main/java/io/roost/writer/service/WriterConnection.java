@@ -52,11 +52,11 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private boolean hasRequest;
   private boolean isContinueExpected;
   private boolean isInputFinished;
-  private boolean isCallerGone;
   private boolean isResponseSent;
   private boolean hasEndedSession;
   private boolean hasSurplus;
   private boolean isPipelined;
+  private volatile boolean isCallerGone;
   private volatile long arrivalNanos;
   private volatile boolean isDeliveryWatched;
 
@@ -141,7 +141,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
 
   @Override
   public boolean isConnected() {
-    return !channel.eventLoop().submit(() -> isCallerGone).syncUninterruptibly().getNow();
+    return !isCallerGone;
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
@@ -230,18 +229,98 @@ class RequestIntegrityTest {
     markerDeletions.acquire();
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureCopyAfterAnAnsweredDuplicateAddsNoIdBack() throws Exception {
+  void copyAfterAnAnsweredDuplicateAddsNoIdBack() throws Exception {
     String addition = formatRequest("PUT", "?mode=add", "8\n");
     abandonRequest(addition, "pointers/");
     assertThat(sendRequest(addition)).contains("200 OK");
     markerDeletions.acquire();
     assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
-    String response = sendRequest(addition);
 
-    assertThatThrownBy(() -> assertThat(response).contains("outcome_unknown"))
-        .hasMessageContaining("200 OK");
+    assertThat(sendRequest(addition)).contains("outcome_unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
+  void copyAfterAnAnsweredDuplicateUndoesNoLaterLoad(String method, String target)
+      throws Exception {
+    String request = formatRequest(method, target, "7\n");
+    abandonRequest(request, "pointers/");
+    assertThat(sendRequest(request)).contains("200 OK");
+    markerDeletions.acquire();
+    assertThat(sendRequest(formatRequest("PUT", "", "7\n8\n"))).contains("\"version\":3");
+
+    assertThat(sendRequest(request)).contains("outcome_unknown");
+    assertThat(readVersion()).isEqualTo(3);
+  }
+
+  /** The first request has the primary marker, and its response is received last. */
+  @ParameterizedTest
+  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add", "?mode=replace, ?mode=add"})
+  void answeredRequestKeepsTheMarkerOfALaterDuplicate(String target, String laterTarget)
+      throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    try (Socket first = writeRequest(request)) {
+      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
+      try (Socket duplicate = writeRequest(request)) {
+        assertThat(duplicate.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
+        first.shutdownOutput();
+        markerDeletions.acquire();
+        assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
+
+        assertThat(sendRequest(request)).contains("outcome_unknown");
+      }
+    }
+  }
+
+  @Test
+  void concurrentAdditionsShareAMarkerUntilAllAreAnswered() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "8\n");
+    stalledPrefix.set("pointers/");
+    try (Socket first = writeRequest(addition)) {
+      waitUntilStalled();
+      try (Socket _ = writeRequest(addition)) {
+        waitUntilQueued(1);
+      }
+      assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
+      assertThat(backend.list("requests/")).hasSize(1);
+      resumePermit.release();
+      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
+    }
+    while (readVersion() < 3) {
+      Thread.sleep(1);
+    }
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
+
+    assertThat(sendRequest(addition)).contains("outcome_unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?mode=add", "?mode=remove", "?mode=replace"})
+  void answeredDuplicatesLeaveNoMarker(String target) throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    try (Socket first = writeRequest(request)) {
+      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
+      assertThat(sendRequest(request)).contains("200 OK");
+    }
+
+    assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
+    assertThat(backend.list("requests/")).isEmpty();
+  }
+
+  @Test
+  void secondaryMarkerExpires() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "8\n");
+    abandonRequest(addition, "pointers/");
+    abandonRequest(addition, "pointers/");
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
+    markerDeletions.acquire();
+    assertThat(backend.list("requests/")).hasSize(2);
+    storeClockOffset = Duration.ofMinutes(16);
+
+    assertThat(sendRequest(addition)).contains("200 OK");
+    new RequestMarkers(backend).deleteExpiredMarkers();
+    assertThat(backend.list("requests/")).noneMatch(marker -> marker.key().contains("secondary"));
   }
 
   @Test
