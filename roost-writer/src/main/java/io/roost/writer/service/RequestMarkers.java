@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>One request holds the primary marker of a digest. Identical requests beside it write secondary
  * markers under unique keys, so a response deletes only the markers of its own request.
  *
- * <p>Requests are hedged, because later loads of the segment are queued behind their caller.
+ * <p>Writes are hedged, because later loads of the segment are queued behind their caller.
  */
 final class RequestMarkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestMarkers.class);
@@ -53,8 +52,6 @@ final class RequestMarkers {
   static final int MAX_POLL_COUNT = 10;
 
   static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
   /** How long a marker waits for copies after a response that may not have arrived. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
@@ -133,14 +130,17 @@ final class RequestMarkers {
     private Marker writeHedged(String loadId, Function<BooleanSupplier, Marker> write) {
       var isFinished = new AtomicBoolean();
       try {
-        return callHedged(() -> {
-          Marker marker = write.apply(isFinished::get);
-          // The PUT of a run that ends after the release may have followed the marker's deletion.
-          if (marker.loadId().equals(loadId) && (ownMarkers.add(marker) || deletion.isDone())) {
-            scheduleDeletion(marker, deletion);
-          }
-          return marker;
-        });
+        return StorageEnvironment.SYSTEM.callHedged(
+            HedgedReadStore.HEDGE_DELAY,
+            () -> {
+              Marker marker = write.apply(isFinished::get);
+              // The PUT of a run that ends after the release may have followed the marker's
+              // deletion.
+              if (marker.loadId().equals(loadId) && (ownMarkers.add(marker) || deletion.isDone())) {
+                scheduleDeletion(marker, deletion);
+              }
+              return marker;
+            });
       } finally {
         isFinished.set(true);
       }
@@ -149,23 +149,21 @@ final class RequestMarkers {
 
   /** Returns the unexpired secondary markers of the primary {@code key}. */
   List<Marker> listSecondaries(String key) {
-    return callHedged(() -> {
-      List<ObjectSummary> objects = new ArrayList<>();
-      store.forEachObject(key + SECONDARY_INFIX, retrier, objects::add);
-      Instant expiryTime = objects.isEmpty() ? Instant.MIN : readExpiryTime();
-      List<Marker> markers = new ArrayList<>();
-      for (ObjectSummary object : objects) {
-        Matcher matcher = KEY.matcher(object.key());
-        if (matcher.matches() && !object.lastModified().isBefore(expiryTime)) {
-          markers.add(new Marker(object.key(), matcher.group(1)));
-        }
+    List<ObjectSummary> objects = new ArrayList<>();
+    store.forEachObject(key + SECONDARY_INFIX, retrier, objects::add);
+    Instant expiryTime = objects.isEmpty() ? Instant.MIN : readExpiryTime();
+    List<Marker> markers = new ArrayList<>();
+    for (ObjectSummary object : objects) {
+      Matcher matcher = KEY.matcher(object.key());
+      if (matcher.matches() && !object.lastModified().isBefore(expiryTime)) {
+        markers.add(new Marker(object.key(), matcher.group(1)));
       }
-      return markers;
-    });
+    }
+    return markers;
   }
 
   boolean isStored(Marker marker) {
-    return callHedged(() -> retrier.call(() -> hasContent(marker)));
+    return retrier.call(() -> hasContent(marker));
   }
 
   /**
@@ -242,10 +240,6 @@ final class RequestMarkers {
       }
       return false;
     }
-  }
-
-  private static <T> T callHedged(Supplier<T> call) {
-    return StorageEnvironment.SYSTEM.callHedged(HEDGE_DELAY, call);
   }
 
   private Instant readExpiryTime() {

@@ -67,8 +67,9 @@ public final class WriterServer implements AutoCloseable {
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
     this.limiter = limiter;
-    publisher = new Publisher(store);
-    unansweredRequests = new UnansweredRequests(store, publisher);
+    var loadStore = new HedgedReadStore(store);
+    publisher = new Publisher(loadStore);
+    unansweredRequests = new UnansweredRequests(loadStore, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, publisher, unansweredRequests, metrics);

@@ -11,6 +11,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,9 +36,10 @@ class RequestIntegrityTest {
   private final ObjectStore backend =
       new InMemoryObjectStore(() -> Instant.now().plus(storeClockOffset));
 
-  /** The next PUT under this prefix waits for {@code resumePermit}. */
+  /** The next {@code stalledOperation} under this prefix waits for {@code resumePermit}. */
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
 
+  private volatile Operation stalledOperation = Operation.PUT;
   private final Semaphore resumePermit = new Semaphore(0);
   private final Semaphore markerDeletions = new Semaphore(0);
   @AutoClose private WriterServer server;
@@ -58,7 +60,7 @@ class RequestIntegrityTest {
               return result;
             }
             String prefix = stalledPrefix.get();
-            if (operation == Operation.PUT
+            if (operation == stalledOperation
                 && prefix != null
                 && key.startsWith(prefix)
                 && stalledPrefix.compareAndSet(prefix, null)) {
@@ -227,6 +229,33 @@ class RequestIntegrityTest {
     markerDeletions.acquire();
     resumePermit.release(); // The first PUT creates the marker again.
     markerDeletions.acquire();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, pointers/, ?mode=add",
+    "GET, history/a/loads/, ?mode=add&load_id=x",
+    "GET, catalog/tickets/, ?mode=add",
+    "LIST, requests/, ?mode=add",
+    "PUT, requests/, ?mode=remove"
+  })
+  void updateDoesNotWaitForALostResponse(Operation operation, String keyPrefix, String target)
+      throws Exception {
+    // A load id is looked up in the store only beyond the pointer's short history.
+    for (int index = 0; index < 10; index++) {
+      assertThat(sendRequest(formatRequest("PUT", "?mode=add&load_id=a" + index, "8\n")))
+          .contains("200 OK");
+    }
+    stalledOperation = operation;
+    stalledPrefix.set(keyPrefix);
+    try (Socket socket = writeRequest(formatRequest("PUT", target, "7\n"))) {
+      socket.setSoTimeout(30_000);
+
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
+      assertThat(stalledPrefix).hasNullValue();
+    } finally {
+      resumePermit.release();
+    }
   }
 
   @Test
