@@ -128,9 +128,9 @@ public final class Publisher implements AutoCloseable {
     return getSegment(pointer.segment()).rules.mayHaveRemoved(pointer, version, ids);
   }
 
-  /** Returns the latest version that this process has read or published, or 0. */
-  public long getObservedVersion(String segment) {
-    return timeline.findObservedVersion(segment, environment.time().nanoTime());
+  /** Returns the latest version that this process had read or published by {@code nanos}, or 0. */
+  public long getObservedVersion(String segment, long nanos) {
+    return timeline.findObservedVersion(segment, nanos);
   }
 
   /** Returns the current version. It may be a tombstone, and is 0 for a new segment. */

@@ -8,10 +8,9 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.Pointer;
-import io.roost.storage.publish.GeneratedLoadIds;
-import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.StartQuery;
 import io.roost.writer.service.RequestMarkers.Deletion;
 import io.roost.writer.service.RequestMarkers.Marker;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +51,7 @@ final class AdditionMarkers {
 
     Group(GroupKey key) {
       this.key = key;
-      this.loadId =
-          GeneratedLoadIds.formatId(
-              UUID.randomUUID().toString(),
-              LoadOptions.DEFAULT.withStartVersion(key.startVersion()));
+      this.loadId = MarkerIds.createId(LoadOptions.DEFAULT.withStartVersion(key.startVersion()));
       this.claim = markers.new Claim(key.markerKey());
     }
   }
@@ -82,10 +77,11 @@ final class AdditionMarkers {
 
     private volatile boolean isRunning = true;
     private @Nullable Group group;
-    private @Nullable IdSet copiedIds;
+    private @Nullable IdSet addedIds;
+    private boolean mayBeCopy;
     private boolean isRefused;
 
-    /** No version between the first request and this one removed any of {@code copiedIds}. */
+    /** No version between the first request and this one removed any of {@code addedIds}. */
     private long checkedVersion;
 
     Addition(String segment, Caller caller) {
@@ -110,8 +106,9 @@ final class AdditionMarkers {
     }
 
     void claimRequest(byte[] digest, IdSet ids) {
+      addedIds = ids;
       String key = RequestMarkers.getKey(digest);
-      checkedVersion = publisher.getObservedVersion(segment);
+      checkedVersion = publisher.getObservedVersion(segment, System.nanoTime());
       Group joined = joinGroup(new GroupKey(key, checkedVersion), this);
       group = joined;
       Queue<Marker> found = new ConcurrentLinkedQueue<>();
@@ -131,22 +128,36 @@ final class AdditionMarkers {
       if (!otherMarkers.isEmpty()) {
         checkOtherMarkers(ids);
       }
-      if (mayBeCopy(this, joined)) {
-        copiedIds = IdUpdate.encodeIds(ids);
-      }
+      mayBeCopy = hasUnansweredOriginal(this, joined);
     }
 
-    /** Adds a check of the versions that commit while a possible copy is queued. */
+    /** Adds a check of the versions that commit while a possible copy or original is queued. */
     LoadOptions addCheck(LoadOptions options) {
       return options.withOrigin(
           requireNonNull(options.origin()).withAdditionCheck((base, _) -> checkAttempt(base)));
     }
 
     private void checkAttempt(Pointer base) {
-      if (copiedIds != null && publisher.mayHaveRemoved(base, checkedVersion, copiedIds)) {
+      IdSet ids = requireNonNull(addedIds);
+      if (mayBeCopy && publisher.mayHaveRemoved(base, checkedVersion, ids)) {
         throw refuseCopy();
       }
       checkedVersion = base.getVersion();
+      // A caller that has left may have had a copy acknowledged, and then removed the ids.
+      if (!caller.isConnected() && mayHaveRemovedSinceArrival(base, ids)) {
+        caller.checkConnection();
+      }
+    }
+
+    /** The observed version needs no request, but may be older than the start version. */
+    private boolean mayHaveRemovedSinceArrival(Pointer base, IdSet ids) {
+      long observedVersion = publisher.getObservedVersion(segment, caller.getArrivalNanos());
+      if (observedVersion > 0 && !publisher.mayHaveRemoved(base, observedVersion, ids)) {
+        return false;
+      }
+      var query = new StartQuery(caller.getArrivalNanos(), 0, base.getVersion(), false, null);
+      return publisher.mayHaveRemoved(
+          base, publisher.readStartVersion(segment, query).version(), ids);
     }
 
     /** Later loads are queued behind this one, so it waits only before a refusal. */
@@ -210,7 +221,7 @@ final class AdditionMarkers {
     }
   }
 
-  private synchronized boolean mayBeCopy(Addition addition, Group ownGroup) {
+  private synchronized boolean hasUnansweredOriginal(Addition addition, Group ownGroup) {
     for (Marker marker : addition.otherMarkers) {
       Group group = groups.get(new GroupKey(ownGroup.key.markerKey(), marker.getStartVersion()));
       if (group == null

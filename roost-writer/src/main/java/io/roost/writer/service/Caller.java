@@ -21,8 +21,8 @@ interface Caller {
   void checkSession();
 
   /**
-   * Returns whether the caller receives the response, which it shows by closing the connection only
-   * afterwards. Call this before the response is sent. It completes on the event loop.
+   * Returns whether the caller receives the response, which it shows by acknowledging it before it
+   * closes the connection. Call this before the response is sent. It completes on the event loop.
    */
   CompletableFuture<Boolean> watchDelivery();
 }

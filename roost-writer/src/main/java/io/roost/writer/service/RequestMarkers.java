@@ -2,6 +2,8 @@ package io.roost.writer.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.publish.GeneratedLoadIds;
@@ -16,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.regex.Matcher;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,16 +46,15 @@ final class RequestMarkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestMarkers.class);
   private static final String PREFIX = "requests/";
   private static final String SECONDARY_INFIX = ".secondary/";
-  private static final Pattern LOAD_ID = Pattern.compile("[0-9a-z.-]{36,64}");
   private static final Pattern KEY =
-      Pattern.compile(
-          "%s[0-9a-f]{64}(?:%s[0-9a-f-]{36}_(%s))?"
-              .formatted(PREFIX, Pattern.quote(SECONDARY_INFIX), LOAD_ID));
+      Pattern.compile(PREFIX + "[0-9a-f]{64}(?:" + Pattern.quote(SECONDARY_INFIX) + ".+)?");
 
   /** A caller's next request can overtake the deletion of the marker, so it waits for that. */
   static final int MAX_POLL_COUNT = 10;
 
   static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final int MAX_DAMAGED_READ_COUNT = 8;
 
   /** How long a marker waits for copies after a response that may not have arrived. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
@@ -149,21 +152,26 @@ final class RequestMarkers {
 
   /** Returns the unexpired secondary markers of the primary {@code key}. */
   List<Marker> listSecondaries(String key) {
-    List<ObjectSummary> objects = new ArrayList<>();
-    store.forEachObject(key + SECONDARY_INFIX, retrier, objects::add);
-    Instant expiryTime = objects.isEmpty() ? Instant.MIN : readExpiryTime();
-    List<Marker> markers = new ArrayList<>();
-    for (ObjectSummary object : objects) {
-      Matcher matcher = KEY.matcher(object.key());
-      if (matcher.matches() && !object.lastModified().isBefore(expiryTime)) {
-        markers.add(new Marker(object.key(), matcher.group(1)));
-      }
-    }
-    return markers;
+    return readIntact(
+        key + SECONDARY_INFIX,
+        () -> {
+          List<ObjectSummary> objects = new ArrayList<>();
+          store.forEachObject(key + SECONDARY_INFIX, retrier, objects::add);
+          Instant expiryTime = objects.isEmpty() ? Instant.MIN : readExpiryTime();
+          return objects.stream()
+              .filter(object -> !object.lastModified().isBefore(expiryTime))
+              .map(ObjectSummary::key)
+              .map(name -> new Marker(name, name.substring(name.lastIndexOf('_') + 1)))
+              .toList();
+        },
+        markers -> markers.stream().map(Marker::loadId).allMatch(MarkerIds::isIntact));
   }
 
   boolean isStored(Marker marker) {
-    return retrier.call(() -> hasContent(marker));
+    return readMarker(marker.key())
+        .map(RequestMarkers::getLoadId)
+        .filter(marker.loadId()::equals)
+        .isPresent();
   }
 
   /**
@@ -207,16 +215,11 @@ final class RequestMarkers {
     var ownMarker = new Marker(key, loadId);
     WriteCondition condition = WriteCondition.IF_ABSENT;
     for (int count = 0; !tryPutMarker(ownMarker, condition, isCancelled); count++) {
-      StoredObject stored = retrier.call(() -> store.get(key)).orElse(null);
-      condition = WriteCondition.IF_ABSENT;
-      if (stored != null) {
-        String storedId = new String(stored.content(), UTF_8);
-        if (LOAD_ID.matcher(storedId).matches()
-            && !stored.lastModified().isBefore(readExpiryTime())) {
-          return new Marker(key, storedId);
-        }
-        condition = WriteCondition.ifMatch(stored.etag());
+      StoredObject stored = readMarker(key).orElse(null);
+      if (stored != null && !isExpired(stored)) {
+        return new Marker(key, getLoadId(stored));
       }
+      condition = stored == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(stored.etag());
       if (count > 0) {
         TimeSource.SYSTEM.sleep(POLL_INTERVAL);
       }
@@ -262,17 +265,43 @@ final class RequestMarkers {
     var _ = completion.whenComplete((_, _) -> pendingDeletions.remove(pending));
   }
 
-  private boolean hasContent(Marker marker) {
-    return store
-        .get(marker.key())
-        .filter(stored -> marker.loadId().equals(new String(stored.content(), UTF_8)))
-        .isPresent();
+  /** Returns a marker that is intact or has expired. */
+  private Optional<StoredObject> readMarker(String key) {
+    return readIntact(
+        key,
+        () -> retrier.call(() -> store.get(key)),
+        stored ->
+            stored.isEmpty()
+                || MarkerIds.isIntact(getLoadId(stored.get()))
+                || isExpired(stored.get()));
+  }
+
+  /** A damaged marker still shows an unanswered request, so it must not count as absent. */
+  private static <T> T readIntact(String key, Supplier<T> read, Predicate<T> isIntact) {
+    for (int count = 0; count < MAX_DAMAGED_READ_COUNT; count++) {
+      T result = read.get();
+      if (isIntact.test(result)) {
+        return result;
+      }
+    }
+    throw new RoostException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "%d reads of %s, the marker of an identical request, were damaged. If this is a new load, send it with a new load_id"
+            .formatted(MAX_DAMAGED_READ_COUNT, key));
+  }
+
+  private static String getLoadId(StoredObject stored) {
+    return new String(stored.content(), UTF_8);
+  }
+
+  private boolean isExpired(StoredObject stored) {
+    return stored.lastModified().isBefore(readExpiryTime());
   }
 
   private void deleteMarker(Marker marker) {
     try {
       retrier.run(() -> {
-        if (hasContent(marker)) {
+        if (isStored(marker)) {
           store.delete(marker.key());
         }
       });

@@ -13,6 +13,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
@@ -331,6 +332,8 @@ final class SegmentEndpoints {
                 SpooledBody.parseBody(
                     new DigestInputStream(call.body(), call.digest()),
                     content -> parser.apply(content).readIds(listener));
+            // The marker keeps the ids, in the form that the update does not copy.
+            input = new InputIds(IdUpdate.encodeIds(input.ids()), input.rowCount());
             marker.claimRequest(call.digest().digest(), input.ids());
             return input;
           }));

@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -69,7 +68,7 @@ final class UnansweredRequests {
   VersionRecord publishOnce(
       Request request, LoadOptions started, Function<LoadOptions, VersionRecord> load) {
     String key = RequestMarkers.getKey(request.digest());
-    String ownId = GeneratedLoadIds.formatId(UUID.randomUUID().toString(), started);
+    String ownId = MarkerIds.createId(started);
     RequestMarkers.Claim claim = markers.new Claim(key);
     var isFinal = new AtomicBoolean();
     try {

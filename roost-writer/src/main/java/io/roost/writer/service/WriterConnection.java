@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private final RequestBody body;
   private final CompletableFuture<Boolean> isDelivered = new CompletableFuture<>();
   private ScheduledFuture<?> closeTimer;
+  private @Nullable DeliveryCheck deliveryCheck;
   private boolean hasRequest;
   private boolean isContinueExpected;
   private boolean isInputFinished;
@@ -131,6 +133,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     // The message of a TLS failure can contain the request's bytes, and so its token.
     LOGGER.debug("Closing {} after {}", channel.remoteAddress(), failure.getClass().getName());
+    recordDelivery();
     var _ = context.close();
   }
 
@@ -205,6 +208,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
           isResponseSent = true;
           if (!write.isSuccess()) {
             isDelivered.complete(false);
+          } else if (isAwaitingDelivery()) {
+            deliveryCheck = new DeliveryCheck(channel);
           }
           closeIfFinished();
         });
@@ -216,8 +221,15 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     isInputFinished = true;
     isCallerGone = true;
-    isDelivered.complete(isResponseSent);
+    recordDelivery();
     closeIfFinished();
+  }
+
+  /** Reads the socket's state, so it must precede the close. */
+  private void recordDelivery() {
+    if (!isDelivered.isDone()) {
+      isDelivered.complete(deliveryCheck != null && deliveryCheck.isDelivered());
+    }
   }
 
   private void closeIfFinished() {

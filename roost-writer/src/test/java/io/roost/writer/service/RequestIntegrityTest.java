@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -335,6 +337,71 @@ class RequestIntegrityTest {
 
     assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
     assertThat(backend.list("requests/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, dropped, 3", "7, 200 OK, 4"})
+  void abandonedAdditionAddsNoIdBackThatWasRemovedAfterItsArrival(
+      int removedId, String expectedText, int expectedVersion) throws Exception {
+    String response =
+        abandonRequest(
+            formatRequest("PUT", "?mode=add", "8\n"),
+            "pointers/",
+            () -> {
+              try (var publisher = new Publisher(backend)) {
+                publisher.addIds("a", IdSet.of(8), LoadOptions.DEFAULT);
+                publisher
+                    .beginLoad("a", LoadOptions.DEFAULT)
+                    .publishUpdate(IdUpdate.of(null, IdSet.of(removedId)));
+              }
+            });
+
+    assertThat(response).contains(expectedText);
+    assertThat(readVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void abandonedAdditionFollowsAnEarlierRemoval() throws Exception {
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
+
+    assertThat(abandonRequest(formatRequest("PUT", "?mode=add", "7\n"), "catalog/tickets/"))
+        .contains("200 OK");
+  }
+
+  /** Bit 1 of the last byte turns start version 1 into 3, and bit 7 makes the text invalid. */
+  @ParameterizedTest
+  @CsvSource({
+    "?mode=remove, ?mode=add, 2",
+    "?mode=remove, ?mode=add, 128",
+    "?mode=add, ?mode=remove, 2"
+  })
+  void damagedMarkerStillRefusesACopy(String target, String laterTarget, int bitMask)
+      throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    abandonRequest(request, "pointers/");
+    String key = backend.list("requests/").getFirst().key();
+    byte[] content = backend.get(key).orElseThrow().content().clone();
+    content[content.length - 1] ^= (byte) bitMask;
+    backend.put(key, content, WriteCondition.NONE);
+    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(request)).contains("store_unavailable", "damaged");
+    assertThat(readVersion()).isEqualTo(3);
+    storeClockOffset = Duration.ofMinutes(16);
+    assertThat(sendRequest(request)).contains("200 OK");
+  }
+
+  @Test
+  void markerOfAnEarlierReleaseIsRecognized() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "7\n");
+    abandonRequest(addition, "pointers/");
+    backend.put(
+        backend.list("requests/").getFirst().key(),
+        "3f2b8c1e-7a44-4d09-9b1c-5e6f70818293.after-1".getBytes(UTF_8),
+        WriteCondition.NONE);
+    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(addition)).contains("outcome_unknown");
   }
 
   @Test
