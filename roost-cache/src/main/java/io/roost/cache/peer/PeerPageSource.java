@@ -10,6 +10,7 @@ import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
@@ -190,8 +191,8 @@ public final class PeerPageSource implements PageSource {
   private final class Transfer {
     private final Supplier<List<FillSource>> listPeers;
     private final boolean mayLoad;
+    private final List<Member> lostReplicas = new ArrayList<>();
     private List<FillSource> peers;
-    private boolean hasReplacedPeers;
     private RangeRequest remainder;
 
     /** The index of the current source in {@link #peers}, or their count for this reader. */
@@ -239,8 +240,8 @@ public final class PeerPageSource implements PageSource {
             if (length > 0) {
               remainder = ((PageRequest) remainder).skipBytes(length);
             } else if (hasLostFirstReplica()) {
+              lostReplicas.add(peers.get(sourceIndex).member());
               peers = listPeers.get();
-              hasReplacedPeers = true;
               sourceIndex = 0;
             } else if (sourceIndex++ == peers.size()) {
               throw new RoostException(
@@ -253,11 +254,12 @@ public final class PeerPageSource implements PageSource {
 
     /**
      * Its successor then loads for all waiting callers, which would otherwise each read the store.
+     * Each peer counts once, so that the transfer ends even if peers keep recovering.
      */
     private boolean hasLostFirstReplica() {
       return mayLoad
-          && !hasReplacedPeers
           && hasPeer()
+          && !lostReplicas.contains(peers.get(sourceIndex).member())
           && peers.get(sourceIndex).mayLoad()
           && !transport.isResponsive(peers.get(sourceIndex).member());
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -121,8 +122,9 @@ final class PeerPageSourceTest {
     assertThat(fleet.storeBytes).isZero();
   }
 
-  @Test
-  void callersThatLoseTheFirstReplicaShareItsSuccessorsRead() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void callersThatLoseTheFirstReplicaShareItsSuccessorsRead(int lostCount) {
     var fleet = new FillFleet(12, SegmentRule.ALL_READERS, RETAINED_BYTES, 1);
     var placement =
         fleet
@@ -131,8 +133,11 @@ final class PeerPageSourceTest {
             .assignment
             .target()
             .locateSegment(VERSION.segment(), VERSION.chooseLayout());
-    var first = placement.getTopology().getMember(placement.getChoice(0, 0));
-    fleet.readers.forEach(reader -> reader.isUnreachable = reader.member.equals(first));
+    var lostMembers =
+        IntStream.range(0, lostCount)
+            .mapToObj(rank -> placement.getTopology().getMember(placement.getChoice(0, rank)))
+            .toList();
+    fleet.readers.forEach(reader -> reader.isUnreachable = lostMembers.contains(reader.member));
 
     var results =
         fleet.readers.stream()

@@ -86,7 +86,7 @@ final class FillTransport implements PeerTransport, AutoCloseable {
                   .getEndpoint(source.member())
                   .sendWhileResponsive(call, timeout);
           if (source.mayLoad() && priority != Priority.SCAN) {
-            slowPeers.trackFill(source.member(), request.version().getObjectKey(), reply);
+            slowPeers.trackFill(source.member(), request.version().getObjectKey(), priority, reply);
           }
           return reply.whenComplete((_, _) -> call.detachDestination());
         };

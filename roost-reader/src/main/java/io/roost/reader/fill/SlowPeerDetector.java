@@ -1,20 +1,25 @@
 package io.roost.reader.fill;
 
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.Member;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Distinguishes a peer with slow data reads from a slow store, by reading the awaited object
- * itself. At most one peer is bypassed at a time, so a wrong verdict lets only one more replica
- * read a partition from the store. Thread-safe, except where stated.
+ * itself. Thread-safe, except where stated.
+ *
+ * <p>A store that lacks bandwidth answers those reads quickly, and each wrong verdict lets one more
+ * replica read a partition. So while one peer is bypassed, another is bypassed only for a query
+ * that has waited for {@link #MAX_QUERY_WAIT}, and never for a prefetch.
  */
 final class SlowPeerDetector {
   /** The age at which a fill starts a probe, and the limit for each of that probe's reads. */
@@ -22,20 +27,21 @@ final class SlowPeerDetector {
 
   static final Duration BYPASS_DURATION = Duration.ofSeconds(5);
 
+  static final Duration MAX_QUERY_WAIT = Duration.ofSeconds(1);
+
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** One read can succeed by chance on a store that throttles all readers. */
   private static final int READS_PER_PROBE = 3;
 
-  private record PendingFill(Member peer, String objectKey, long startNanos, Future<?> reply) {}
-
-  private record Bypass(Member peer, long endNanos) {}
+  private record PendingFill(
+      Member peer, String objectKey, Priority priority, long startNanos, Future<?> reply) {}
 
   private final Consumer<String> readObject;
   private final Executor probeExecutor;
   private final LongSupplier nanoClock;
   private final Queue<PendingFill> pendingFills = new ConcurrentLinkedQueue<>();
-  private volatile @Nullable Bypass bypass;
+  private final Map<Member, Long> bypassEndNanosByPeer = new ConcurrentHashMap<>();
   private long nextProbeNanos;
 
   /** {@code readObject} reads a few bytes of the object with the given key, and may block. */
@@ -47,37 +53,38 @@ final class SlowPeerDetector {
   }
 
   /** Registers a fill from a first replica. {@code reply} is cancelled if that peer is bypassed. */
-  void trackFill(Member peer, String objectKey, Future<?> reply) {
-    pendingFills.add(new PendingFill(peer, objectKey, nanoClock.getAsLong(), reply));
+  void trackFill(Member peer, String objectKey, Priority priority, Future<?> reply) {
+    pendingFills.add(new PendingFill(peer, objectKey, priority, nanoClock.getAsLong(), reply));
   }
 
   boolean isBypassed(Member peer) {
-    return peer.equals(findBypassedPeer());
-  }
-
-  private @Nullable Member findBypassedPeer() {
-    Bypass current = bypass;
-    return current != null && nanoClock.getAsLong() - current.endNanos < 0 ? current.peer : null;
+    Long endNanos = bypassEndNanosByPeer.get(peer);
+    return endNanos != null && nanoClock.getAsLong() - endNanos < 0;
   }
 
   /** Call it every 100 ms, from one thread. */
   void runMaintenance() {
     cancelBypassedFills();
     pendingFills.removeIf(fill -> fill.reply.isDone());
-    PendingFill oldest = pendingFills.peek();
     long nowNanos = nanoClock.getAsLong();
-    if (oldest != null
-        && findBypassedPeer() == null
-        && isSlow(oldest.startNanos)
-        && nowNanos - nextProbeNanos >= 0) {
+    bypassEndNanosByPeer.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+    PendingFill oldest = pendingFills.stream().filter(this::isOverdue).findFirst().orElse(null);
+    if (oldest != null && nowNanos - nextProbeNanos >= 0) {
       nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos();
       probeExecutor.execute(() -> {
         if (isReadQuickly(oldest.objectKey) && !oldest.reply.isDone()) {
-          bypass = new Bypass(oldest.peer, nowNanos + BYPASS_DURATION.toNanos());
+          bypassEndNanosByPeer.put(oldest.peer, nowNanos + BYPASS_DURATION.toNanos());
           cancelBypassedFills();
         }
       });
     }
+  }
+
+  private boolean isOverdue(PendingFill fill) {
+    return bypassEndNanosByPeer.isEmpty()
+        ? isSlow(fill.startNanos)
+        : fill.priority != Priority.PREFETCH
+            && nanoClock.getAsLong() - fill.startNanos >= MAX_QUERY_WAIT.toNanos();
   }
 
   private void cancelBypassedFills() {

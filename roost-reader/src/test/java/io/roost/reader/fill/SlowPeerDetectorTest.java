@@ -1,13 +1,16 @@
 package io.roost.reader.fill;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.storage.store.StoreException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class SlowPeerDetectorTest {
   private static final Member FIRST = new Member("first", new HostPort("127.0.0.1", 1));
@@ -26,7 +29,7 @@ final class SlowPeerDetectorTest {
           () -> nowNanos);
 
   @Test
-  void bypassesOneSlowPeerAtATimeWhileTheStoreIsFast() {
+  void bypassesOneSlowPeerAtATimeForPrefetches() {
     assertThat(delayFill(FIRST)).isCancelled();
     assertThat(detector.isBypassed(FIRST)).isTrue();
 
@@ -44,13 +47,24 @@ final class SlowPeerDetectorTest {
     assertThat(delayFill(FIRST)).isCancelled();
   }
 
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureBypassesASecondSlowPeer() {
+  @ParameterizedTest
+  @EnumSource(names = {"CHECK", "BATCH"})
+  void bypassesASecondSlowPeerForAQuery(Priority priority) {
     assertThat(delayFill(FIRST)).isCancelled();
+    assertThat(delayFill(SECOND)).isNotDone();
 
-    assertThatThrownBy(() -> assertThat(delayFill(SECOND)).isCancelled())
-        .isInstanceOf(AssertionError.class);
+    assertThat(delayFill(SECOND, priority, SlowPeerDetector.MAX_QUERY_WAIT)).isCancelled();
+    assertThat(detector.isBypassed(FIRST)).isTrue();
+    assertThat(detector.isBypassed(SECOND)).isTrue();
+  }
+
+  @Test
+  void waitsLongerForASecondSlowPeer() {
+    assertThat(delayFill(FIRST)).isCancelled();
+    nowNanos += 1_000_000_000;
+
+    assertThat(delayFill(SECOND, Priority.CHECK, SlowPeerDetector.MAX_QUERY_WAIT.minusNanos(1)))
+        .isNotDone();
   }
 
   @Test
@@ -75,9 +89,13 @@ final class SlowPeerDetectorTest {
   }
 
   private CompletableFuture<Void> delayFill(Member peer) {
+    return delayFill(peer, Priority.PREFETCH, Duration.ofSeconds(1));
+  }
+
+  private CompletableFuture<Void> delayFill(Member peer, Priority priority, Duration delay) {
     var reply = new CompletableFuture<Void>();
-    detector.trackFill(peer, "data/object", reply);
-    nowNanos += 1_000_000_000;
+    detector.trackFill(peer, "data/object", priority, reply);
+    nowNanos += delay.toNanos();
     detector.runMaintenance();
     return reply;
   }
