@@ -9,6 +9,8 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +102,7 @@ public final class PendingUpdate {
 
   /** Both need equal notes. A removal needs the other to be an addition of other ids. */
   boolean canShareVersion(PendingUpdate other) {
-    if (!options.notes().equals(other.options.notes())) {
+    if (!getSharedNotes().equals(other.getSharedNotes())) {
       return false;
     }
     if (!getChange().hasRemoval()) {
@@ -109,6 +111,13 @@ public final class PendingUpdate {
     SegmentObject added = other.getChange().added();
     return !other.getChange().hasRemoval()
         && SetDiff.compute(getChange().removed(), added).addedCount() == added.getCardinality();
+  }
+
+  /** Omits a writer's {@code mode}, which the summary of each load's change shows too. */
+  private Map<String, String> getSharedNotes() {
+    Map<String, String> notes = new HashMap<>(options.notes());
+    notes.remove("mode");
+    return notes;
   }
 
   String formatEntry() {

@@ -62,6 +62,20 @@ class UpdateBatchTest extends StorageFixture {
   }
 
   @Test
+  void aWritersRemovalSharesAVersionWithItsAdditions() {
+    PendingUpdate removal =
+        publisher.beginUpdate("a", LoadOptions.DEFAULT.withNote("mode", "remove"));
+    removal.setChange(IdUpdate.of(null, IdSet.of(0)));
+    UpdateBatch batch = publisher.createBatch(removal);
+    PendingUpdate addition = beginAddition(LoadOptions.DEFAULT.withNote("mode", "add"));
+
+    assertThat(batch.tryAdd(addition)).isTrue();
+    batch.publishUpdates(() -> {});
+
+    assertThat(addition.awaitResult()).isEqualTo(removal.awaitResult());
+  }
+
+  @Test
   void aCombinedVersionKeepsEverySourceAndNote() {
     PendingUpdate removal = publisher.beginUpdate("a", LoadOptions.DEFAULT.withSource("support"));
     removal.setChange(IdUpdate.of(null, IdSet.of(0)));
