@@ -10,8 +10,8 @@ Found by an independent model tester.
 between inputs. The message names the `--column` that loads the part. The first attempt exempted a key with one value, so a
 wildcard that matched a single partition still loaded the wrong column.
 
-**What no design can detect.** `customer=7/` above a column `age` has the form of `day=7/` above a column `member`. Only the
-names' meaning differs. `tools/known-issues/test_inputs.py` shows it.
+**What no design can detect.** `kunde=7/` above a column `age` has the form of `tag=7/` above a column `nummer`. Only the
+names' meaning differs, so [only common names are known](partition-by-id-column.md). `tools/known-issues/test_inputs.py` shows it.
 
 **Tests.** `InputReaderTest.aPartitionKeyMayBeTheIdColumn`, `aPartitionKeyThatDiffersBetweenInputsMayBeTheIdColumn` and
 `aKeyAboveAnOrdinaryDirectoryIsNoPartition`.

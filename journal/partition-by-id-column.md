@@ -19,3 +19,13 @@ a key, as in an export by `campaign_id`. A key whose name does not suggest an id
 **Found later by a model tester.** pyarrow's `write_dataset(partitioning=["user_id"])` writes `101/part-0.parquet`. A part with that
 default name directly below a number now needs `--column` too. Other numeric directories are left alone, because they are usually
 dates. Test: `InputReaderTest.anUnnamedPartitionKeyMayBeTheIdColumn`.
+
+**Other names.** `customer=7/` above a column `age` still loaded the ages. Now a key such as `user`, `customer` or `member` counts like `customer_id`. So does any
+other numeric key that differs between the parts, unless it is a date or named like `day`, `region` or `bucket`, or the column is named like an id.
+Test: `aNumericPartitionMayBeTheIdColumn`. A single `kunde=7/` above `age` has the same bytes as a store's customers under a key of that name, and still loads.
+
+**Dates were refused.** The rule for unnamed keys refused `20270109/part-0.parquet`, which b050df6 loaded. Paths that end in a date from 2010 to 2039 now load. An export by
+ids is still refused if any id is no such date. Test: `anOrdinaryPartitionNeedsNoOption`.
+
+**Measured.** pandas, pyarrow and DuckDB wrote 360 exports with 12 partitionings and 5 column names. Without `--column`, b050df6 loaded all, 11b557a refused 96, and now 52 are
+refused, none of them partitioned by date or by a region's name. They have unnamed numeric keys (32), the key `region_id` (16), or `store=1` above a column `number` (4, new).

@@ -7,6 +7,18 @@
 **Cause.** In that mode the ETag of a PUT is random, and Roost takes it for an MD5. The ETag of a multipart upload does not match
 either. No header of MinIO 2025-01-20's response to a HEAD shows the mode, so the object looks like a damaged one.
 
+**Evidence sought** on that MinIO, with and without `--no-compat`:
+
+| Request | Difference between the modes |
+| --- | --- |
+| HEAD, also with `partNumber` or the checksum mode | None in the headers. No ETag of a PUT has the suffix `-1`. |
+| `GetObjectAttributes` | None. It lists the parts' sizes, but not their ETags. |
+| The ETag of a PUT or an uploaded part | A version 4 UUID, like one MD5 in 64. With `Content-MD5` it is the MD5. |
+| The ETag of a multipart upload | None: it is a hash of the parts' ETags. |
+| `CopyObject` | The copy's ETag is the MD5, but that is a write. |
+
+So the responses for an intact object in that mode can equal those for a damaged one in the default mode.
+
 **Not fixed.** Each option would load damaged objects that are refused now. None was built.
 
 | Option | What it would load |

@@ -29,9 +29,9 @@ def test_a_total_with_an_unknown_label_is_refused(cluster: Cluster, tmp_path: Pa
 def test_a_partition_of_an_id_column_with_any_name_is_refused(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    is_published = try_publish(cluster, tmp_path / "customer=7/part-0.csv", "age\n42\n")
+    is_published = try_publish(cluster, tmp_path / "kunde=7/part-0.csv", "age\n42\n")
 
-    check_promise(not is_published, f"{is_published=} for the ages of customer=7")
+    check_promise(not is_published, f"{is_published=} for the ages of kunde=7")
 
 
 @known_issue

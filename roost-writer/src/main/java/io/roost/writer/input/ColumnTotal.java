@@ -11,12 +11,26 @@ final class ColumnTotal {
   private static final Pattern EXACT_LABEL =
       Pattern.compile("(?i)(grand |sub)(totals?|sum|count)\\b.*|(totals?|sum|count)( of .*|\\W*)");
 
-  private static final Pattern STATISTIC_LABEL =
-      Pattern.compile("(?i)(average|avg|mean|median|min(imum)?|max(imum)?|distinct|unique)\\b.*");
+  private static final Pattern MEAN_LABEL = Pattern.compile("(?i)(average|avg|mean)( of .*|\\W*)");
+
+  /** A sum below this may be an id of a small table, such as 1, 2, 4, 7. */
+  private static final int MIN_UNLABELLED_SUM = 1000;
+
+  /** Fewer ids may add up by their pattern, such as 1000, 2000, 3000. */
+  private static final int MIN_UNLABELLED_ID_COUNT = 3;
 
   private long sum;
   private long rowCount;
   private long previousId;
+  private long minId = Long.MAX_VALUE;
+
+  /** The number of ids that differ from their predecessor. A leading 0 does not count. */
+  private long changeCount;
+
+  /** The sum and number of the last rows, while each of them is a statistic such as a mean. */
+  private long statisticSum;
+
+  private long statisticRowCount;
   private long ambiguousSum;
   private long ambiguousRowCount;
 
@@ -25,10 +39,14 @@ final class ColumnTotal {
 
   private long groupStartRowCount;
 
-  void addId(long id) {
+  void addId(long id, boolean hasStatisticLabel) {
     sum += id;
     rowCount++;
+    minId = Math.min(minId, id);
+    changeCount += id == previousId ? 0 : 1;
     previousId = id;
+    statisticSum = hasStatisticLabel ? statisticSum + id : 0;
+    statisticRowCount = hasStatisticLabel ? statisticRowCount + 1 : 0;
   }
 
   boolean isRepeatedId(long id) {
@@ -53,10 +71,32 @@ final class ColumnTotal {
   boolean isTotal(long id) {
     return id == sum
         || id == rowCount
+        || id == sum - statisticSum
+        || id == rowCount - statisticRowCount
         || id == sum - ambiguousSum
         || id == rowCount - ambiguousRowCount
         || id == sum - groupStartSum
         || id == rowCount - groupStartRowCount;
+  }
+
+  /** Returns whether {@code id} is the sum of the earlier ids, and is unlikely to be by chance. */
+  boolean isUnlabelledSum(long id) {
+    return id == sum - statisticSum
+        && id >= MIN_UNLABELLED_SUM
+        && changeCount - statisticRowCount >= MIN_UNLABELLED_ID_COUNT;
+  }
+
+  /** Returns whether {@code id} is the number of earlier ids, and under a tenth of each of them. */
+  boolean isUnlabelledCount(long id) {
+    return id == rowCount - statisticRowCount && id >= MIN_UNLABELLED_ID_COUNT && minId > 10 * id;
+  }
+
+  /** Returns whether the row is labelled as a mean, and {@code id} is the rounded mean. */
+  boolean isMean(long id, List<String> fields) {
+    long dataRowCount = rowCount - statisticRowCount;
+    return dataRowCount > 1
+        && Math.abs(id - (double) (sum - statisticSum) / dataRowCount) < 1
+        && fields.stream().anyMatch(MEAN_LABEL.asMatchPredicate());
   }
 
   /** Returns whether consecutive ids, such as 0, 1, 2, could have reached {@code id}. */
@@ -69,7 +109,7 @@ final class ColumnTotal {
   }
 
   static boolean hasSummaryLabel(List<String> fields) {
-    return hasLabel(fields) || fields.stream().anyMatch(STATISTIC_LABEL.asMatchPredicate());
+    return hasLabel(fields) || StatisticLabels.hasLabel(fields);
   }
 
   static boolean hasExactLabel(List<String> fields) {

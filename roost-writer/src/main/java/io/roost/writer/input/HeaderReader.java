@@ -25,6 +25,11 @@ final class HeaderReader {
   private static final Pattern EXCEL_DELIMITER_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"?");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*(\"|$)");
 
+  private static final String AMBIGUOUS_ROW_END =
+      "a line break could end the row or be part of a field; "
+          + TableReader.QUOTING_HINT
+          + ". If a field of the first row has a CR by itself, add a header row";
+
   private final RowBuffer rows;
   private final InputFormat format;
   private final @Nullable String column;
@@ -66,7 +71,7 @@ final class HeaderReader {
           declaredDelimiter = line.charAt(declaration.start(1));
         }
       } else if (!Fields.trimSpaces(line).isEmpty()) {
-        if (options.quoting() == Quoting.ESCAPED) {
+        if (options.listQuotings().contains(Quoting.ESCAPED)) {
           rows.detectLiteralReturns();
         }
         String delimiters = findDelimiters(line);
@@ -77,8 +82,25 @@ final class HeaderReader {
           return named == null ? readFirstRow(row, delimiters) : named;
         }
       }
+      checkBlankLine(line);
     }
     return null;
+  }
+
+  /** Throws if {@code line} could be the empty fields before a CR within MySQL's first row. */
+  private void checkBlankLine(String line) throws IOException {
+    String delimiters =
+        Fields.filterContained(line, Fields.DELIMITERS + Objects.toString(declaredDelimiter, ""));
+    if (delimiters.isEmpty()
+        || column == null
+        || !Columns.isIndex(column)
+        || rows.isLineFeed(rows.findLineEnd(0))) {
+      return;
+    }
+    char delimiter = delimiters.charAt(0);
+    if (hasEscapedRows(delimiter, (int) Fields.findId(column) - 1)) {
+      throw rows.createError(0, AMBIGUOUS_ROW_END);
+    }
   }
 
   /** Searches the first lines for a field {@code name}, which also identifies the delimiter. */
@@ -170,6 +192,7 @@ final class HeaderReader {
     if (!isHeader && !delimiters.isEmpty()) {
       checkEscapedDelimiters(row, delimiters.charAt(0), columnIndex);
       checkLiteralQuotes(row, delimiters.charAt(0), columnIndex);
+      checkRowEnd(row, nextOffset, delimiters.charAt(0), columnIndex);
     }
     boolean isConfirmed = declaredHeader != null || Fields.isIdName(value);
     OtherColumns unselected =
@@ -253,6 +276,58 @@ final class HeaderReader {
     }
     throw rows.createError(
         0, "a field includes lines that could be rows; " + TableReader.QUOTING_HINT);
+  }
+
+  /**
+   * Throws if MySQL's convention ends the first row earlier, or later with another id or field
+   * count. {@code nextOffset} is that of the next row with a value.
+   */
+  private void checkRowEnd(Row row, int nextOffset, char delimiter, int columnIndex)
+      throws IOException {
+    Row escaped = rows.peekEscapedRow(0, delimiter);
+    if (escaped == null || escaped.end() == row.end()) {
+      return;
+    }
+    if (!hasEscapedRows(delimiter, columnIndex)) {
+      if (options.quoting() == null) {
+        rows.disableLiteralReturns();
+      }
+      return;
+    }
+    Row remainder = escaped.end() < nextOffset ? rows.peekEscapedRow(row.end(), delimiter) : null;
+    boolean hasBlankRemainder = remainder != null && remainder.fields().size() == 1;
+    boolean isEquivalent =
+        escaped.end() > row.end()
+            && (escaped.fields().size() == row.fields().size() || hasBlankRemainder)
+            && Fields.findId(escaped.fields().get(columnIndex))
+                == Fields.findId(row.fields().get(columnIndex));
+    if (!isEquivalent) {
+      throw rows.createError(0, AMBIGUOUS_ROW_END);
+    }
+  }
+
+  /** Returns whether the first two rows, or the only one, are valid in MySQL's convention. */
+  private boolean hasEscapedRows(char delimiter, int columnIndex) throws IOException {
+    Row first = rows.peekEscapedRow(0, delimiter);
+    if (!options.listQuotings().contains(Quoting.ESCAPED)
+        || first == null
+        || !hasId(first, columnIndex)) {
+      return false;
+    }
+    int offset = rows.findNextLine(first.end());
+    if (!rows.hasByte(offset)) {
+      return true;
+    }
+    Row second = rows.peekEscapedRow(offset, delimiter);
+    return second != null
+        && second.fields().size() == first.fields().size()
+        && hasId(second, columnIndex);
+  }
+
+  private static boolean hasId(Row row, int columnIndex) {
+    return columnIndex >= 0
+        && columnIndex < row.fields().size()
+        && Fields.isId(row.fields().get(columnIndex));
   }
 
   private int selectColumn(Row row) {

@@ -18,6 +18,23 @@ final class PartitionKeys {
   /** A column with this name holds the ids, even beside a key such as {@code campaign_id}. */
   private static final Pattern USER_ID_NAME = Pattern.compile("(?i)(u|user[ _-]?)ids?");
 
+  /** A key with this name may hold the ids, as may one such as {@code customer_id}. */
+  private static final Pattern PERSON_NAME =
+      Pattern.compile("(?i)(.*[ _-])?(user|customer|member|account|subscriber|contact|person)");
+
+  /** A key with this name does not hold the ids. */
+  private static final Pattern DIMENSION_NAME =
+      Pattern.compile(
+          "(?i)(.*[ _-])?(year|quarter|month|week|day|hour|minute|date|time|timestamp|dt|ds|ts|hr"
+              + "|region|country|zone|shard|bucket|part|partition|batch|chunk)([ _-]code)?");
+
+  /** Ends a path with a date such as {@code 20270109}, {@code 2027} or {@code 2027/1/9/13}. */
+  private static final Pattern DATE_SUFFIX =
+      Pattern.compile(
+          "(.*/)?20[1-3]\\d(|-\\d\\d-\\d\\d/([01]?\\d|2[0-3])"
+              + "|(0[1-9]|1[0-2])((0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])?)?"
+              + "|/(0?[1-9]|1[0-2])(/(0?[1-9]|[12]\\d|3[01])(/([01]?\\d|2[0-3]))?)?)");
+
   /** The rest of a path below a partition directory. */
   private static final Pattern PARTITION_TAIL = Pattern.compile("([^/=]+=[^/]*/|\\.?/)*+[^/]*");
 
@@ -48,6 +65,7 @@ final class PartitionKeys {
     Matcher unnamed = UNNAMED_PARTITION.matcher(part.getName());
     if (column == null
         && unnamed.matches()
+        && !DATE_SUFFIX.matcher(part.getName().substring(0, unnamed.end(1))).matches()
         && row.kind() != FirstRow.Kind.DATA
         && !USER_ID_NAME.matcher(row.value()).matches()) {
       throw Arguments.createError(
@@ -66,9 +84,7 @@ final class PartitionKeys {
           && (partition.start() >= input.name().length()
               || PARTITION_TAIL.matcher(part.getName().substring(partition.end())).matches()
               || varyingKeys.contains(key))
-          && Fields.isIdName(key)
-          && Fields.isId(partition.group(2))
-          && !USER_ID_NAME.matcher(row.value()).matches()) {
+          && canHoldIds(key, partition.group(2), row.value())) {
         throw Arguments.createError(
             "%s: the ids could be the part's column or the partition key %s; select the column with --column %s, or export without partitioning by the ids"
                 .formatted(
@@ -79,5 +95,20 @@ final class PartitionKeys {
                         : Arguments.quoteValue(row.value())));
       }
     }
+  }
+
+  /** {@code columnName} is the first id if the part has no header. */
+  private boolean canHoldIds(String key, String value, String columnName) {
+    if (!Fields.isId(value) || USER_ID_NAME.matcher(columnName).matches()) {
+      return false;
+    }
+    if (Fields.isIdName(key) || PERSON_NAME.matcher(key).matches()) {
+      return true;
+    }
+    return varyingKeys.contains(key)
+        && !Fields.isIdName(columnName)
+        && !PERSON_NAME.matcher(columnName).matches()
+        && !DIMENSION_NAME.matcher(key).matches()
+        && !DATE_SUFFIX.matcher(value).matches();
   }
 }

@@ -7,8 +7,8 @@ import io.roost.protocol.Ids;
  *
  * <p>A plain row is one line that ends in LF or CRLF, uses quotes as RFC 4180 requires and has no
  * backslash before a quote or the line break. Its id has only digits and is neither a total nor the
- * column's name. Invariant: the scanner consumes whole plain rows only, and reports no errors.
- * {@link TableReader} reads every other row.
+ * column's name, and no field names a statistic. Invariant: the scanner consumes whole plain rows
+ * only, and reports no errors. {@link TableReader} reads every other row.
  */
 final class PlainRowScanner {
   private static final int MAX_DIGIT_COUNT = 10;
@@ -61,7 +61,7 @@ final class PlainRowScanner {
           && parseDigits(position, skipText(position, delimiter)) != total.getRowCount()) {
         break;
       }
-      total.addId(id);
+      total.addId(id, false);
       ids[index++] = (int) id;
       position = end;
     }
@@ -86,6 +86,8 @@ final class PlainRowScanner {
       }
       if (count++ == columnIndex) {
         id = isQuoted ? parseDigits(start + 1, end - 1) : parseDigits(start, end);
+      } else if (StatisticLabels.isLabel(buffer, start, end)) {
+        return -1;
       }
     } while (buffer[end] == delimiter);
     fieldCount = count;

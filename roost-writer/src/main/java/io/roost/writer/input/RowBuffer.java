@@ -110,7 +110,16 @@ final class RowBuffer {
             || (peekByte(end) == '\r' && peekByte(end + 1) == '\\' && peekByte(end + 2) == '\n'))) {
       end = findLineEnd(end + 1);
     }
-    hasLiteralReturns = peekByte(end) == '\n' || peekByte(end + 1) == '\n';
+    hasLiteralReturns = isLineFeed(end);
+  }
+
+  boolean hasLiteralReturns() {
+    return hasLiteralReturns;
+  }
+
+  /** Makes every CR a line break again. */
+  void disableLiteralReturns() {
+    hasLiteralReturns = false;
   }
 
   /** Returns the number of the line that starts at {@code offset}, which was already scanned. */
@@ -200,6 +209,23 @@ final class RowBuffer {
       fields.addField(end);
     } while (peekByte(end) == delimiter && fields.size() < maxFieldCount);
     return new Row(fields, end);
+  }
+
+  /**
+   * Splits the row at {@code offset} as MySQL writes it, where only an unescaped LF ends a row.
+   * Returns null if there is no such LF.
+   */
+  @Nullable Row peekEscapedRow(int offset, char delimiter) throws IOException {
+    boolean hadLiteralReturns = hasLiteralReturns;
+    hasLiteralReturns = true;
+    Row row = peekRow(offset, delimiter, Quoting.ESCAPED, Integer.MAX_VALUE);
+    hasLiteralReturns = hadLiteralReturns;
+    return row != null && isLineFeed(row.end()) ? row : null;
+  }
+
+  /** Returns whether the line break at {@code offset} is an LF or a CRLF. */
+  boolean isLineFeed(int offset) throws IOException {
+    return peekByte(offset) == '\n' || peekByte(offset + 1) == '\n';
   }
 
   /**

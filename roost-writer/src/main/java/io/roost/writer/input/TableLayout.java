@@ -24,9 +24,6 @@ record TableLayout(
     ROW_INDEX
   }
 
-  private static final List<Quoting> QUOTINGS_WITHOUT_ESCAPES =
-      List.of(Quoting.STANDARD, Quoting.NONE);
-
   boolean isRepeatedHeader(List<String> fields) {
     return header != null && header.isConfirmed() && header.fields().equals(fields);
   }
@@ -41,10 +38,8 @@ record TableLayout(
    * row with an id other than {@code knownId}, or -1. Such a line must not be skipped on a guess.
    */
   int findOtherRow(RowBuffer rows, int end, long knownId) throws IOException {
-    List<Quoting> quotings =
-        rows.hasBackslash(end) ? List.of(Quoting.values()) : QUOTINGS_WITHOUT_ESCAPES;
     for (int offset = 0; offset < end; offset = rows.findNextLine(offset)) {
-      for (Quoting quoting : quotings) {
+      for (Quoting quoting : Quoting.values()) {
         String field = rows.peekField(offset, this, quoting);
         long id = field == null ? Fields.NO_ID : Fields.findId(field);
         if (id != Fields.NO_ID && id != knownId) {

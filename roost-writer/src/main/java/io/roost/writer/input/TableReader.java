@@ -24,7 +24,7 @@ final class TableReader {
   private static final Pattern ESCAPE_CHARACTER = Pattern.compile("[\\\\\"\r\n]");
 
   /** A matching total, unless the next row shows that it is data. */
-  private record SuspectedTotal(long id, long lineNumber, boolean hasExactLabel) {
+  private record SuspectedTotal(long id, long lineNumber, boolean hasExactLabel, String problem) {
     /** An exact label needs the next id of a sequence, and any other only a row without a label. */
     boolean isRefutedBy(Row nextRow, long nextId) {
       return nextId == id + 1 || (!hasExactLabel && !ColumnTotal.hasSummaryLabel(nextRow.fields()));
@@ -34,8 +34,7 @@ final class TableReader {
       return InputErrors.createLineError(
           rows.getName(),
           lineNumber,
-          "the row is labelled as a total, and %d is the sum or number of the ids above it; remove the row or, if it is data, pass --no-totals"
-              .formatted(id));
+          problem + "; remove the row or, if it is data, pass --no-totals");
     }
   }
 
@@ -47,6 +46,15 @@ final class TableReader {
   private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
   private @Nullable SuspectedTotal suspectedTotal;
+
+  /** A mean or an unlabelled count. It is a total if only summary rows follow it in its table. */
+  private @Nullable SuspectedTotal suspectedFooter;
+
+  /**
+   * Without a header, MySQL's convention may give every row another field count than the layout's.
+   * This is that count while all rows so far have it, or else 0.
+   */
+  private int escapedColumnCount;
 
   TableReader(TableLayout layout, TextOptions options, IdCollector collector) {
     this.layout = layout;
@@ -60,13 +68,21 @@ final class TableReader {
     var scanner = new PlainRowScanner(layout, total);
     boolean canScan =
         quotings.contains(Quoting.STANDARD) && layout.otherColumns() != OtherColumns.EMPTY;
+    if (layout.header() == null && quotings.size() > 1) {
+      Row first = rows.peekRow(0, layout.delimiter(), Quoting.ESCAPED, Integer.MAX_VALUE);
+      if (first != null
+          && rows.hasBackslash(first.end())
+          && first.fields().size() < layout.columnCount()) {
+        escapedColumnCount = first.fields().size();
+      }
+    }
     int idCount = 0;
     while (rows.hasByte(0)) {
       long id = readRow(rows);
       if (id != Fields.NO_ID) {
         ids[idCount++] = (int) id;
       }
-      if (canScan && suspectedTotal == null) {
+      if (canScan && suspectedTotal == null && suspectedFooter == null && escapedColumnCount == 0) {
         idCount += rows.consumePlainRows(scanner, ids, idCount);
       }
       if (idCount == ids.length) {
@@ -74,9 +90,7 @@ final class TableReader {
         idCount = 0;
       }
     }
-    if (suspectedTotal != null) {
-      throw suspectedTotal.createError(rows);
-    }
+    checkTableEnd(rows);
     collector.addIds(ids, idCount);
   }
 
@@ -87,8 +101,8 @@ final class TableReader {
     if (row != null
         && id == Fields.NO_ID
         && (row.countValues() == 0 || layout.isRepeatedHeader(row.fields()))) {
-      if (suspectedTotal != null && row.countValues() > 0) {
-        throw suspectedTotal.createError(rows); // It ends one of several concatenated tables.
+      if (row.countValues() > 0) {
+        checkTableEnd(rows); // It ends one of several concatenated tables.
       }
       rows.consumeLines(row.end());
       return id;
@@ -104,16 +118,57 @@ final class TableReader {
       // Without a backslash, another valid reading can differ only by ending at a line break.
       layout.checkSpannedLines(rows, row.end(), id);
     }
+    if (escapedColumnCount > 0) {
+      checkEscapedRow(rows, row.end(), id);
+    }
     checkOtherColumns(rows, row);
     if (id == headerId && layout.isRepeatedHeader(row.fields())) {
       throw rows.createError(0, Header.AMBIGUOUS_REPEAT);
     }
+    boolean hasStatisticLabel = !hasNoTotals && StatisticLabels.hasLabel(row.fields());
     if (!hasNoTotals) {
       checkTotal(rows, row, id);
+      checkFooter(rows, row, id, hasStatisticLabel);
     }
-    total.addId(id);
+    total.addId(id, hasStatisticLabel);
+    if (rows.hasLiteralReturns()
+        && !rows.isLineFeed(row.end())
+        && quotings.size() > 1
+        && findId(rows.peekEscapedRow(0, layout.delimiter())) == Fields.NO_ID) {
+      rows.disableLiteralReturns(); // MySQL's convention does not fit this part.
+    }
     rows.consumeLines(row.end());
     return id;
+  }
+
+  /** Throws if the reading with {@link #escapedColumnCount} fields has another id or more rows. */
+  private void checkEscapedRow(RowBuffer rows, int end, long id) throws IOException {
+    Row row = peekEscapedRow(rows, 0);
+    if (row != null
+        && row.end() < end
+        && peekEscapedRow(rows, rows.findNextLine(row.end())) != null) {
+      throw rows.createError(0, "a field includes lines that could be rows; " + QUOTING_HINT);
+    }
+    if (row == null || row.end() < end) {
+      escapedColumnCount = 0;
+      return;
+    }
+    long otherId = Fields.findId(row.fields().get(layout.columnIndex()));
+    if (otherId != id) {
+      throw rows.createError(
+          0, "the id could be %d or %d; %s".formatted(id, otherId, QUOTING_HINT));
+    }
+  }
+
+  /** Returns null unless the row has {@link #escapedColumnCount} fields and an id. */
+  private @Nullable Row peekEscapedRow(RowBuffer rows, int offset) throws IOException {
+    Row row = rows.peekRow(offset, layout.delimiter(), Quoting.ESCAPED, Integer.MAX_VALUE);
+    return row != null
+            && row.fields().size() == escapedColumnCount
+            && layout.columnIndex() < escapedColumnCount
+            && Fields.isId(row.fields().get(layout.columnIndex()))
+        ? row
+        : null;
   }
 
   private void checkTotal(RowBuffer rows, Row row, long id) {
@@ -127,10 +182,44 @@ final class TableReader {
         return; // The set is the same either way.
       }
       suspectedTotal =
-          new SuspectedTotal(id, rows.getLineNumber(0), ColumnTotal.hasExactLabel(row.fields()));
+          new SuspectedTotal(
+              id,
+              rows.getLineNumber(0),
+              ColumnTotal.hasExactLabel(row.fields()),
+              "the row is labelled as a total, and %d is the sum or number of the ids above it"
+                  .formatted(id));
       if (!total.canBeInSequence(id)) {
         throw suspectedTotal.createError(rows);
       }
+    } else if (total.isUnlabelledSum(id)) {
+      throw createSuspicion(rows, id, "sum").createError(rows);
+    }
+  }
+
+  private void checkFooter(RowBuffer rows, Row row, long id, boolean hasStatisticLabel) {
+    if (suspectedFooter != null && ColumnTotal.hasSummaryLabel(row.fields())) {
+      return;
+    }
+    suspectedFooter = null;
+    if (hasStatisticLabel && !total.isRepeatedId(id) && total.isMean(id, row.fields())) {
+      suspectedFooter = createSuspicion(rows, id, "mean");
+    } else if (total.isUnlabelledCount(id)) {
+      suspectedFooter = createSuspicion(rows, id, "number");
+    }
+  }
+
+  private static SuspectedTotal createSuspicion(RowBuffer rows, long id, String statistic) {
+    return new SuspectedTotal(
+        id,
+        rows.getLineNumber(0),
+        false,
+        "the row may be a total, since %d is the %s of the ids above it".formatted(id, statistic));
+  }
+
+  private void checkTableEnd(RowBuffer rows) {
+    SuspectedTotal suspected = suspectedTotal == null ? suspectedFooter : suspectedTotal;
+    if (suspected != null) {
+      throw suspected.createError(rows);
     }
   }
 

@@ -190,6 +190,36 @@ class InputReaderTest {
     assertThat(readDirectory()).containsExactly(42);
   }
 
+  @ParameterizedTest
+  @CsvSource({"customer=7, day=1, order_id", "kunde=7, kunde=8, age", "20270109, 20270199, age"})
+  void aNumericPartitionMayBeTheIdColumn(String first, String second, String column)
+      throws IOException {
+    writePartitions(column, first, second);
+    assertInvalid(this::readDirectory, "--column '" + column + "'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20270109, 20270110, number",
+    "2027/1/9, 2027/12/31, number",
+    "snapshot=20270109, snapshot=20270110, number",
+    "day=7, day=8, number",
+    "store=7, store=8, customer_id",
+    "campaign=7/a, campaign=7/b, number"
+  })
+  void anOrdinaryPartitionNeedsNoOption(String first, String second, String column)
+      throws IOException {
+    writePartitions(column, first, second);
+    assertThat(readDirectory()).containsExactly(42);
+  }
+
+  private void writePartitions(String column, String... paths) throws IOException {
+    for (String path : paths) {
+      Path partition = Files.createDirectories(directory.resolve(path));
+      Files.writeString(partition.resolve("part-0.csv"), column + "\n42\n");
+    }
+  }
+
   @Test
   void aKeyAboveAnOrdinaryDirectoryIsNoPartition() throws IOException {
     Path export = Files.createDirectories(directory.resolve("run_id=7/exports"));

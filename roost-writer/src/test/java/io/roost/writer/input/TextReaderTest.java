@@ -274,11 +274,79 @@ class TextReaderTest {
     assertInvalid(() -> readIds(table, "tsv", "1"), "pass --quoting");
   }
 
+  /** MySQL writes the same bytes for one row with the fields 11, "a\r22", "b\r33" and "c". */
   @ParameterizedTest
   @ValueSource(strings = {"11,a\r22,b\r33,c\n", "\n11,a\r22,b\r33,c\r\n"})
   void aFinalLineFeedDoesNotJoinRowsThatEndInReturns(String table) throws IOException {
-    assertThat(TestInputs.readTable(table, "1", new TextOptions(null, null, Quoting.ESCAPED, 0)))
+    assertInvalid(() -> TestInputs.readTable(table, "1", ESCAPED_OPTIONS), "pass --quoting");
+    assertThat(TestInputs.readTable(table, "1", new TextOptions(null, null, Quoting.STANDARD, 0)))
         .containsExactly(11, 22, 33);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMysqlTables")
+  void aSpecialCharacterInAMysqlFieldChangesNoId(String table, String column) {
+    assertInvalid(() -> TestInputs.readTable(table, column, TextOptions.DEFAULT), "--quoting");
+  }
+
+  static Stream<Arguments> listMysqlTables() {
+    return Stream.of(
+        Arguments.of("11,a\r7,b\n22,c\r8,d\n", "1"),
+        Arguments.of(",\ra,11,7\n", "3"),
+        Arguments.of("11,a\r,\n22,\\,\r7,\n", "1"),
+        Arguments.of("a,11,b\\,c\nd\\,7,22,e\n", "2"),
+        Arguments.of("n,id,m\na,11,\"\n\r\",22,b\n", "id"),
+        Arguments.of("\"a\r,11\nb\",22\n", "2"),
+        Arguments.of("11,a\\\n7,b\n", "1"),
+        Arguments.of("n,id\na,11\n\\,7\r,22\n", "id"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "11,a\r22,b\r",
+        ",\r11,a\r22,b\r",
+        "11,\"a,b\"\r\r\n22,\"c,d\"\r\r\n",
+        "11,\"a\nb\"\r22,c\r",
+        "11,C:\\,a\n22,\"b\nc\",\"d,e\"\n",
+        "11,\"a\nb\",c\n22,d,e\n"
+      })
+  void aHeaderlessTableLoadsWithAnyLineBreak(String table) throws IOException {
+    assertThat(TestInputs.readTable(table, "1", TextOptions.DEFAULT)).containsExactly(11, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Average,1004\nTotal,3011\n",
+        "Min,1001\n\"Max\",1007\n\nCount,3\n",
+        "Median,1003\n Std. dev.,3\nSum of ids,3011\n",
+        "Average,1004\n",
+        "Mean:,1003\nMax,1007\n",
+        "Gesamt,3011\n",
+        ",3011\nMittelwert,1004\n",
+        "Anzahl,3\n"
+      })
+  void aSummaryRowIsNoId(String footer) throws IOException {
+    String table = "n,id\na,1001\nb,1003\nc,1007\n" + footer;
+    assertInvalid(() -> readIds(table.getBytes(UTF_8), "csv", "id"), "pass --no-totals");
+    assertThat(TestInputs.readTable(table, "id", TextOptions.DEFAULT.withNoTotals(true)))
+        .contains(1001, 1003, 1007);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,1\nb,2\nc,4\nd,7\n",
+        "a,0\nb,1000\nc,2000\nd,3000\n",
+        "a,6\nb,5\nc,4\nd,3\n",
+        "a,1001\nb,1003\nc,1007\nd,3\ne,1009\n",
+        "Good,10\nPoor,30\nAverage,20\nAverage,21\nGood,5\n",
+        "Good,10\nPoor,30\nAverage,40\n"
+      })
+  void aCoincidenceIsNoSummaryRow(String rows) throws IOException {
+    assertThat(readIds(("n,id\n" + rows).getBytes(UTF_8), "csv", "id"))
+        .hasSize((int) rows.lines().count());
   }
 
   @Test
