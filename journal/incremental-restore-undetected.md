@@ -11,5 +11,5 @@ version 2 gets false from the new version 2.
 could expose the restore. But a collector or policy change that stops between the pointer and the settings leaves the same state,
 and would then block the segment's publishes until an operator intervenes.
 
-The restore steps require an empty target, and otherwise the deletion of the store id. `tools/known-issues/test_wrong_answers.py`
-shows the bug.
+The restore steps now confirm every restore with `rebuild-catalog --restored`, after which no number is reused. The bug remains
+if that step is left out. `tools/known-issues/test_wrong_answers.py` shows both cases.

@@ -33,9 +33,17 @@ def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
     check_opted_out(cluster.start_readers(1)[0], "opted-out")
 
 
-@known_issue
-@pytest.mark.parametrize("is_incremental", [False, True])
-def test_a_saved_version_detects_a_restore(cluster: Cluster, is_incremental: bool) -> None:
+@pytest.mark.parametrize(
+    ("is_incremental", "confirmation"),
+    [
+        (False, ["rebuild-catalog"]),
+        (True, ["rebuild-catalog", "--restored"]),
+        pytest.param(True, [], marks=known_issue),
+    ],
+)
+def test_a_saved_version_detects_a_restore(
+    cluster: Cluster, is_incremental: bool, confirmation: list[str]
+) -> None:
     store = cluster.store
     cluster.publish_ids("opted-out", [1])
     backup = {key: store.http.get(f"/roost/{key}").content for key in list_keys(store)}
@@ -47,15 +55,17 @@ def test_a_saved_version_detects_a_restore(cluster: Cluster, is_incremental: boo
             store.http.delete(f"/roost/{key}").raise_for_status()
     for key, content in backup.items():
         store.http.put(f"/roost/{key}", content=content).raise_for_status()
-    if not is_incremental:
-        cluster.run_command("rebuild-catalog")
+    if confirmation:
+        cluster.run_command(*confirmation)
     cluster.publish_ids("opted-out", [8], "--add")
 
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
 
 
-@known_issue
-def test_a_saved_version_detects_a_restore_of_disks(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=known_issue)])
+def test_a_saved_version_detects_a_restore_of_disks(
+    cluster: Cluster, tmp_path: Path, is_confirmed: bool
+) -> None:
     cluster.publish_ids("opted-out", [1])
     shutil.copytree(tmp_path / "store", tmp_path / "snapshot")
     version = cluster.publish_ids("opted-out", [7], "--add")
@@ -63,6 +73,8 @@ def test_a_saved_version_detects_a_restore_of_disks(cluster: Cluster, tmp_path: 
     cluster.store.process.wait()
     option = f"--data-directory={tmp_path}/snapshot"
     wait_until(cluster.launch_service("store", option, port=cluster.store.port).is_ready)
+    if is_confirmed:
+        cluster.run_command("rebuild-catalog", "--restored")
     cluster.publish_ids("opted-out", [8], "--add")
 
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")

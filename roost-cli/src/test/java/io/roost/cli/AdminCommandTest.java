@@ -114,6 +114,17 @@ class AdminCommandTest {
   }
 
   @Test
+  void rebuildSkipsVersionNumbersOnlyAfterARestore() {
+    long version = current.version();
+    assertThat(runCommand(0, "rebuild-catalog")).doesNotContain("restore");
+    assertThat(runCommand(0, "rollback vip " + version)).contains("vip\t" + (version + 1) + "\t");
+
+    assertThat(runCommand(0, "rebuild-catalog --restored")).contains("Confirmed a restore");
+    assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
+    runCommand(0, "verify");
+  }
+
+  @Test
   void repairRestoresADeletedPointer() {
     store.delete(Pointer.getKey("vip"));
     assertThat(runCommand(1, "delete vip")).contains("corrupt_data", "roost repair vip");

@@ -50,9 +50,9 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
   }
 
   /** Runs {@link RestoreGuard#checkOrigin}, whose writes are conditional. */
-  public void checkOrigin() {
+  public long checkOrigin() {
     checkConditions();
-    restoreGuard.checkOrigin(environment.random());
+    return restoreGuard.checkOrigin(environment);
   }
 
   @Override

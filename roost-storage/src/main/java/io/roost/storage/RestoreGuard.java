@@ -2,6 +2,7 @@ package io.roost.storage;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
@@ -10,14 +11,18 @@ import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses new versions in a bucket that was restored in place, until the operator confirms the
- * restore. They would reuse the numbers of acknowledged versions. Blocking and thread-safe.
+ * restore. They would reuse the numbers of acknowledged versions, which {@link #FLOOR_KEY} prevents
+ * from then on. Blocking and thread-safe.
  *
  * <p>{@link #ORIGIN_KEY} holds a nonce, and no nonce is written twice. So the same nonce with
  * another modification time is a copy. Publishers record that time for each nonce and store
@@ -25,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RestoreGuard {
   static final String ORIGIN_KEY = "guard/origin";
+
+  /** Holds the lowest number for a new version. It exists only after a restore. */
+  static final String FLOOR_KEY = "guard/version-floor";
 
   private static final String RECORD_PREFIX = "guard/origin-times/";
   private static final String CONFIRMATION_SUFFIX = "confirmed";
@@ -47,12 +55,101 @@ public final class RestoreGuard {
     this.retrier = retrier;
   }
 
-  /** Fails with {@code corrupt_data} after a restore that has not been confirmed. */
-  public void checkOrigin(RandomGenerator random) {
-    check.runOrJoin(() -> verifyOrigin(random));
+  /**
+   * Returns the lowest number for a new version. Fails with {@code corrupt_data} after a restore
+   * that has not been confirmed.
+   */
+  public long checkOrigin(StorageEnvironment environment) {
+    Marker previousOrigin = verifiedOrigin;
+    var floor = new AtomicLong();
+    environment.runInParallel(
+        () -> check.runOrJoin(() -> verifyOrigin(environment.random())),
+        () -> floor.set(readVersionFloor()));
+    // The floor is written before its confirmation, so it must be read after it.
+    return Objects.equals(previousOrigin, verifiedOrigin) ? floor.get() : readVersionFloor();
   }
 
-  /** Lets publishers at every address use the bucket as it is, and deletes corrupt keys. */
+  /** Fails as {@link #checkOrigin} does, but writes nothing. */
+  public void checkNoUnconfirmedRestore() {
+    if (hasUnconfirmedRestore()) {
+      throw createRestoreError();
+    }
+  }
+
+  /**
+   * Confirms a restore, after which no version number or store id of the original is used again.
+   *
+   * @param isRestored whether the operator declares a restore that modification times may not show
+   * @return the lowest number for a new version, or empty if there is no restore to confirm
+   */
+  public OptionalLong finishRestore(boolean isRestored, StorageEnvironment environment) {
+    boolean replacesOriginal = isRestored || hasUnconfirmedRestore();
+    OptionalLong floor =
+        replacesOriginal || isUnusedCopy()
+            ? OptionalLong.of(raiseVersionFloor(environment.time()))
+            : OptionalLong.empty();
+    if (replacesOriginal) {
+      StoreIdentity.retireStoredNonces(store, retrier, readOrCreateOrigin(environment.random()));
+    }
+    confirmRestore();
+    return floor;
+  }
+
+  private boolean hasUnconfirmedRestore() {
+    return readOrigin()
+        .filter(origin -> hasOtherRecordedTime(origin) && !isConfirmed(origin))
+        .isPresent();
+  }
+
+  /** Returns whether only the original of this store has had publishers and confirmations. */
+  private boolean isUnusedCopy() {
+    Marker origin = readOrigin().orElse(null);
+    if (origin == null) {
+      return false;
+    }
+    List<String> keys = new ArrayList<>();
+    store.forEachObject(getRecordKey(origin, ""), retrier, object -> keys.add(object.key()));
+    List<String> times =
+        keys.stream()
+            .flatMap(key -> readObject(key).flatMap(RestoreGuard::decodeMarker).stream())
+            .map(Marker::value)
+            .toList();
+    return !times.isEmpty() && !times.contains(origin.writeTime());
+  }
+
+  /** Makes every segment skip the numbers that the restored copy may lack. */
+  private long raiseVersionFloor(TimeSource time) {
+    long epochSecond =
+        Math.max(
+            retrier.call(store::getStoreTime).getEpochSecond(), time.currentTimeMillis() / 1000);
+    long floor =
+        VersionGaps.computeFloor(
+            epochSecond, readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeFloor).orElse(0L));
+    byte[] content = StoreIdentity.encodeNonces(List.of(HexFormat.of().toHexDigits(floor)));
+    retrier.run(() -> store.put(FLOOR_KEY, content, WriteCondition.NONE));
+    return floor;
+  }
+
+  /** Returns 0 if the store was never restored. */
+  public long readVersionFloor() {
+    return readObject(FLOOR_KEY)
+        .map(object ->
+            decodeFloor(object)
+                .orElseThrow(() ->
+                    new RoostException(
+                        ErrorCode.CORRUPT_DATA,
+                        FLOOR_KEY + " is corrupt; run `roost rebuild-catalog --restored`")))
+        .orElse(0L);
+  }
+
+  private static Optional<Long> decodeFloor(StoredObject object) {
+    return decodeMarker(object).map(marker -> HexFormat.fromHexDigitsToLong(marker.value()));
+  }
+
+  /**
+   * The last step of {@link #finishRestore}: allows publishes at every address, and deletes corrupt
+   * keys.
+   */
   public void confirmRestore() {
     listCorruptKeys().forEach(key -> retrier.run(() -> store.delete(key)));
     readOrigin()
@@ -90,21 +187,28 @@ public final class RestoreGuard {
         origin, StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl()));
   }
 
+  private Marker readOrCreateOrigin(RandomGenerator random) {
+    return readOrCreateMarker(ORIGIN_KEY, () -> HexFormat.of().toHexDigits(random.nextLong()));
+  }
+
   private void verifyOrigin(RandomGenerator random) {
-    Marker origin =
-        readOrCreateMarker(ORIGIN_KEY, () -> HexFormat.of().toHexDigits(random.nextLong()));
+    Marker origin = readOrCreateOrigin(random);
     if (origin.equals(verifiedOrigin)) {
       return;
     }
     Marker recorded = readOrCreateMarker(getAddressRecordKey(origin), origin::writeTime);
     if (!recorded.value().equals(origin.writeTime()) && !isConfirmed(origin)) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          ("the modification time of %s has changed, so %s was restored from a copy and may lack acknowledged versions;"
-                  + " follow \"Restoring a bucket\" in docs/storage.md, where `roost rebuild-catalog` allows publishes again")
-              .formatted(ORIGIN_KEY, store.getUrl()));
+      throw createRestoreError();
     }
     verifiedOrigin = origin;
+  }
+
+  private RoostException createRestoreError() {
+    return new RoostException(
+        ErrorCode.CORRUPT_DATA,
+        ("the modification time of %s has changed, so %s was restored from a copy and may lack acknowledged versions;"
+                + " follow \"Restoring a bucket\" in docs/storage.md, where `roost rebuild-catalog --restored` confirms the restore")
+            .formatted(ORIGIN_KEY, store.getUrl()));
   }
 
   private boolean isConfirmed(Marker origin) {

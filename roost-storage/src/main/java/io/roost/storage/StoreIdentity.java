@@ -214,7 +214,26 @@ public final class StoreIdentity implements AutoCloseable {
       retiredNonces.addAll(getRandomNonces());
     }
     lastOrigin = origin;
-    shareRetiredNonces(RETIRED_PREFIX + origin.value() + "-" + origin.writeTime());
+    shareRetiredNonces(getRetiredKey(origin));
+  }
+
+  /** Makes every server drop the nonces in {@link #KEY}, which a restore may have left in place. */
+  static void retireStoredNonces(
+      ObjectStore store, StoreRetrier retrier, RestoreGuard.Marker origin) {
+    String retiredKey = getRetiredKey(origin);
+    List<String> nonces =
+        Stream.of(retiredKey, KEY)
+            .flatMap(key -> retrier.call(() -> store.get(key)).stream())
+            .flatMap(object -> selectRandomNonces(decodeNonces(object)).stream())
+            .distinct()
+            .toList();
+    if (!nonces.isEmpty()) {
+      retrier.run(() -> store.put(retiredKey, encodeNonces(nonces), WriteCondition.NONE));
+    }
+  }
+
+  private static String getRetiredKey(RestoreGuard.Marker origin) {
+    return RETIRED_PREFIX + origin.value() + "-" + origin.writeTime();
   }
 
   private boolean isRestored() {

@@ -121,6 +121,21 @@ class StoreCopyTest extends StorageFixture {
   }
 
   @Test
+  void confirmationRetiresAnIdThatTheRestoreLeftInPlace() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    String boundId = startServer().selectId(null);
+    time.sleep(Duration.ofSeconds(1));
+    String key = RestoreGuard.ORIGIN_KEY;
+    store.put(key, store.get(key).orElseThrow().content(), WriteCondition.NONE);
+
+    assertThat(
+            new RestoreGuard(store, environment.createRetrier()).finishRestore(false, environment))
+        .isPresent();
+
+    assertThat(startServer().getIds()).doesNotContain(boundId).isEqualTo(startServer().getIds());
+  }
+
+  @Test
   void idsThatAnOlderServerMergesIntoACopyAreIgnored() {
     publisher.publishSegment("vip", IdSet.of(1));
     List<String> originalIds = startServer().getIds();

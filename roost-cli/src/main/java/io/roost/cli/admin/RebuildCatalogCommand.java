@@ -7,21 +7,32 @@ import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "rebuild-catalog",
     description =
         "Rebuild the catalog from the pointers, and confirm a restore. Publishes and queries continue.")
 final class RebuildCatalogCommand extends AdminCommand {
+  @Option(
+      names = "--restored",
+      description =
+          "The store was restored from a copy: skip the version numbers that it may have lost. Default: only if modification times show that.")
+  boolean isRestored;
+
   @Override
   protected int executeCommand(ObjectStore store) {
-    SnapshotReference snapshot =
-        new CatalogWriter(store, StorageEnvironment.SYSTEM).rebuildCatalog().snapshot();
+    StorageEnvironment environment = StorageEnvironment.SYSTEM;
+    // A rebuild can fail until pointers are repaired, and a repair needs the confirmation.
+    new RestoreGuard(store, environment.createRetrier())
+        .finishRestore(isRestored, environment)
+        .ifPresent(
+            floor -> printMessage("Confirmed a restore: new versions are numbered from " + floor));
+    SnapshotReference snapshot = new CatalogWriter(store, environment).rebuildCatalog().snapshot();
     if (snapshot == null) {
       printMessage("error: another rebuild or a collector superseded this one; run it again");
       return 1;
     }
-    new RestoreGuard(store, StorageEnvironment.SYSTEM.createRetrier()).confirmRestore();
     printRow(List.of("snapshot", "segments"), snapshot.getKey(), snapshot.entryCount());
     return 0;
   }

@@ -6,6 +6,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.VersionGaps;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -231,7 +232,10 @@ final class CatalogState {
           latest.version() == constraint.version() ? latest : known.findEarlierVersion(constraint);
       return entry == null ? null : requireData(entry);
     }
-    if (latest.version() < constraint.version()) {
+    if (latest.version() < constraint.version()
+        || (VersionGaps.mayBeSkipped(constraint.version(), latest.version())
+            && known.findEarlierVersion(new VersionConstraint(segment, constraint.version(), true))
+                == null)) {
       return null;
     }
     Deferral deferral = advanceDeferrals(segment, constraint.version(), now);

@@ -77,6 +77,7 @@ public final class CompactMetadataStore extends InterceptingObjectStore {
               pointer.revision(),
               pointer.epoch(),
               pointer.policy(),
+              pointer.gaps(),
               pointer.history().stream().map(CompactMetadataStore::removeNotes).toList())
           .encode();
     }

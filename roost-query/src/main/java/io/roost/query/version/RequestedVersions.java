@@ -3,6 +3,7 @@ package io.roost.query.version;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.storage.metadata.VersionGaps;
 
 /**
  * The versions that a request carries beside its expression, by segment index; 0 is no constraint.
@@ -49,7 +50,9 @@ public final class RequestedVersions {
     }
     for (int i = 0; i < resolved.getSegmentCount(); i++) {
       long version = resolved.getVersion(i).version();
-      if (isExact ? version != getVersion(i) : version < getVersion(i)) {
+      if (isExact
+          ? version != getVersion(i)
+          : version < getVersion(i) || VersionGaps.mayBeSkipped(getVersion(i), version)) {
         return false;
       }
     }

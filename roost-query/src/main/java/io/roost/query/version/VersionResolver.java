@@ -15,6 +15,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -286,8 +287,14 @@ public final class VersionResolver implements AutoCloseable {
     Pointer pointer = read.stored().pointer();
     if (constraint.isExact() && constraint.version() <= pointer.getVersion()) {
       return historyReads
-          .joinRead(constraint, () -> readHistory(read, constraint.version()))
+          .joinRead(constraint, () -> readHistory(read, constraint))
           .thenApply(CatalogState::requireData);
+    }
+    if (VersionGaps.mayBeSkipped(constraint.version(), pointer.getVersion())) {
+      // A version after a restore has the changes of only those versions that the copy had.
+      return historyReads
+          .joinRead(constraint, () -> readHistory(read, constraint))
+          .thenCompose(_ -> resolveConstraint(constraint, arrival));
     }
     if (read.sequence() <= arrival.lastReadSequence || !read.isVerified()) {
       // Only a verified read that was sent after the request arrived proves a version absent.
@@ -354,8 +361,15 @@ public final class VersionResolver implements AutoCloseable {
     return archived.join().filter(pointer.history().getLast()::equals).isPresent();
   }
 
-  private CatalogEntry readHistory(PointerRead read, long version) {
-    VersionRecord record = metadata.readRecord(read.stored().pointer(), version);
+  private CatalogEntry readHistory(PointerRead read, VersionConstraint constraint) {
+    long version = constraint.version();
+    VersionRecord record =
+        constraint.isExact()
+            ? metadata.readRecord(read.stored().pointer(), version)
+            : metadata.readRecordOrLost(read.stored().pointer(), version);
+    if (record.isLost()) {
+      throw MetadataReader.createSkippedVersionError(record.segment(), version);
+    }
     CatalogEntry entry = new CatalogEntry(record.segment(), version, record.data(), 0);
     state.addEarlierVersion(entry, read.reloadCount());
     return entry;

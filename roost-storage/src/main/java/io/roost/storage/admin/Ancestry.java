@@ -1,5 +1,6 @@
 package io.roost.storage.admin;
 
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.NavigableMap;
@@ -23,9 +24,9 @@ final class Ancestry {
    * Returns whether a load that counts as applied follows one whose load id is forgotten. A replay
    * of both would apply only the earlier one.
    */
-  boolean hasLoadAfterGap(long currentVersion) {
+  boolean hasLoadAfterGap(Pointer pointer) {
     boolean hasLaterLoad = false;
-    long version = currentVersion;
+    long version = pointer.getVersion();
     for (var entry = records.floorEntry(version);
         entry != null;
         entry = records.floorEntry(version)) {
@@ -34,7 +35,9 @@ final class Ancestry {
       if (record.isReconstructed() && !record.isSkipped()) {
         return hasLaterLoad;
       }
-      version = VersionKind.findRollbackTarget(record).orElse(record.version() - 1);
+      version =
+          VersionKind.findRollbackTarget(record)
+              .orElse(pointer.gaps().getPredecessor(record.version()));
     }
     return false;
   }

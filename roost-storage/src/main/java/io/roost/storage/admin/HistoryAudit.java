@@ -26,7 +26,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +89,7 @@ final class HistoryAudit {
   /** Fails if any record names a version after that of {@code pointer}. */
   void checkPointer(Pointer pointer) {
     long lastVersion = listedVersions.isEmpty() ? 0 : listedVersions.getLast();
-    if (lastVersion > pointer.getVersion()) {
+    if (lastVersion >= pointer.getNextVersion()) {
       throw new PointerDamageException(
           segment,
           "it is at version %d, but the history reaches version %d"
@@ -114,7 +113,12 @@ final class HistoryAudit {
   void findFaults(
       Pointer pointer, Consumer<VersionRecord> recordListener, Consumer<Fault> faultListener) {
     forEachWithPermit(
-        LongStream.rangeClosed(1, pointer.getVersion() - pointer.history().size()).boxed().toList(),
+        pointer
+            .gaps()
+            .streamVersions(
+                0, pointer.history().isEmpty() ? 0 : pointer.history().getFirst().version() - 1)
+            .boxed()
+            .toList(),
         version -> {
           String key = VersionRecord.getKey(segment, version);
           RecordRead read = readRecord(key);

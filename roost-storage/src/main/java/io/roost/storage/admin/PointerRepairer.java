@@ -11,6 +11,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
@@ -26,6 +27,7 @@ import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
@@ -45,7 +47,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +72,13 @@ public final class PointerRepairer {
   /** The outcome of a repair and the resulting pointer. */
   public record RepairResult(Outcome outcome, Pointer pointer) {}
 
-  private record RebuiltHistory(Outcome outcome, List<VersionRecord> shortHistory) {}
+  private record RebuiltHistory(
+      Outcome outcome, VersionGaps gaps, List<VersionRecord> shortHistory) {}
 
   /** The object key that selects a tombstone. */
   public static final String TOMBSTONE_KEY = "none";
 
-  private final ObjectStore store;
+  private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
@@ -104,6 +106,7 @@ public final class PointerRepairer {
    */
   public RepairResult repairPointer(String segment, @Nullable String objectKey) {
     SegmentNames.checkName(segment);
+    new RestoreGuard(store, environment.createRetrier()).checkNoUnconfirmedRestore();
     CatalogTable catalog = new CatalogTable(new MetadataReader(store, environment.createRetrier()));
     CatalogEntry announced =
         catalog.refreshEntries().isPresent()
@@ -122,7 +125,7 @@ public final class PointerRepairer {
     boolean hadHistoryFaults = repair.repairHistory(repaired, ancestry);
     Outcome outcome = repair.resolveOutcome(repaired.getPointer());
     if (repaired.getPointer().getData() != null
-        && ancestry.hasLoadAfterGap(repaired.getPointer().getVersion())) {
+        && ancestry.hasLoadAfterGap(repaired.getPointer())) {
       // With an objectKey, REPUBLISHED would claim that its ids were published.
       return new RepairResult(
           objectKey == null || outcome == Outcome.REPUBLISHED
@@ -279,7 +282,7 @@ public final class PointerRepairer {
           store,
           Math.max(damaged.getVersion(), listing.getMaxVersion()) - Pointer.MAX_HISTORY_LENGTH);
       long epoch = Math.max(Math.max(settings.epoch(), damaged.epoch()), listing.getMaxEpoch()) + 1;
-      RebuiltHistory rebuilt = rebuildHistory(damaged, listing, epoch);
+      RebuiltHistory rebuilt = rebuildHistory(damaged, settings.gaps(), listing, epoch);
       List<VersionRecord> history = rebuilt.shortHistory();
       if (copy.isEmpty()) {
         writeObject(settingsKey, settings.encode());
@@ -287,16 +290,27 @@ public final class PointerRepairer {
       // Each version since the settings were copied took one revision.
       long revision =
           Math.max(settings.revision(), damaged.revision())
-              + (history.isEmpty() ? 0 : history.getLast().version())
+              + (history.isEmpty()
+                  ? 0
+                  : rebuilt.gaps().countVersions(0, history.getLast().version()))
               + 1;
-      Pointer repaired = new Pointer(segment, revision, epoch, settings.policy(), history);
+      Pointer repaired =
+          new Pointer(segment, revision, epoch, settings.policy(), rebuilt.gaps(), history);
       proposals.add(new RepairResult(rebuilt.outcome(), repaired));
       writeObject(Pointer.getKey(segment), repaired.encode());
     }
 
     /** Gives every used version number a record, and returns the new pointer's short history. */
-    private RebuiltHistory rebuildHistory(Pointer damaged, SegmentListing listing, long epoch) {
+    private RebuiltHistory rebuildHistory(
+        Pointer damaged, VersionGaps knownGaps, SegmentListing listing, long epoch) {
       NavigableSet<Long> versions = metadata.listArchivedVersions(segment);
+      NavigableSet<Long> usedVersions = new TreeSet<>(versions);
+      usedVersions.add(listing.markedVersion());
+      usedVersions.add(announced.isUnknown() ? 0 : announced.version());
+      listing.objects().forEach(key -> usedVersions.add(key.version()));
+      damaged.history().forEach(record -> usedVersions.add(record.version()));
+      VersionGaps gaps = knownGaps.withInferredGaps(usedVersions);
+      versions.removeIf(gaps::containsVersion);
       long archivedVersion = versions.isEmpty() ? 0 : versions.getLast();
       Map<Long, VersionRecord> archived = new TreeMap<>();
       // Reads a short history's worth of records, after any that an interrupted repair added.
@@ -311,7 +325,8 @@ public final class PointerRepairer {
         }
       }
       checkUnchanged(Pointer.getKey(segment));
-      RepairPlan plan = new RepairPlan(damaged, announced, listing, archivedVersion, archived);
+      RepairPlan plan =
+          new RepairPlan(damaged, announced, listing, gaps, archivedVersion, archived);
       boolean isRepublished = objectKey != null || plan.needsNewVersion();
       long lastVersion = plan.getLastUsedVersion();
       SegmentVersion content = selectContent(plan, listing, versions);
@@ -319,13 +334,13 @@ public final class PointerRepairer {
       // The first record after the pointer stops its publishers, or loses to one and ends this
       // attempt before a later record can make that publisher's version look damaged.
       NavigableSet<Long> unarchived =
-          LongStream.rangeClosed(1, lastVersion)
+          gaps.streamVersions(0, lastVersion)
               .filter(version ->
                   !versions.contains(version)
                       || conditions.containsKey(VersionRecord.getKey(segment, version)))
               .boxed()
               .collect(Collectors.toCollection(TreeSet::new));
-      long fenceVersion = damaged.getVersion() + 1;
+      long fenceVersion = gaps.getSuccessor(damaged.getVersion());
       for (NavigableSet<Long> batch :
           List.of(
               unarchived.headSet(fenceVersion, true), unarchived.tailSet(fenceVersion, false))) {
@@ -334,10 +349,20 @@ public final class PointerRepairer {
             HistoryAudit.PARALLELISM,
             version -> archiveRecord(plan.getRecord(version), archived.get(version)));
       }
-      return isRepublished
-          ? new RebuiltHistory(
-              Outcome.REPUBLISHED, List.of(copyVersion(content, ids, lastVersion + 1, epoch)))
-          : new RebuiltHistory(Outcome.RESTORED, plan.getShortHistory());
+      if (!isRepublished) {
+        return new RebuiltHistory(Outcome.RESTORED, gaps, plan.getShortHistory());
+      }
+      // A copy can have the records of versions after content without their objects. Their ids are
+      // as lost as those of later versions, so their numbers must not satisfy a constraint either.
+      long floor = store.checkOrigin();
+      VersionGaps nextGaps =
+          lastVersion < floor
+              ? gaps.withFloor(content == null ? lastVersion : content.version(), floor)
+              : gaps;
+      return new RebuiltHistory(
+          Outcome.REPUBLISHED,
+          nextGaps,
+          List.of(copyVersion(content, ids, nextGaps.getSuccessor(lastVersion), epoch)));
     }
 
     private void archiveRecord(VersionRecord record, @Nullable VersionRecord stored) {

@@ -4,6 +4,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class RepairPlan {
   private final Pointer pointer;
   private final CatalogEntry announced;
   private final SegmentListing listing;
+  private final VersionGaps gaps;
   private final long archivedVersion;
   private final NavigableMap<Long, VersionRecord> records;
 
@@ -41,11 +43,13 @@ final class RepairPlan {
       Pointer pointer,
       CatalogEntry announced,
       SegmentListing listing,
+      VersionGaps gaps,
       long archivedVersion,
       Map<Long, VersionRecord> archived) {
     this.pointer = pointer;
     this.announced = announced;
     this.listing = listing;
+    this.gaps = gaps;
     this.archivedVersion = archivedVersion;
     this.records = new TreeMap<>(archived);
     List<VersionRecord> secondary = new ArrayList<>(pointer.history());
@@ -96,31 +100,33 @@ final class RepairPlan {
   boolean isLatestVersionUnknown() {
     // An interrupted repair may have uploaded its copy after the numbers that it skipped.
     long skippedVersion =
-        knownVersion
-            + records.tailMap(knownVersion).values().stream()
-                .filter(VersionRecord::isSkipped)
-                .count();
+        records.tailMap(knownVersion).values().stream()
+            .filter(VersionRecord::isSkipped)
+            .mapToLong(VersionRecord::version)
+            .reduce(knownVersion, (version, _) -> gaps.getSuccessor(version));
     // Only a complete catalog shows that an upload of release f3adcc0 was never acknowledged.
     boolean hasOrphanedObject =
-        listing.getMaxVersion() > skippedVersion
+        gaps.roundDown(listing.getMaxVersion()) > skippedVersion
             && (knownVersion == 0
                 ? pointer.revision() == 0
                 : Objects.requireNonNull(records.get(knownVersion)).mayHaveUnrecordedSuccessor());
     return archivedVersion > skippedVersion
-        || listing.provesReplacement(skippedVersion, getKnownData())
+        || listing.provesReplacement(skippedVersion, getKnownData(), gaps)
         || listing.lacksObject(getKnownData())
         || (hasOrphanedObject && announced.isUnknown());
   }
 
   /** Returns the highest version number that any pointer can have held. */
   long getLastUsedVersion() {
-    long lastVersion = Math.max(listing.getMaxVersion(), Math.max(archivedVersion, knownVersion));
+    long lastVersion =
+        Math.max(gaps.roundDown(listing.getMaxVersion()), Math.max(archivedVersion, knownVersion));
     if (!isLatestVersionUnknown()) {
       return lastVersion;
     }
     // A tombstone may follow the last upload. After its predecessors are collected, only the length
     // of the short history bounds the versions without a record.
-    return lastVersion + (listing.objects().isEmpty() ? Pointer.MAX_HISTORY_LENGTH : 1);
+    return gaps.getSuccessor(lastVersion)
+        + (listing.objects().isEmpty() ? Pointer.MAX_HISTORY_LENGTH - 1 : 0);
   }
 
   /** Returns whether a reader may have seen a higher number, or another object for this one. */
@@ -137,7 +143,7 @@ final class RepairPlan {
    * object the collector would otherwise delete at once as a losing upload.
    */
   List<VersionRecord> getShortHistory() {
-    return LongStream.iterate(knownVersion, version -> version > 0, version -> version - 1)
+    return LongStream.iterate(knownVersion, version -> version > 0, gaps::getPredecessor)
         .limit(Pointer.MAX_HISTORY_LENGTH)
         .mapToObj(this::getRecord)
         .takeWhile(record -> !record.isLost())

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Lists and verifies a store's segments. It writes nothing. */
 public final class StoreInspector {
@@ -113,7 +114,7 @@ public final class StoreInspector {
     return entries.stream().filter(entry -> !entry.isUnknown()).toList();
   }
 
-  /** Returns a segment's latest {@code limit} versions, newest first. */
+  /** Returns a segment's latest {@code limit} versions, newest first. A gap is one lost version. */
   public List<HistoryEntry> readHistory(String segment, int limit) {
     return readHistory(segment, limit, Long.MAX_VALUE);
   }
@@ -134,13 +135,19 @@ public final class StoreInspector {
         ObjectKey.getSegmentPrefix(segment),
         environment.createRetrier(),
         object -> storedKeys.add(object.key()));
-    long lastVersion = Math.min(maxVersion, pointer.getVersion());
-    HistoryEntry[] entries = new HistoryEntry[(int) Math.min(limit, lastVersion)];
+    long[] versions =
+        LongStream.iterate(
+                pointer.gaps().roundToGapStart(Math.min(maxVersion, pointer.getVersion())),
+                version -> version > 0,
+                version -> pointer.gaps().roundToGapStart(version - 1))
+            .limit(limit)
+            .toArray();
+    HistoryEntry[] entries = new HistoryEntry[versions.length];
     environment.forEachInParallel(
         IntStream.range(0, entries.length).boxed().toList(),
         PARALLELISM,
         index -> {
-          VersionRecord record = metadata.readRecordOrLost(pointer, lastVersion - index);
+          VersionRecord record = metadata.readRecordOrLost(pointer, versions[index]);
           onRecord.accept(record);
           entries[index] = new HistoryEntry(record, getState(record, pointer, storedKeys));
         });
@@ -176,7 +183,8 @@ public final class StoreInspector {
     StoreRetrier retrier = environment.createRetrier();
     MetadataReader reader = new MetadataReader(circuitBreaker, retrier);
     try {
-      for (String key : new RestoreGuard(circuitBreaker, retrier).listCorruptKeys()) {
+      var guard = new RestoreGuard(circuitBreaker, retrier);
+      for (String key : guard.listCorruptKeys()) {
         errors.accept(key + " is corrupt; rebuild-catalog deletes it");
       }
       if (MetadataReader.ignoreCorruption(
@@ -184,6 +192,8 @@ public final class StoreInspector {
           .isEmpty()) {
         errors.accept(ClockLog.KEY + " is corrupt; gc replaces it");
       }
+      guard.checkNoUnconfirmedRestore();
+      var _ = guard.readVersionFloor();
     } catch (RoostException failure) {
       errors.accept(describeFailure(failure));
     }

@@ -6,6 +6,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
@@ -89,7 +90,10 @@ public final class EvidenceWriter {
     createRecord(VersionRecord.createRecovered(entry));
     recordSettings(Pointer.createLost(entry.segment()));
     // Every release records the versions before the short history.
-    long firstVersion = Math.max(1, entry.version() - Pointer.MAX_HISTORY_LENGTH + 1);
+    long firstVersion =
+        Math.max(
+            VersionGaps.getContiguousStart(entry.version()),
+            entry.version() - Pointer.MAX_HISTORY_LENGTH + 1);
     for (long version = entry.version() - 1; version >= firstVersion; version--) {
       createRecord(VersionRecord.createLost(entry.segment(), version));
     }
@@ -116,6 +120,11 @@ public final class EvidenceWriter {
   }
 
   private void recordVersion(Pointer pointer, VersionRecord record) {
+    long gapVersion = pointer.gaps().getPredecessor(record.version()) + 1;
+    if (gapVersion < record.version()) {
+      // A copy of the pointer from before the gap looks for its successor at this number.
+      createRecord(VersionRecord.createSkipped(record.segment(), gapVersion));
+    }
     Optional<VersionRecord> existing = retrier.call(() -> createOrReadRecord(record));
     if (existing.isEmpty()) {
       return;

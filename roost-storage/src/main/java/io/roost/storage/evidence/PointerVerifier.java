@@ -154,7 +154,7 @@ public final class PointerVerifier {
       @Nullable SegmentListing earlierListing) {
     String segment = pointer.segment();
     CompletableFuture<Optional<VersionRecord>> successor =
-        supplyAsync(() -> metadata.findArchivedRecord(segment, pointer.getVersion() + 1), executor);
+        supplyAsync(() -> metadata.findArchivedRecord(segment, pointer.getNextVersion()), executor);
     CompletableFuture<Optional<PointerSettings>> settings =
         scope == Scope.VERSION && pointer.revision() > 0
             ? completedFuture(Optional.empty())
@@ -180,7 +180,7 @@ public final class PointerVerifier {
    * the swap and the record of every publish. No later version is acknowledged until it has both.
    */
   private boolean isRecordPending(Pointer pointer) {
-    long previousVersion = pointer.getVersion() - 1;
+    long previousVersion = pointer.gaps().getPredecessor(pointer.getVersion());
     return previousVersion > 0
         && !pointer.history().getLast().mayHaveUnrecordedSuccessor()
         && metadata.findArchivedRecord(pointer.segment(), previousVersion).isPresent();
@@ -259,7 +259,7 @@ public final class PointerVerifier {
             && !hasCurrentRecord(pointer, evidence.records());
     return hasOrphanedObject
             || hasUnrecordedSuccessor
-            || listing.provesReplacement(pointer.getVersion(), pointer.getData())
+            || listing.provesReplacement(pointer.getVersion(), pointer.getData(), pointer.gaps())
             || listing.getMaxEpoch() > pointer.epoch()
         ? Optional.of(
             "the objects under %s and their marks reach version %d and epoch %d"

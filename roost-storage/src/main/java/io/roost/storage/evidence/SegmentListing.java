@@ -5,6 +5,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RetentionMark;
+import io.roost.storage.metadata.VersionGaps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
    * upload.
    */
   public static boolean mayBeUnrecordedVersion(ObjectKey key, Pointer pointer) {
-    return key.version() == pointer.getVersion() + 1
+    return key.version() == pointer.getNextVersion()
         && key.epoch() == pointer.epoch()
         && !pointer.history().isEmpty()
         && pointer.history().getLast().mayHaveUnrecordedSuccessor();
@@ -64,7 +65,9 @@ public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
    * Returns whether {@code version}, whose object is {@code data}, was replaced. An upload of its
    * successor proves that only if {@code data} has been collected.
    */
-  public boolean provesReplacement(long version, @Nullable SegmentVersion data) {
-    return markedVersion > version || getUploadedVersion() > version + (lacksObject(data) ? 0 : 1);
+  public boolean provesReplacement(long version, @Nullable SegmentVersion data, VersionGaps gaps) {
+    return markedVersion > version
+        || gaps.roundDown(getUploadedVersion())
+            > (lacksObject(data) ? version : gaps.getSuccessor(version));
   }
 }

@@ -6,6 +6,7 @@ import io.roost.storage.CircuitBreakerStore;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogTable;
@@ -159,6 +160,8 @@ public final class GarbageCollector {
     }
 
     CollectionReport run() {
+      // An unfinished restore may lack the pointers that keep its objects.
+      new RestoreGuard(store, retrier).checkNoUnconfirmedRestore();
       runStep("clock log", () -> monotonicClock.updateLog(isDryRun));
       Optional<CatalogHead> head = catalog.refreshEntries();
       if (head.isEmpty()) {

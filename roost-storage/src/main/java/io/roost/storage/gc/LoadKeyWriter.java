@@ -7,6 +7,8 @@ import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.LoadKeyAudit;
 import io.roost.storage.metadata.LoadKeyRange;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -66,7 +68,8 @@ final class LoadKeyWriter {
     long deadlineNanos = environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos();
     // A restored bucket can have the ranges of versions that it lost.
     Optional<LoadKeyAudit> storedAudit = LoadKeyAudit.readAudit(metadata, segment);
-    long pointerVersion = metadata.readPointer(segment).pointer().getVersion();
+    Pointer pointer = metadata.readPointer(segment).pointer();
+    long pointerVersion = pointer.getVersion();
     LoadKeyRange initial =
         stored
             .filter(range -> range.endVersion() <= pointerVersion)
@@ -77,6 +80,7 @@ final class LoadKeyWriter {
         extendRange(
             initial,
             target,
+            pointer.gaps(),
             deadlineNanos,
             (firstVersion, extended) -> {
               writeStep(segment, firstVersion, false);
@@ -99,6 +103,7 @@ final class LoadKeyWriter {
           extendRange(
               audit.confirmed(),
               audit.pending(),
+              pointer.gaps(),
               environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos(),
               (firstVersion, extended) -> {
                 writeStep(segment, firstVersion, true);
@@ -116,14 +121,16 @@ final class LoadKeyWriter {
   private LoadKeyRange extendRange(
       LoadKeyRange initial,
       LoadKeyRange target,
+      VersionGaps gaps,
       long deadlineNanos,
       BiConsumer<Long, LoadKeyRange> step) {
     LoadKeyRange range = initial;
     while (!range.coversRange(target) && environment.time().nanoTime() - deadlineNanos <= 0) {
-      long firstVersion =
+      long nextVersion =
           range.endVersion() < target.endVersion()
-              ? range.endVersion()
-              : range.firstVersion() - VERSIONS_PER_STEP;
+              ? Math.min(gaps.roundUp(range.endVersion()), target.endVersion() - 1)
+              : Math.max(gaps.getPredecessor(range.firstVersion()), target.firstVersion());
+      long firstVersion = nextVersion - nextVersion % VERSIONS_PER_STEP;
       range =
           new LoadKeyRange(
               Math.min(range.firstVersion(), firstVersion),

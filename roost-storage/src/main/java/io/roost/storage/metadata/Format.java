@@ -27,10 +27,17 @@ enum Format {
 
   static final int VERSION = 1;
 
+  /** The version of a pointer, or of its settings, that has {@link VersionGaps}. */
+  static final int VERSION_WITH_GAPS = 2;
+
   private final int magic;
 
   Format(String magic) {
     this.magic = ByteBuffer.wrap(magic.getBytes(UTF_8)).order(ByteOrder.LITTLE_ENDIAN).getInt();
+  }
+
+  int getMaxVersion() {
+    return this == POINTER || this == SETTINGS ? VERSION_WITH_GAPS : VERSION;
   }
 
   int getMagic() {

@@ -3,12 +3,10 @@ package io.roost.storage.metadata;
 import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * Finds one segment's latest version of a {@link VersionKind} without reading the versions after
@@ -32,14 +30,15 @@ public final class HistoryLinks {
   private final SingleFlight scan = new SingleFlight();
 
   /** By kind, the scanned versions that are not of that kind. Guarded by {@code this}. */
-  private final BitSet[] excludedVersions = new BitSet[VersionKind.values().length];
+  private final VersionRangeSet[] excludedVersions =
+      new VersionRangeSet[VersionKind.values().length];
 
   public HistoryLinks(
       MetadataReader metadata, StorageEnvironment environment, Semaphore scanPermits) {
     this.scanPermits = scanPermits;
     this.metadata = metadata;
     this.environment = environment;
-    Arrays.setAll(excludedVersions, _ -> new BitSet());
+    Arrays.setAll(excludedVersions, _ -> new VersionRangeSet());
   }
 
   /** Returns the limit on concurrent reads that the scans of all segments share. */
@@ -132,13 +131,14 @@ public final class HistoryLinks {
 
   /** Returns the latest version up to {@code lastVersion} that may be of {@code kind}, or 0. */
   private synchronized long findCandidate(Pointer pointer, long lastVersion, VersionKind kind) {
-    long version = lastVersion;
+    VersionGaps gaps = pointer.gaps();
+    long version = gaps.roundDown(lastVersion);
     for (VersionRecord record : pointer.history().reversed()) {
       if (record.version() == version && !kind.matchesRecord(record)) {
-        version = getLink(record, kind);
+        version = gaps.roundDown(getLink(record, kind));
       }
     }
-    return excludedVersions[getIndex(kind)].previousClearBit(Math.toIntExact(version));
+    return gaps.roundDown(excludedVersions[getIndex(kind)].findPreviousAbsent(version));
   }
 
   private Optional<VersionRecord> findInRange(
@@ -171,7 +171,9 @@ public final class HistoryLinks {
   /** Reads ahead, so a damaged record fails only a search that reaches it. */
   private void scanRecords(Pointer pointer, long startVersion, long endVersion) {
     environment.forEachInParallel(
-        LongStream.range(Math.max(startVersion + 1, endVersion - SCAN_LENGTH), endVersion)
+        pointer
+            .gaps()
+            .streamVersions(Math.max(startVersion, endVersion - SCAN_LENGTH - 1), endVersion - 1)
             .boxed()
             .toList(),
         SCAN_PARALLELISM,
@@ -181,8 +183,7 @@ public final class HistoryLinks {
   private synchronized void excludeVersions(VersionRecord archived) {
     for (VersionKind kind : VersionKind.values()) {
       if (!kind.matchesRecord(archived)) {
-        excludedVersions[getIndex(kind)].set(
-            Math.toIntExact(getLink(archived, kind) + 1), Math.toIntExact(archived.version() + 1));
+        excludedVersions[getIndex(kind)].addRange(getLink(archived, kind), archived.version());
       }
     }
   }

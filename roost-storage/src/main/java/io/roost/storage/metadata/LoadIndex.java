@@ -212,11 +212,12 @@ public final class LoadIndex {
     }
     long firstVersion = previous.firstVersion();
     Map<Range, LoadIndexBlock> blocks = new HashMap<>();
-    for (long version = endVersion; version > firstVersion; ) {
+    VersionGaps gaps = pointer.gaps();
+    for (long version = gaps.getPredecessor(endVersion) + 1; version > firstVersion; ) {
       List<Range> ranges = new ArrayList<>();
       while (version > firstVersion && ranges.size() < FAN_OUT) {
         ranges.add(getLargestRangeBefore(version));
-        version = ranges.getLast().firstVersion();
+        version = gaps.getPredecessor(ranges.getLast().firstVersion()) + 1;
       }
       for (var block : loadBlocks(ranges, FAN_OUT, previous, pointer).entrySet()) {
         Range range = block.getKey();
@@ -275,7 +276,8 @@ public final class LoadIndex {
   }
 
   private LoadIndexBlock loadBlock(Range range, Snapshot previous, Pointer pointer) {
-    if (range.getEndVersion() <= previous.firstVersion()) {
+    if (range.getEndVersion() <= previous.firstVersion()
+        || pointer.gaps().roundUp(range.firstVersion()) >= range.getEndVersion()) {
       return LoadIndexBlock.EMPTY;
     }
     if (range.versionCount() == 1) {

@@ -51,6 +51,13 @@ public final class MetadataReader {
         ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
   }
 
+  public static RoostException createSkippedVersionError(String segment, long version) {
+    return new RoostException(
+        ErrorCode.VERSION_NOT_FOUND,
+        "segment %s has no version %d, because the store was restored from a copy that lacks it"
+            .formatted(segment, version));
+  }
+
   /** Returns the result of {@code read}, or empty if it fails with {@code corrupt_data}. */
   public static <T> Optional<T> ignoreCorruption(Supplier<T> read) {
     try {
@@ -134,6 +141,9 @@ public final class MetadataReader {
    */
   public VersionRecord readRecord(Pointer pointer, long version) {
     VersionRecord record = readRecordOrLost(pointer, version);
+    if (pointer.gaps().containsVersion(version)) {
+      throw createSkippedVersionError(pointer.segment(), version);
+    }
     if (record.isLost()) {
       throw new RoostException(
           ErrorCode.VERSION_EXPIRED,
@@ -143,13 +153,16 @@ public final class MetadataReader {
     return record;
   }
 
-  /** Like {@link #readRecord}, but returns a lost record. */
+  /** Like {@link #readRecord}, but returns a lost record, also for a number in a gap. */
   public VersionRecord readRecordOrLost(Pointer pointer, long version) {
     if (version < 1 || version > pointer.getVersion()) {
       throw new RoostException(
           ErrorCode.VERSION_NOT_FOUND,
           "segment %s has no version %d; the latest is %d"
               .formatted(pointer.segment(), version, pointer.getVersion()));
+    }
+    if (pointer.gaps().containsVersion(version)) {
+      return VersionRecord.createSkipped(pointer.segment(), version);
     }
     String key = VersionRecord.getKey(pointer.segment(), version);
     return pointer

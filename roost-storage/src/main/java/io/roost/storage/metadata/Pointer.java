@@ -11,10 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision rises with every write, so that no content and no ETag ever repeats
  * @param epoch rises with every fence; only an object uploaded under this epoch can be published
+ * @param gaps the numbers that are no versions, which may include those after the current one
  * @param history the latest consecutive versions in ascending order; empty at version 0
  */
 public record Pointer(
-    String segment, long revision, long epoch, SegmentPolicy policy, List<VersionRecord> history) {
+    String segment,
+    long revision,
+    long epoch,
+    SegmentPolicy policy,
+    VersionGaps gaps,
+    List<VersionRecord> history) {
   public static final String PREFIX = "pointers/";
 
   /** The length of the short history, including the current version. */
@@ -24,18 +30,20 @@ public record Pointer(
     history = List.copyOf(history);
     for (int index = 1; index < history.size(); index++) {
       RecordDecoder.checkField(
-          "history version", history.get(index).version(), history.getFirst().version() + index);
+          "history version",
+          history.get(index).version(),
+          gaps.getSuccessor(history.get(index - 1).version()));
     }
   }
 
   /** Returns the state of a segment that has no stored pointer. */
   public static Pointer createInitial(String segment) {
-    return new Pointer(segment, 0, 0, SegmentPolicy.DEFAULT, List.of());
+    return new Pointer(segment, 0, 0, SegmentPolicy.DEFAULT, VersionGaps.NONE, List.of());
   }
 
   /** Returns the substitute for a pointer that was lost together with the copy of its settings. */
   public static Pointer createLost(String segment) {
-    return new Pointer(segment, 0, 0, SegmentPolicy.STRICTEST, List.of());
+    return new Pointer(segment, 0, 0, SegmentPolicy.STRICTEST, VersionGaps.NONE, List.of());
   }
 
   public static String getKey(String segment) {
@@ -45,6 +53,10 @@ public record Pointer(
   /** Returns the current version, or 0 if none was ever published. */
   public long getVersion() {
     return history.isEmpty() ? 0 : history.getLast().version();
+  }
+
+  public long getNextVersion() {
+    return gaps.getSuccessor(getVersion());
   }
 
   /** Returns the current version's object, or null if the segment is new or deleted. */
@@ -66,7 +78,7 @@ public record Pointer(
     List<VersionRecord> next =
         new ArrayList<>(history.subList(getRecordsToArchive().size(), history.size()));
     next.add(record);
-    return new Pointer(segment, revision + 1, epoch, policy, next);
+    return new Pointer(segment, revision + 1, epoch, policy, gaps, next);
   }
 
   public Pointer withNextRevision() {
@@ -74,15 +86,21 @@ public record Pointer(
   }
 
   public Pointer withNextEpoch() {
-    return new Pointer(segment, revision + 1, epoch + 1, policy, history);
+    return new Pointer(segment, revision + 1, epoch + 1, policy, gaps, history);
+  }
+
+  /** Skips the numbers below {@code floor}. The new epoch fences the uploads for them. */
+  public Pointer withVersionFloor(long floor) {
+    return new Pointer(
+        segment, revision + 1, epoch + 1, policy, gaps.withFloor(getVersion(), floor), history);
   }
 
   public Pointer withPolicy(SegmentPolicy newPolicy) {
-    return new Pointer(segment, revision + 1, epoch, newPolicy, history);
+    return new Pointer(segment, revision + 1, epoch, newPolicy, gaps, history);
   }
 
   public byte[] encode() {
-    RecordEncoder encoder = new RecordEncoder(Format.POINTER);
+    RecordEncoder encoder = new RecordEncoder(Format.POINTER, gaps.getFormatVersion());
     PointerSettings.of(this).write(encoder);
     encoder.writeVarint(history.size());
     history.forEach(record -> record.write(encoder));
@@ -101,6 +119,12 @@ public record Pointer(
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       history.add(VersionRecord.read(decoder, segment));
     }
-    return new Pointer(segment, settings.revision(), settings.epoch(), settings.policy(), history);
+    return new Pointer(
+        segment,
+        settings.revision(),
+        settings.epoch(),
+        settings.policy(),
+        settings.gaps(),
+        history);
   }
 }

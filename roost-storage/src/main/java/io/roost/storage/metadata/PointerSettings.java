@@ -5,13 +5,15 @@ package io.roost.storage.metadata;
  * of {@link #PREFIX} also names the segments whose pointer is missing.
  *
  * @param revision a revision of the pointer that had this epoch and policy
+ * @param gaps they change only together with the epoch
  */
-public record PointerSettings(String segment, long revision, long epoch, SegmentPolicy policy) {
+public record PointerSettings(
+    String segment, long revision, long epoch, SegmentPolicy policy, VersionGaps gaps) {
   public static final String PREFIX = "settings/";
 
   public static PointerSettings of(Pointer pointer) {
     return new PointerSettings(
-        pointer.segment(), pointer.revision(), pointer.epoch(), pointer.policy());
+        pointer.segment(), pointer.revision(), pointer.epoch(), pointer.policy(), pointer.gaps());
   }
 
   public static String getKey(String segment) {
@@ -31,7 +33,7 @@ public record PointerSettings(String segment, long revision, long epoch, Segment
   }
 
   public byte[] encode() {
-    RecordEncoder encoder = new RecordEncoder(Format.SETTINGS);
+    RecordEncoder encoder = new RecordEncoder(Format.SETTINGS, gaps.getFormatVersion());
     write(encoder);
     return encoder.finish();
   }
@@ -47,11 +49,16 @@ public record PointerSettings(String segment, long revision, long epoch, Segment
     encoder.writeVarint(revision);
     encoder.writeVarint(epoch);
     policy.write(encoder);
+    gaps.write(encoder);
   }
 
   static PointerSettings read(RecordDecoder decoder, String segment) {
     RecordDecoder.checkField("segment", decoder.readString(), segment);
     return new PointerSettings(
-        segment, decoder.readVarint(), decoder.readVarint(), SegmentPolicy.read(decoder));
+        segment,
+        decoder.readVarint(),
+        decoder.readVarint(),
+        SegmentPolicy.read(decoder),
+        VersionGaps.read(decoder));
   }
 }

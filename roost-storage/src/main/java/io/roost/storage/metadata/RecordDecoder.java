@@ -14,6 +14,7 @@ final class RecordDecoder {
   private static final int MIN_LENGTH = 2 * Integer.BYTES + 1;
 
   private final ByteBuffer buffer;
+  private long formatVersion;
 
   private RecordDecoder(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -38,12 +39,13 @@ final class RecordDecoder {
       RecordDecoder decoder = new RecordDecoder(buffer.limit(bodyLength));
       checkField("magic number", decoder.readInt(), format.getMagic());
       long formatVersion = decoder.readVarint();
-      if (formatVersion != Format.VERSION) {
+      if (formatVersion < Format.VERSION || formatVersion > format.getMaxVersion()) {
         throw new RoostException(
             ErrorCode.INTERNAL,
-            "%s has format version %d, but this release reads only version %d"
-                .formatted(key, formatVersion, Format.VERSION));
+            "%s has format version %d, but this release reads only versions 1 to %d"
+                .formatted(key, formatVersion, format.getMaxVersion()));
       }
+      decoder.formatVersion = formatVersion;
       T value = parser.apply(decoder);
       checkField("count of trailing bytes", buffer.remaining(), 0);
       return value;
@@ -63,6 +65,10 @@ final class RecordDecoder {
 
   static RoostException createCorruptionError(String key, String reason) {
     return new RoostException(ErrorCode.CORRUPT_DATA, key + " is corrupt: " + reason);
+  }
+
+  long getFormatVersion() {
+    return formatVersion;
   }
 
   boolean hasRemaining() {

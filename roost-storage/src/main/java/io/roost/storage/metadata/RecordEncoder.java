@@ -11,8 +11,12 @@ final class RecordEncoder {
   private int length;
 
   RecordEncoder(Format format) {
+    this(format, Format.VERSION);
+  }
+
+  RecordEncoder(Format format, int formatVersion) {
     writeInt(format.getMagic());
-    writeVarint(Format.VERSION);
+    writeVarint(formatVersion);
   }
 
   void writeBoolean(boolean value) {

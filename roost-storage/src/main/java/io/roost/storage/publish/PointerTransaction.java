@@ -48,8 +48,9 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: every CAS replaces a pointer at the base version, and names an object that was
  * uploaded under that pointer's epoch and passed that pointer's policy. A failed CAS proves
  * nothing: it may have been applied, or be applied later, and a 412 may come from this load's own
- * earlier attempt. Only the history's record of version base + 1 decides between won and conflict.
- * Until it does, every failure after a CAS is an unknown outcome. Nothing is ever deleted here.
+ * earlier attempt. Only the history's record of the base's successor decides between won and
+ * conflict. Until it does, every failure after a CAS is an unknown outcome. Nothing is ever deleted
+ * here.
  *
  * <p>A CAS also succeeds on a restored copy of the pointer that this load read. The record that
  * follows it then fails, because the number has one, so that version is never announced.
@@ -118,7 +119,8 @@ final class PointerTransaction {
     if (getPointer().getVersion() == 0) {
       ReservedSuffixes.checkNewSegment(segment);
     }
-    baseVersion = committed == null ? resolveBase() : committed.version() - 1;
+    baseVersion =
+        committed == null ? resolveBase() : getPointer().gaps().getPredecessor(committed.version());
     // Only a repeat has a base before the short history, and its result does not depend on it.
     baseData =
         baseVersion == 0
@@ -233,7 +235,7 @@ final class PointerTransaction {
   void refreshPointer() {
     observed = pointerReader.get();
     if (getPointer().getVersion() > baseVersion) {
-      VersionRecord successor = metadata.readRecordOrLost(getPointer(), baseVersion + 1);
+      VersionRecord successor = readSuccessor(baseVersion);
       // Another run of this load id may have started later and won on a newer base.
       committed =
           successor.containsLoad(lookup.storedId())
@@ -263,7 +265,11 @@ final class PointerTransaction {
     }
     RebaseRules.checkVersionExists(
         getPointer(), usesStartVersion ? "start_version" : "base", requested);
-    throw reportConflict(requested, metadata.readRecordOrLost(getPointer(), requested + 1));
+    throw reportConflict(requested, readSuccessor(requested));
+  }
+
+  private VersionRecord readSuccessor(long version) {
+    return metadata.readRecordOrLost(getPointer(), getPointer().gaps().getSuccessor(version));
   }
 
   private VersionRecord commitVersion(
@@ -271,7 +277,7 @@ final class PointerTransaction {
     SegmentPolicy checkedPolicy = null;
     Map<String, String> markedNotes = null;
     Backoff backoff = null;
-    CompletableFuture<Void> originCheck = null;
+    CompletableFuture<Long> originCheck = null;
     while (committed == null) {
       if (!getPointer().policy().equals(checkedPolicy)) {
         checkedPolicy = getPointer().policy();
@@ -280,13 +286,17 @@ final class PointerTransaction {
       }
       if (originCheck == null) {
         timeline.storeClock.refreshBounds();
-        originCheck = CompletableFuture.runAsync(store::checkOrigin, environment.executor());
+        originCheck = CompletableFuture.supplyAsync(store::checkOrigin, environment.executor());
       }
       if (observed.stored().isMissing()) {
         createPointer();
         continue;
       }
       observed = evidence.recordPointer(observed);
+      // Otherwise every new segment of a restored store would be uploaded twice.
+      if (baseVersion == 0 && applyVersionFloor(originCheck)) {
+        continue;
+      }
       markedNotes = markedNotes == null ? markUnreadableBase(notes) : markedNotes;
       if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
         CompletableFuture<Void> archive =
@@ -299,7 +309,9 @@ final class PointerTransaction {
         continue;
       }
       archiveHistory();
-      StorageEnvironment.joinFuture(originCheck);
+      if (applyVersionFloor(originCheck)) {
+        continue;
+      }
       timeline.awaitProvableOrder(sentNanos);
       options.checkCaller();
       try {
@@ -321,6 +333,25 @@ final class PointerTransaction {
       evidence.recordCurrentVersion(getPointer());
     }
     return committed;
+  }
+
+  /** Returns whether the pointer had to change, because a restore may have lost its next number. */
+  private boolean applyVersionFloor(CompletableFuture<Long> originCheck) {
+    StorageEnvironment.joinFuture(originCheck);
+    long floor = originCheck.join();
+    if (getPointer().getNextVersion() >= floor) {
+      return false;
+    }
+    Pointer next = getPointer().withVersionFloor(floor);
+    try {
+      observed = new VerifiedPointer(retrier.call(() -> writePointer(next)), true, false);
+    } catch (StoreException failure) {
+      if (failure.getKind() != Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      refreshPointer();
+    }
+    return true;
   }
 
   /** Fails if the CAS reused a number that was announced and whose record is missing. */
@@ -399,7 +430,10 @@ final class PointerTransaction {
     }
     ObjectKey key =
         new ObjectKey(
-            segment, baseVersion + 1, getPointer().epoch(), environment.random().nextLong());
+            segment,
+            getPointer().getNextVersion(),
+            getPointer().epoch(),
+            environment.random().nextLong());
     try {
       upload = new VersionUploader(store, environment).uploadVersion(key, ids, baseData);
     } catch (StoreException failure) {
@@ -419,7 +453,7 @@ final class PointerTransaction {
     VersionRecord record =
         new VersionRecord(
             segment,
-            baseVersion + 1,
+            getPointer().getNextVersion(),
             upload,
             lookup.storedId(),
             now,

@@ -11,7 +11,6 @@ import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.LongStream;
 
 /**
  * Decides whether a load may be built on a later version than its start version. Thread-safe.
@@ -82,11 +81,14 @@ final class RebaseRules {
   void checkRemoval(
       Pointer pointer, long startVersion, long checkedVersion, SegmentObject removed) {
     checkOnlyUpdates(pointer, startVersion);
-    if (pointer.getVersion() - startVersion > MAX_SKIPPED_VERSION_COUNT) {
+    if (pointer.gaps().countVersions(startVersion, pointer.getVersion())
+        > MAX_SKIPPED_VERSION_COUNT) {
       throw createConflict(startVersion, "had over " + MAX_SKIPPED_VERSION_COUNT + " updates");
     }
     publisher.environment.forEachInParallel(
-        LongStream.rangeClosed(Math.max(startVersion, checkedVersion) + 1, pointer.getVersion())
+        pointer
+            .gaps()
+            .streamVersions(Math.max(startVersion, checkedVersion), pointer.getVersion())
             .boxed()
             .toList(),
         SegmentPublisher.HISTORY_READ_PARALLELISM,
@@ -100,13 +102,14 @@ final class RebaseRules {
 
   /** Returns whether a version after {@code startVersion} may have removed one of {@code ids}. */
   boolean mayHaveRemoved(Pointer pointer, long startVersion, IdSet ids) {
-    if (pointer.getVersion() - startVersion > MAX_SKIPPED_VERSION_COUNT) {
+    if (pointer.gaps().countVersions(startVersion, pointer.getVersion())
+        > MAX_SKIPPED_VERSION_COUNT) {
       return true;
     }
     SegmentObject encoded = IdUpdate.encodeIds(ids);
     var isFound = new AtomicBoolean();
     publisher.environment.forEachInParallel(
-        LongStream.rangeClosed(startVersion + 1, pointer.getVersion()).boxed().toList(),
+        pointer.gaps().streamVersions(startVersion, pointer.getVersion()).boxed().toList(),
         SegmentPublisher.HISTORY_READ_PARALLELISM,
         version -> {
           if (mayRemoveIds(publisher.metadata.readRecordOrLost(pointer, version), encoded)) {

@@ -4,6 +4,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
@@ -189,18 +190,22 @@ final class StartSelector {
           return needsStoreTime ? readCommitNanos(version) : sentNanos;
         };
 
-    long highVersion = Math.min(pointer.getVersion(), query.maxVersion());
+    VersionGaps gaps = pointer.gaps();
+    long highVersion = gaps.roundDown(Math.min(pointer.getVersion(), query.maxVersion()));
     // The search tests the observed version too, because the result needs its send time.
-    long lowVersion = Math.max(query.minVersion(), Math.min(observedVersion, highVersion) - 1);
+    long lowVersion =
+        Math.max(query.minVersion(), gaps.getPredecessor(Math.min(observedVersion, highVersion)));
     var found = new StartQuery.Result(Math.min(lowVersion, highVersion), publisher.getNanoTime());
     // The steps grow from the current version, so the usual search stays in the short history.
     for (long step = 0; found.version() < highVersion; step = 2 * step + 1) {
-      long version = Math.max(highVersion - step, Math.ceilDiv(found.version() + highVersion, 2));
+      long version =
+          gaps.roundUp(
+              Math.max(highVersion - step, Math.ceilDiv(found.version() + highVersion, 2)));
       long sentNanos = sendTimes.applyAsLong(version);
       if (sentNanos <= query.callNanos()) {
         found = new StartQuery.Result(version, sentNanos);
       } else {
-        highVersion = version - 1;
+        highVersion = gaps.getPredecessor(version);
       }
     }
     return found;

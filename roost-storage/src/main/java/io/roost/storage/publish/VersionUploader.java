@@ -55,7 +55,9 @@ final class VersionUploader {
   private CompletableFuture<Void> startChangeSetUpload(
       ObjectKey key, UpdatedSet updated, @Nullable SegmentVersion base) {
     SetDiff diff = updated.getDiff();
-    if (base == null || !ChangeSet.isWrittenFor(base, diff.addedCount() + diff.removedCount())) {
+    if (base == null
+        || base.version() != key.version() - 1
+        || !ChangeSet.isWrittenFor(base, diff.addedCount() + diff.removedCount())) {
       return CompletableFuture.allOf();
     }
     byte[] content = new ChangeSet(base, updated.listInvertedIds()).encode(key.nonce());

@@ -3,6 +3,7 @@ package io.roost.storage.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.admin.StoreInspector.HistoryEntry;
 import io.roost.storage.admin.StoreInspector.VersionState;
@@ -41,6 +42,7 @@ class StoreInspectorTest extends StorageFixture {
             .asString()
             .contains(object.key());
         flipByte(object.key(), index);
+        confirmRewrite(object.key());
       }
     }
     assertThat(findErrors()).isEmpty();
@@ -54,10 +56,20 @@ class StoreInspectorTest extends StorageFixture {
       byte[] content = store.get(key).orElseThrow().content();
       for (int length = 0; length <= content.length; length++) {
         store.put(key, Arrays.copyOf(content, length), WriteCondition.NONE);
+        if (length == content.length) {
+          confirmRewrite(key);
+        }
         assertThat(findErrors())
             .as("%s at length %d", key, length)
             .hasSize(length < content.length ? 1 : 0);
       }
+    }
+  }
+
+  /** Writing the original bytes of this key again is a restore, which verification reports. */
+  private void confirmRewrite(String key) {
+    if (key.equals("guard/origin")) {
+      new RestoreGuard(store, environment.createRetrier()).confirmRestore();
     }
   }
 

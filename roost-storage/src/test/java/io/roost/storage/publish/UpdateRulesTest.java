@@ -251,7 +251,9 @@ class UpdateRulesTest extends StorageFixture {
         pointer.history().stream().map(UpdateRulesTest::copyWithoutLinks).toList();
     store.put(
         Pointer.getKey("a"),
-        new Pointer("a", pointer.revision(), pointer.epoch(), pointer.policy(), history).encode(),
+        new Pointer(
+                "a", pointer.revision(), pointer.epoch(), pointer.policy(), pointer.gaps(), history)
+            .encode(),
         WriteCondition.NONE);
   }
 

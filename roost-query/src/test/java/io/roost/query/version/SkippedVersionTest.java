@@ -1,0 +1,54 @@
+package io.roost.query.version;
+
+import static io.roost.query.version.ResolverFixture.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.store.StoreRetrier;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Resolves constraints on a segment that was restored to version 2 and then published again. */
+class SkippedVersionTest {
+  private final ResolverFixture fixture = new ResolverFixture();
+  private long floor;
+
+  @BeforeEach
+  void publishAfterRestore() {
+    fixture.publishIds("vip", 1);
+    fixture.publishIds("vip", 2);
+    floor =
+        new RestoreGuard(fixture.store, StoreRetrier.NONE)
+            .finishRestore(true, StorageEnvironment.SYSTEM)
+            .orElseThrow();
+    fixture.publishIds("vip", 3);
+    assertThat(fixture.pollAndResolve("vip").version()).isEqualTo(floor);
+  }
+
+  @Test
+  void refusesEveryConstraintOnASkippedNumber() {
+    for (long version : List.of(3L, 4L, floor - 1)) {
+      assertFailsWith(
+          ErrorCode.VERSION_NOT_FOUND, () -> fixture.pollAndResolve("vip@>=" + version));
+      assertFailsWith(ErrorCode.VERSION_NOT_FOUND, () -> fixture.pollAndResolve("vip@" + version));
+      fixture.pollAndResolve("vip");
+      assertFailsWith(
+          ErrorCode.VERSION_NOT_FOUND,
+          () -> fixture.resolveExpression("vip", RequestedVersions.atLeast(version)));
+    }
+  }
+
+  @Test
+  void readsTheStoreOnceForAVersionThatTheCopyHad() {
+    assertThat(fixture.pollAndResolve("vip@>=2").version()).isEqualTo(floor);
+    long readCount = fixture.countRequests("pointers/");
+
+    assertThat(fixture.pollAndResolve("vip@>=2").version()).isEqualTo(floor);
+    assertThat(fixture.pollAndResolve("vip@>=" + floor).version()).isEqualTo(floor);
+    assertThat(fixture.pollAndResolve("vip@2").version()).isEqualTo(2);
+    assertThat(fixture.countRequests("pointers/")).isEqualTo(readCount);
+  }
+}

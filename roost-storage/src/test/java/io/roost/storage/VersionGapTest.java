@@ -1,0 +1,301 @@
+package io.roost.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.evidence.PointerDamageException;
+import io.roost.storage.evidence.PointerVerifier;
+import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.LoadKeyAudit;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.IdUpdate;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.PendingUpdate;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.UpdateBatch;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checks that a restored store uses no version number again, and works across the skipped ones. */
+class VersionGapTest extends DamageFixture {
+  private final RestoreGuard guard = new RestoreGuard(store, environment.createRetrier());
+  private final PointerRepairer repairer = new PointerRepairer(store, environment);
+
+  @Test
+  void existingAndNewSegmentsContinueAtTheFloor() {
+    publishVersions(2);
+    Map<String, byte[]> backup = createBackup();
+    publishVersions(1);
+    publisher.publishSegment("new", IdSet.of(1));
+
+    long floor = restoreAndConfirm(backup);
+
+    assertThat(floor).isGreaterThan(3).isLessThan(1L << 53);
+    assertThat(addId(publisher, 9).version()).isEqualTo(floor);
+    assertThat(publisher.publishSegment("new", IdSet.of(2)).version()).isEqualTo(floor);
+    assertContent("vip", 2, 9);
+    assertThat(inspector.readHistory("vip", 10))
+        .extracting(entry -> entry.record().version() + " " + entry.state())
+        .containsExactly(floor + " CURRENT", "3 LOST", "2 RETAINED", "1 RETAINED");
+    assertFails(
+        ErrorCode.VERSION_NOT_FOUND,
+        () -> publisher.rollBackSegment("vip", 3, LoadOptions.DEFAULT));
+    assertFails(
+        ErrorCode.CONFLICT,
+        () ->
+            publisher.publishSegment(
+                "vip", IdSet.of(2, 9), LoadOptions.DEFAULT.withBaseVersion(3L)));
+    assertVerifies();
+  }
+
+  @Test
+  void unconfirmedRestoreIsNeitherRepairedNorCollectedNorVerified() {
+    publishVersions(3);
+    String objectKey = readPointer().getData().getObjectKey();
+    runCollections(1);
+    Map<String, byte[]> backup = createBackup();
+    backup.remove(POINTER_KEY);
+    restoreBackup(backup);
+    time.sleep(Duration.ofHours(2));
+
+    for (Runnable command :
+        List.<Runnable>of(
+            () -> repairer.repairPointer("vip", objectKey),
+            collector::collectGarbage,
+            collector::planCollection)) {
+      assertThatThrownBy(command::run).hasMessageContaining("was restored from a copy");
+    }
+    assertThat(inspector.verifySegments(List.of()).errors())
+        .anyMatch(error -> error.contains("was restored from a copy"));
+    assertThat(createBackup()).usingRecursiveComparison().isEqualTo(backup);
+
+    long floor = confirmRestore();
+    catalogWriter.rebuildCatalog();
+    assertThat(repairer.repairPointer("vip", objectKey).pointer().getVersion()).isEqualTo(floor);
+    assertContent("vip", 3);
+    assertVerifies();
+  }
+
+  @Test
+  void repairSkipsTheVersionsWhoseObjectsTheCopyLacks() {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    addId(publisher, 2);
+    addId(publisher, 3);
+    Map<String, byte[]> backup = createBackup();
+    backup.keySet().removeIf(key -> key.startsWith(ObjectKey.PREFIX) && !key.equals(objectKey));
+    long floor = restoreAndConfirm(backup);
+
+    assertThat(repairer.repairPointer("vip", objectKey).pointer().getVersion()).isEqualTo(floor);
+
+    assertFails(ErrorCode.VERSION_NOT_FOUND, () -> metadata.readRecord(readPointer(), 2));
+    assertThat(addId(publisher, 3).version()).isEqualTo(floor + 1);
+    assertContent("vip", 1, 3);
+    assertVerifies();
+  }
+
+  @Test
+  void pointerFromBeforeTheGapIsNotServedWithoutACatalog() {
+    publishVersions(2);
+    long floor = confirmRestore();
+    addId(publisher, 9);
+    restorePointer(2);
+    store.delete(CatalogHead.KEY);
+
+    assertThatThrownBy(
+            () -> new PointerVerifier(metadata, Runnable::run).readServablePointer("vip"))
+        .isInstanceOf(PointerDamageException.class);
+    assertThat(repairer.repairPointer("vip", null).pointer().getVersion()).isEqualTo(floor);
+    assertContent("vip", 2, 9);
+  }
+
+  @Test
+  void loadThatLosesTheRaceForTheGapGetsAConflict() {
+    publishVersions(1);
+    long floor = confirmRestore();
+    var stalled = new Publisher(stallFirstPut(POINTER_KEY, () -> addId(publisher, 9)), environment);
+
+    assertFails(ErrorCode.CONFLICT, () -> stalled.publishSegment("vip", IdSet.of(5)));
+
+    assertThat(readPointer().getVersion()).isEqualTo(floor);
+    assertContent("vip", 1, 9);
+  }
+
+  @Test
+  void corruptFloorStopsPublishesUntilItIsRaisedAgain() {
+    publishVersions(1);
+    confirmRestore();
+    flipByte(RestoreGuard.FLOOR_KEY, 3);
+
+    assertFails(ErrorCode.CORRUPT_DATA, () -> addId(publisher, 9));
+    assertThat(inspector.verifySegments(List.of()).errors())
+        .singleElement()
+        .asString()
+        .contains(RestoreGuard.FLOOR_KEY);
+
+    long floor = confirmRestore();
+    assertThat(addId(publisher, 9).version()).isEqualTo(floor);
+  }
+
+  @Test
+  void combinedLoadIdsOnBothSidesOfAGapAreIndexedAndGetKeys() {
+    publishVersions(1);
+    Map<Integer, Long> versions = new HashMap<>();
+    for (int id = 100; id < 900; id++) {
+      versions.put(id, addId(publisher, id).version());
+      if (id == 400) {
+        confirmRestore();
+      }
+    }
+    var restarted = new Publisher(store, environment);
+    versions.forEach(
+        (id, version) -> assertThat(addId(restarted, id).version()).isEqualTo(version));
+
+    runCollections(16);
+
+    assertThat(IntStream.range(100, 600))
+        .allMatch(id -> store.get(VersionRecord.getAdditionKey("vip", "add-" + id)).isPresent());
+    assertThat(LoadKeyAudit.readAudit(metadata, "vip").orElseThrow().confirmed())
+        .matches(range -> range.firstVersion() == 0 && range.endVersion() > versions.get(600));
+    assertVerifies();
+  }
+
+  @Test
+  void copyAtAnotherAddressSkipsNumbersOnlyBeforeItsFirstPublish() {
+    publishVersions(1);
+    Map<String, byte[]> backup = createBackup();
+    String addressKey = listKeys("guard/origin-times/").getFirst();
+    backup.put(addressKey + "0", backup.remove(addressKey));
+
+    restoreBackup(backup);
+    assertThat(guard.finishRestore(false, environment)).isPresent();
+
+    restoreBackup(backup);
+    addId(new Publisher(store, environment), 9);
+    assertThat(guard.finishRestore(false, environment)).isEmpty();
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("roost.gapSeedCount", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomLoadsRestoresAndRepairsReuseNoNumberAndLoseNoId(int seed) {
+    record Backup(Map<String, byte[]> content, Set<Integer> ids, Map<Integer, Long> additions) {}
+    var random = new Random(seed);
+    publishVersions(1);
+    Set<Integer> ids = new TreeSet<>(Set.of(1));
+    Map<Integer, Long> additions = new HashMap<>();
+    List<Backup> backups = new ArrayList<>();
+    Set<Long> usedVersions = new HashSet<>(Set.of(1L));
+    Publisher process = publisher;
+    for (int id = 2; id < 150; id++) {
+      time.sleep(Duration.ofSeconds(5));
+      VersionRecord published = null;
+      switch (random.nextInt(16)) {
+        case 0 -> backups.add(new Backup(createBackup(), Set.copyOf(ids), Map.copyOf(additions)));
+        case 1 -> {
+          if (!backups.isEmpty()) {
+            Backup backup = backups.get(random.nextInt(backups.size()));
+            restoreAndConfirm(backup.content());
+            ids = new TreeSet<>(backup.ids());
+            additions = new HashMap<>(backup.additions());
+            process = new Publisher(store, environment);
+          }
+        }
+        case 2 -> runCollections(1);
+        case 3 -> process = new Publisher(store, environment);
+        case 4 -> {
+          store.delete(POINTER_KEY);
+          if (random.nextBoolean()) {
+            store.delete("settings/vip");
+          }
+          if (random.nextBoolean()) {
+            store.delete(CatalogHead.KEY);
+          }
+          repairer.repairPointer("vip", null);
+        }
+        case 5 -> {
+          ids.add(id);
+          published =
+              process.publishSegment(
+                  "vip", IdSet.of(toArray(ids)), LoadOptions.DEFAULT.withAllowRemovals(true));
+        }
+        case 6 -> {
+          for (var addition : additions.entrySet()) {
+            assertThat(addId(process, addition.getKey()).version()).isEqualTo(addition.getValue());
+          }
+        }
+        case 7 -> confirmRestore();
+        default -> {
+          ids.add(id);
+          published = addId(process, id);
+          additions.put(id, published.version());
+        }
+      }
+      if (published != null) {
+        assertThat(usedVersions.add(published.version())).isTrue();
+      }
+      assertContent("vip", toArray(ids));
+      assertThat(inspector.verifySegments(List.of()).errors()).isEmpty();
+    }
+  }
+
+  private static int[] toArray(Set<Integer> ids) {
+    return ids.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Publishes two additions of {@code id} together, so that their load ids are combined ones. */
+  private static VersionRecord addId(Publisher process, int id) {
+    List<PendingUpdate> additions =
+        Stream.of("add-", "other-")
+            .map(prefix -> process.beginUpdate("vip", LoadOptions.DEFAULT.withLoadId(prefix + id)))
+            .toList();
+    additions.forEach(addition -> addition.setChange(IdUpdate.of(IdSet.of(id), null)));
+    UpdateBatch batch = process.createBatch(additions.getFirst());
+    assertThat(batch.tryAdd(additions.getLast())).isTrue();
+    batch.publishUpdates(() -> {});
+    return additions.getFirst().awaitResult();
+  }
+
+  private Map<String, byte[]> createBackup() {
+    Map<String, byte[]> backup = new HashMap<>();
+    listKeys("").forEach(key -> backup.put(key, store.get(key).orElseThrow().content()));
+    return backup;
+  }
+
+  private void restoreBackup(Map<String, byte[]> backup) {
+    listKeys("").forEach(store::delete);
+    time.sleep(Duration.ofSeconds(1));
+    backup.forEach((key, content) -> store.put(key, content, WriteCondition.NONE));
+  }
+
+  private long restoreAndConfirm(Map<String, byte[]> backup) {
+    restoreBackup(backup);
+    long floor = guard.finishRestore(false, environment).orElseThrow();
+    assertThat(guard.finishRestore(false, environment)).isEmpty();
+    catalogWriter.rebuildCatalog();
+    return floor;
+  }
+
+  private long confirmRestore() {
+    return guard.finishRestore(true, environment).orElseThrow();
+  }
+}
