@@ -64,6 +64,9 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   /** The cause of the latest retry, which may start just before the deadline and so time out. */
   private @Nullable RoostException retriedFailure;
 
+  /** The latest refusal for overload that this call has retried. */
+  private @Nullable RoostException retriedRefusal;
+
   private int refusalCount;
   private boolean hasTakenPermit;
 
@@ -92,7 +95,10 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     return Scope.REPLICAS;
   }
 
-  /** Returns when an attempt in flight fails. No attempt starts after the call's own deadline. */
+  /**
+   * Returns when an attempt in flight fails. After the call's own deadline only failovers start: no
+   * further round, and no retry of an overload.
+   */
   protected Deadline getReplyDeadline() {
     return deadline;
   }
@@ -117,7 +123,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private boolean tryAlternative(
       Scope scope, Kind kind, int maxAttemptCount, LongPredicate tryAcquire) {
     long nowNanos = context.getNowNanos();
-    if (isDone() || deadline.isExpired(nowNanos) || hasStartedFallback()) {
+    if (isDone() || getReplyDeadline().isExpired(nowNanos) || hasStartedFallback()) {
       return false;
     }
     List<Endpoint> tried = listEndpoints();
@@ -208,8 +214,11 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         attempts.remove(attempt);
         return;
       }
-      failure = isTimeout ? Failures.mergeFailures(attemptFailure, retriedFailure) : attemptFailure;
+      failure = isTimeout ? explainTimeout(attemptFailure, detector) : attemptFailure;
       retriedFailure = failure;
+      if (code == ErrorCode.OVERLOADED) {
+        retriedRefusal = failure;
+      }
     }
     if (isFinal) {
       failCall(failure);
@@ -224,9 +233,22 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     }
   }
 
+  /**
+   * A retry of a refused call has only the rest of the timeout. If its reader is responsive, the
+   * cause of the failure is the overload, and the caller needs the refusal's retry hint.
+   */
+  private RoostException explainTimeout(RoostException timeout, FailureDetector detector) {
+    return retriedRefusal != null && detector.isResponsive()
+        ? Failures.mergeFailures(retriedRefusal, timeout)
+        : Failures.mergeFailures(timeout, retriedFailure);
+  }
+
   private boolean tryImmediateRetry(ErrorCode code, FailureDetector detector) {
     if (!detector.isResponsive()) {
       return tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_PER_ROUND, nowNanos -> true);
+    }
+    if (code == ErrorCode.OVERLOADED && deadline.isExpired(context.getNowNanos())) {
+      return false;
     }
     Scope scope = code == ErrorCode.OVERLOADED ? getOverloadScope() : Scope.ALL;
     return tryAlternative(scope, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, context.budget::tryAcquire);

@@ -109,9 +109,8 @@ class HedgedCallTest {
     assertThat(standby.callCount).isZero();
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureReportsSlowRefusalsAsOverload() {
+  void reportsTheRefusalWhenItsRetryTimesOutOnAResponsiveReader() {
     var call = startCall(null);
     for (int round = 0; round < 2; round++) {
       nowNanos += 2_000_000_000L;
@@ -121,9 +120,37 @@ class HedgedCallTest {
     }
     expireDeadline(replica);
 
-    assertThat(call).isCompletedExceptionally();
-    assertThatThrownBy(() -> assertFailure(call, ErrorCode.OVERLOADED))
-        .isInstanceOf(AssertionError.class);
+    assertFailure(call, ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> call.getNow(""))
+        .cause()
+        .hasFieldOrPropertyWithValue("retryAfterMillis", 100)
+        .hasMessageContainingAll("injected failure", "timed out");
+  }
+
+  @Test
+  void reportsTheTimeoutWhenAReaderStopsAfterItsRefusal() {
+    var call = startCall(null);
+    replica.sendError(ErrorCode.OVERLOADED);
+    runRound(() -> replica.detector.setResponsive(false));
+    expireDeadline(replica);
+
+    assertFailure(call, ErrorCode.READER_UNAVAILABLE);
+    assertThatThrownBy(() -> call.getNow(""))
+        .cause()
+        .hasMessageContainingAll("injected failure", "timed out");
+  }
+
+  @Test
+  void failsOverUntilTheReplyDeadline() {
+    replyDeadline = new Deadline(12 * DEADLINE.nanos());
+    var call = startCall(null);
+    nowNanos = 2 * DEADLINE.nanos();
+    replica.expireReadIdleTimeout();
+    assertThat(standby.callCount).isOne();
+    standby.closeConnection();
+    lastChoice.sendReply();
+
+    assertThat(call).isCompletedWithValue(lastChoice.toString());
   }
 
   @Test
@@ -180,14 +207,12 @@ class HedgedCallTest {
     }
   }
 
-  /** Overload is retried in a new round, and the other failures at once on the standby. */
   @ParameterizedTest
-  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "READER_UNAVAILABLE"})
+  @EnumSource(names = {"STORE_UNAVAILABLE", "READER_UNAVAILABLE"})
   void reportsTheRetriedFailureWhenTheRetryTimesOut(ErrorCode code) {
     var call = startCall(null);
     replica.sendError(code);
-    timerTasks.forEach(Runnable::run);
-    expireDeadline(code == ErrorCode.OVERLOADED ? replica : standby);
+    expireDeadline(standby);
 
     assertFailure(call, ErrorCode.READER_UNAVAILABLE);
     assertThatThrownBy(() -> call.getNow(""))

@@ -2,7 +2,6 @@ package io.roost.query.admission;
 
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * forwarded part never needs a budget that its coordinator holds, so readers cannot deadlock.
  */
 public final class AdmissionController {
+  /** The Java client gives a batch of up to this many probes only the timeout of a check. */
+  public static final int MAX_SMALL_BATCH_PROBE_COUNT = 1000;
+
   /** One batch can occupy all the store connections that batches may use. */
   private static final int MAX_READS_PER_BATCH = 128;
 
@@ -35,9 +37,6 @@ public final class AdmissionController {
   private static final long SATURATED_MISS_BYTES = 64 << 10;
 
   private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Nearly as long as a client waits for a large batch, because a refused part fails all of it. */
-  private static final Duration MAX_FORWARDED_BATCH_DELAY = Duration.ofSeconds(45);
 
   private static final int TICK_MILLIS = 20;
   private static final int CHECK_RETRY_AFTER_MILLIS = 100;
@@ -100,17 +99,11 @@ public final class AdmissionController {
     singleChecks = checks.addChild("single_checks", checkBytes * 13 / 16);
     batches = createQueue(checks.addChild("batches", checkBytes * 9 / 16), checkBytes / 16);
     forwardedBatches =
-        createQueue(
-            checks.addChild("forwarded_batches", checkBytes * 3 / 16),
-            checkBytes / 16,
-            MAX_FORWARDED_BATCH_DELAY);
+        createQueue(checks.addChild("forwarded_batches", checkBytes * 3 / 16), checkBytes / 16);
     // These waiters hold reservations from batches, and must leave some to cached batches.
     batchReads = createQueue(root.addChild("batch_reads", readBytes), checkBytes * 3 / 8);
     forwardedBatchReads =
-        createQueue(
-            root.addChild("forwarded_batch_reads", readBytes),
-            checkBytes,
-            MAX_FORWARDED_BATCH_DELAY);
+        createQueue(root.addChild("forwarded_batch_reads", readBytes), checkBytes);
 
     Budget allScans = root.addChild("scans", allScanBytes, SCAN_RETRY_AFTER_MILLIS);
     long waitingBytes = scanBytes / 8;
@@ -142,7 +135,8 @@ public final class AdmissionController {
 
   /** Queues a batch for its heap. The unit of its work is one probe. */
   public CompletableFuture<Reservation> admitBatch(Object client, Price price) {
-    return (price.isContinuation() ? forwardedBatches : batches).requestAdmission(client, price);
+    return (price.isContinuation() ? forwardedBatches : batches)
+        .requestAdmission(client, limitSmallBatchDelay(price));
   }
 
   /** Queues a batch that holds {@code heldBytes} for its {@code readCount} store reads. */
@@ -151,8 +145,19 @@ public final class AdmissionController {
     long runningBytes = READ_BYTES * Math.min(readCount, MAX_READS_PER_BATCH);
     // The widest batch must be able to wait too.
     long waitingBytes = Math.min(heldBytes, checks.getLimitBytes() / 4);
+    var price = new Price(runningBytes, waitingBytes, readCount, isForwarded);
     return (isForwarded ? forwardedBatchReads : batchReads)
-        .requestAdmission(client, new Price(runningBytes, waitingBytes, readCount, isForwarded));
+        .requestAdmission(client, limitSmallBatchDelay(price));
+  }
+
+  /**
+   * A small forwarded part may belong to a small batch, whose caller must get the refusal before
+   * its timeout. The coordinator of a large batch sends a refused part again.
+   */
+  private static Price limitSmallBatchDelay(Price price) {
+    return price.work() <= MAX_SMALL_BATCH_PROBE_COUNT
+        ? price.withMaxDelay(AdmissionQueue.MAX_DELAY)
+        : price;
   }
 
   public ScanBudgets getScanBudgets() {
@@ -181,13 +186,7 @@ public final class AdmissionController {
   }
 
   private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes) {
-    return createQueue(budget, maxWaitingBytes, AdmissionQueue.MAX_CONTINUATION_DELAY);
-  }
-
-  private AdmissionQueue createQueue(
-      Budget budget, long maxWaitingBytes, Duration maxContinuationDelay) {
     Executor tickExecutor = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return new AdmissionQueue(
-        budget, maxWaitingBytes, maxContinuationDelay, nanoClock, tickExecutor);
+    return new AdmissionQueue(budget, maxWaitingBytes, nanoClock, tickExecutor);
   }
 }

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete outside the lock. See journal/admission.md.
  */
 public final class AdmissionQueue {
-  static final Duration MAX_DELAY = Duration.ofSeconds(2);
-  static final Duration MAX_CONTINUATION_DELAY = Duration.ofSeconds(10);
+  public static final Duration MAX_DELAY = Duration.ofSeconds(2);
+  public static final Duration MAX_CONTINUATION_DELAY = Duration.ofSeconds(10);
   static final Duration TARGET_DELAY = Duration.ofMillis(100);
 
   /** Bounds the time of one dispatch, which sorts the waiters. */
@@ -60,7 +60,6 @@ public final class AdmissionQueue {
 
   private final Budget budget;
   private final long maxWaitingBytes;
-  private final Duration maxContinuationDelay;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -79,14 +78,9 @@ public final class AdmissionQueue {
 
   /** {@code tickExecutor} runs each task after a delay of a few milliseconds. */
   AdmissionQueue(
-      Budget budget,
-      long maxWaitingBytes,
-      Duration maxContinuationDelay,
-      LongSupplier nanoClock,
-      Executor tickExecutor) {
+      Budget budget, long maxWaitingBytes, LongSupplier nanoClock, Executor tickExecutor) {
     this.budget = budget;
     this.maxWaitingBytes = maxWaitingBytes;
-    this.maxContinuationDelay = maxContinuationDelay;
     this.nanoClock = nanoClock;
     this.tickExecutor = tickExecutor;
     this.overloadEndNanos = nanoClock.getAsLong();
@@ -188,7 +182,7 @@ public final class AdmissionQueue {
     synchronized (this) {
       long nowNanos = nanoClock.getAsLong();
       for (Waiter waiter : List.copyOf(waiters)) {
-        Duration maxDelay = waiter.price.isContinuation() ? maxContinuationDelay : MAX_DELAY;
+        Duration maxDelay = waiter.price.maxDelay();
         if (nowNanos - waiter.arrivalNanos >= maxDelay.toNanos()) {
           refuseWaiter(waiter, "the request was queued for " + maxDelay.toMillis() + " ms");
         }

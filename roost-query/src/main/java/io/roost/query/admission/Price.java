@@ -1,5 +1,7 @@
 package io.roost.query.admission;
 
+import java.time.Duration;
+
 /**
  * What a request needs from an {@link AdmissionQueue}.
  *
@@ -7,5 +9,21 @@ package io.roost.query.admission;
  * @param waitingBytes the heap that it retains while it waits
  * @param work its total cost in the queue's unit: probes, store reads or scanned bytes
  * @param isContinuation whether it is part of a request that this or another reader has admitted
+ * @param maxDelay the queue delay after which it is refused
  */
-public record Price(long runningBytes, long waitingBytes, long work, boolean isContinuation) {}
+public record Price(
+    long runningBytes, long waitingBytes, long work, boolean isContinuation, Duration maxDelay) {
+  /** Creates a price with the default {@code maxDelay} of a new request or of a continuation. */
+  public Price(long runningBytes, long waitingBytes, long work, boolean isContinuation) {
+    this(
+        runningBytes,
+        waitingBytes,
+        work,
+        isContinuation,
+        isContinuation ? AdmissionQueue.MAX_CONTINUATION_DELAY : AdmissionQueue.MAX_DELAY);
+  }
+
+  public Price withMaxDelay(Duration delay) {
+    return new Price(runningBytes, waitingBytes, work, isContinuation, delay);
+  }
+}

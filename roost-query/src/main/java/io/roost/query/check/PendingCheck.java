@@ -2,8 +2,10 @@ package io.roost.query.check;
 
 import static io.roost.protocol.Expression.UNKNOWN;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
 import io.roost.query.check.PeerRouter.Peer;
@@ -20,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * within a window. The check completes as soon as every row is decided, even with requests in
  * flight, and fails only if a failed request leaves a row undecided. Its memory reservation lasts
  * until the last request has ended, because requests retain it. A batch is admitted for all its
- * store reads before it sends any request, so a refusal wastes none.
+ * store reads before it sends any request, so a refusal wastes none. For the same reason a large
+ * batch sends a part again if a peer refuses it.
  *
  * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
  * thread delivered an event. No thread waits for another, and futures that are already complete do
@@ -50,6 +54,12 @@ final class PendingCheck {
 
   /** A row of a batch with fewer unknown cells than this is evaluated after every reply. */
   private static final int EAGER_CELL_COUNT = 8;
+
+  /** A part that is sent later could still be queued at the clients' timeout of 60 s. */
+  private static final long MAX_RESEND_AGE_NANOS = TimeUnit.SECONDS.toNanos(40);
+
+  /** Bounds the rate of requests to a peer whose queue is full. */
+  private static final int MIN_RESEND_DELAY_MILLIS = 500;
 
   private static final int BASE_BYTES = 700;
   private static final int REQUEST_BYTES = 400;
@@ -84,6 +94,7 @@ final class PendingCheck {
   private final int[] ids;
   private final byte[] values;
   private final int segmentCount;
+  private final long startNanos;
   private final CompletableFuture<CheckResult> result = new CompletableFuture<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger taskCount = new AtomicInteger();
@@ -124,6 +135,7 @@ final class PendingCheck {
       Arrays.fill(values, UNKNOWN);
     }
     this.segmentCount = versions.getSegmentCount();
+    this.startNanos = engine.resolver.getTimeSource().nanoTime();
     this.members = new boolean[ids.length];
     this.isDecided = new boolean[ids.length];
     this.relevantCells = new BitSet(values.length);
@@ -350,7 +362,27 @@ final class PendingCheck {
             setCell(lookup.rows[i], lookup.segmentIndex, toValue(answers[i]));
           }
         },
-        error -> failure = error);
+        error -> handlePeerFailure(lookup, error));
+  }
+
+  private void handlePeerFailure(Lookup lookup, RoostException error) {
+    boolean shouldResend =
+        error.getCode() == ErrorCode.OVERLOADED
+            && !result.isDone()
+            && !request.isContinuation()
+            && values.length > AdmissionController.MAX_SMALL_BATCH_PROBE_COUNT
+            && engine.resolver.getTimeSource().nanoTime() - startNanos < MAX_RESEND_AGE_NANOS;
+    if (!shouldResend) {
+      failure = error;
+      return;
+    }
+    int delayMillis = Math.max(error.getRetryAfterMillis(), MIN_RESEND_DELAY_MILLIS);
+    registerReplyCallback(
+        1,
+        new CompletableFuture<Lookup>()
+            .completeOnTimeout(lookup, delayMillis, TimeUnit.MILLISECONDS),
+        lookups::add,
+        cancellation -> failure = cancellation);
   }
 
   private void loadCell(int row, int segmentIndex) {

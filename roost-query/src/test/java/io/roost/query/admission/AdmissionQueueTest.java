@@ -1,7 +1,6 @@
 package io.roost.query.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.query.admission.Budget.Reservation;
 import java.time.Duration;
@@ -10,14 +9,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionQueueTest {
   private long nowNanos;
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600, 100);
-  private final AdmissionQueue queue =
-      new AdmissionQueue(
-          budget, 3, AdmissionQueue.MAX_CONTINUATION_DELAY, () -> nowNanos, ticks::add);
+  private final AdmissionQueue queue = new AdmissionQueue(budget, 3, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first", false).resultNow();
 
   @Test
@@ -59,40 +58,25 @@ class AdmissionQueueTest {
     assertThat(recent).isNotDone();
   }
 
-  @Test
-  void forwardedPartOfABatchOutwaitsSeveralLargeOnes() {
+  @ParameterizedTest
+  @CsvSource({"3000, 10", "111, 2"})
+  void refusesAForwardedPartOfABatchAtTheDelayLimitOfItsSize(int readCount, int maxDelaySeconds) {
     var clockNanos = new AtomicLong();
     var admission =
         new AdmissionController(new AdmissionController.Limits(4 << 20, 0, 0), clockNanos::get);
     Reservation first = admission.admitBatchReads("peer", 3000, 0, true).resultNow();
     assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
-    var expired = admission.admitBatchReads("peer", 3000, 0, true);
-    clockNanos.addAndGet(Duration.ofSeconds(9).toNanos());
-    var part = admission.admitBatchReads("peer", 3000, 0, true);
-    clockNanos.addAndGet(Duration.ofSeconds(40).toNanos());
-    assertThat(expired.handle((_, failure) -> failure).join()).hasMessageContaining("queued for");
+    var expired = admission.admitBatchReads("other peer", readCount, 0, true);
+    clockNanos.incrementAndGet();
+    var part = admission.admitBatchReads("other peer", readCount, 0, true);
+    clockNanos.set(Duration.ofSeconds(maxDelaySeconds).toNanos());
+    assertThat(expired)
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withMessageContaining("queued for " + maxDelaySeconds + "000 ms");
 
     first.close();
     assertThat(part).succeedsWithin(Duration.ofMinutes(1));
-  }
-
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureForwardedPartOfASmallBatchLeavesTheQueueWithinTheCheckTimeout() {
-    var clockNanos = new AtomicLong();
-    var admission =
-        new AdmissionController(new AdmissionController.Limits(4 << 20, 0, 0), clockNanos::get);
-    assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
-    assertThat(admission.admitBatchReads("peer", 3000, 0, true)).isCompleted();
-    var expired = admission.admitBatchReads("peer", 3000, 0, true);
-    clockNanos.addAndGet(Duration.ofSeconds(40).toNanos());
-    var smallPart = admission.admitBatchReads("other peer", 111, 0, true);
-    clockNanos.addAndGet(Duration.ofSeconds(5).toNanos());
-    // This refusal shows that the queue has applied its delay limits at the final time.
-    assertThat(expired.handle((_, failure) -> failure).join()).hasMessageContaining("queued for");
-    boolean wasQueued = smallPart.cancel(false);
-
-    assertThatThrownBy(() -> assertThat(wasQueued).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -432,6 +433,44 @@ class CheckEngineTest {
     fixture.advanceMillis(1000);
     fixture.resolver.pollCatalog();
     assertThat(checkIds("b", ids)).hasSize(idCount).containsOnly(true);
+  }
+
+  @Test
+  void largeBatchSendsARefusedPartAgain() {
+    int[] ids = IntStream.range(0, 1001).toArray();
+    var members = RoaringBitmap.bitmapOf(1, 2, 3);
+    assignOwner(
+        "a",
+        createRefusingPeer(
+            (_, peerIds, _) -> CompletableFuture.completedFuture(testIds(members, peerIds))));
+
+    assertThat(checkIds("a", ids)).isEqualTo(testIds(members, ids));
+  }
+
+  @Test
+  void smallBatchReportsTheFirstRefusalOfAPart() {
+    assignOwner("a", createRefusingPeer(createFailingPeer(ErrorCode.INTERNAL)));
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1000]));
+  }
+
+  @Test
+  void largeBatchReportsARefusalAfterFortySeconds() {
+    Peer refusingPeer = createRefusingPeer(createFailingPeer(ErrorCode.INTERNAL));
+    assignOwner(
+        "a",
+        (version, ids, retry) -> {
+          fixture.advanceMillis(40_000);
+          return refusingPeer.checkIds(version, ids, retry);
+        });
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1001]));
+  }
+
+  /** Returns a peer that refuses its first request, and passes later ones to {@code delegate}. */
+  private static Peer createRefusingPeer(Peer delegate) {
+    var hasRefused = new AtomicBoolean();
+    return (version, ids, retry) ->
+        (hasRefused.getAndSet(true) ? delegate : createFailingPeer(ErrorCode.OVERLOADED))
+            .checkIds(version, ids, retry);
   }
 
   @Test
