@@ -112,7 +112,7 @@ public final class AdmissionController {
             allScans,
             allScans.addChild("unsent_pages", UNSENT_PAGE_BYTES),
             allScans.addChild("pending_scans", scanBytes / 8),
-            createQueue(allScans.addChild("scan_requests", scanBytes / 8), waitingBytes),
+            createQueue(allScans.addChild("scan_requests", scanBytes / 4), waitingBytes),
             createQueue(allScans.addChild("exports", scanBytes / 4), waitingBytes),
             createQueue(allScans.addChild("chunk_counts", scanBytes / 8), waitingBytes),
             createQueue(allScans.addChild("running_scans", scanBytes / 2), waitingBytes),

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionQueue {
   public static final Duration MAX_DELAY = Duration.ofSeconds(2);
   public static final Duration MAX_CONTINUATION_DELAY = Duration.ofSeconds(10);
+
+  /** The delay limit of work whose refusal would fail a request that has begun. */
+  public static final Duration UNLIMITED_DELAY = Duration.ofNanos(Long.MAX_VALUE);
+
   static final Duration TARGET_DELAY = Duration.ofMillis(100);
 
   /** Bounds the time of one dispatch, which sorts the waiters. */
@@ -146,6 +150,7 @@ public final class AdmissionQueue {
     return Collections.max(
         waiters,
         Comparator.<Waiter, Boolean>comparing(waiter -> !waiter.price.isContinuation())
+            .thenComparing(waiter -> !waiter.price.maxDelay().equals(UNLIMITED_DELAY))
             .thenComparingLong(waiter -> waiter.flow.waitingWork));
   }
 

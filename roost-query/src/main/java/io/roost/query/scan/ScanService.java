@@ -64,10 +64,13 @@ public final class ScanService implements AutoCloseable {
   /** The number of chunks whose cardinalities are counted at once, which bounds their heap. */
   private static final int CHUNK_BATCH_SIZE = 16_384;
 
-  /** The share of {@code chunk_counts} that a split or a Roaring export holds while it counts. */
+  /** The heap of a split's count for each chunk key. */
+  private static final long SPLIT_BYTES = (long) Integer.BYTES * Chunks.KEY_COUNT;
+
+  /** The share of {@code chunk_counts} of a split or a Roaring export that starts alone. */
   private static final double CHUNK_COUNT_SHARE = 0.4;
 
-  /** The share of an export or a small split beside others. It fits in the headroom. */
+  /** The share of each further one. Seven fit beside the first, and two more in the headroom. */
   private static final double SMALL_BATCH_SHARE = 1.0 / 16;
 
   private final ScanFleet fleet;
@@ -136,7 +139,7 @@ public final class ScanService implements AutoCloseable {
                   Math.min(
                       WAITING_RANGE_BYTES * ranges.size(), budgets.pending().getLimitBytes() / 4));
       CompletableFuture<long[]> result =
-          forward ? joinFleetCount(query, ranges) : joinLocalCount(query, ranges);
+          forward ? joinFleetCount(query, ranges) : joinLocalCount(query.toForwardedPart(), ranges);
       var _ = result.whenComplete((_, _) -> heap.close());
       return result;
     } catch (RoostException error) {
@@ -178,13 +181,16 @@ public final class ScanService implements AutoCloseable {
         budgets.requests(),
         query,
         countKeys(List.of(range)),
-        Exporter.HEAP_BYTES,
+        SPLIT_BYTES,
         () -> {
           Arguments.checkRange("parts", partCount, 1, MAX_PART_COUNT);
-          var splitter =
-              new ResultSplitter(range, countChunksInBatches(query, range, false), partCount);
+          executor.awaitCapacity(query, countKeys(List.of(range)));
+          int[] cardinalityByKey = countChunksInBatches(query, range);
           return executor.runScan(
-              query, partCount, 2 * RANGE_BYTES * partCount, splitter::findParts);
+              query,
+              partCount,
+              2 * RANGE_BYTES * partCount,
+              scan -> new ResultSplitter(range, cardinalityByKey, partCount).findParts(scan));
         });
   }
 
@@ -201,10 +207,11 @@ public final class ScanService implements AutoCloseable {
             countKeys(List.of(range)),
             Exporter.HEAP_BYTES,
             () -> {
+              executor.awaitCapacity(query, countKeys(List.of(range)));
               var exporter = new Exporter(executor, query, range, sink);
               switch (format) {
                 case TEXT -> exporter.exportText();
-                case ROARING -> exporter.exportRoaring(countChunksInBatches(query, range, true));
+                case ROARING -> exporter.exportRoaring(countChunksInBatches(query, range));
               }
               return format;
             });
@@ -232,10 +239,12 @@ public final class ScanService implements AutoCloseable {
 
   private CompletableFuture<long[]> joinFleetCount(ScanQuery query, List<IdRange> ranges) {
     Callable<long[]> body =
-        () ->
-            SmallSetCounter.hasSmallOperands(query)
-                ? countLocally(query, ranges)
-                : countOnFleet(query, ranges);
+        () -> {
+          executor.awaitCapacity(query, countKeys(ranges));
+          return SmallSetCounter.hasSmallOperands(query)
+              ? countLocally(query, ranges)
+              : countOnFleet(query, ranges);
+        };
     long heapBytes = RANGE_BYTES * ranges.size();
     return fleetCounts.joinCount(
         query,
@@ -247,6 +256,17 @@ public final class ScanService implements AutoCloseable {
   private CompletableFuture<long[]> joinLocalCount(ScanQuery query, List<IdRange> ranges) {
     return localCounts.joinCount(
         query, ranges, () -> startRequest(() -> countLocally(query, ranges)));
+  }
+
+  /** Starts a coordinator's own part. It may join a forwarded one, but never shares its refusal. */
+  private CompletableFuture<long[]> joinOwnPart(ScanQuery query, List<IdRange> ranges) {
+    CompletableFuture<long[]> shared = joinLocalCount(query, ranges);
+    CompletableFuture<Boolean> refusal =
+        shared.handle((_, failure) ->
+            failure != null && RoostException.from(failure).getCode() == ErrorCode.OVERLOADED);
+    return Cancellation.composeStages(
+        Cancellation.linkSource(refusal, shared),
+        isRefused -> isRefused ? startRequest(() -> countLocally(query, ranges)) : shared);
   }
 
   private long[] countLocally(ScanQuery query, List<IdRange> ranges)
@@ -261,7 +281,7 @@ public final class ScanService implements AutoCloseable {
         new DistributedCount.Runner() {
           @Override
           public CompletableFuture<long[]> startLocalCount(List<IdRange> partRanges) {
-            return joinLocalCount(query, partRanges);
+            return joinOwnPart(query, partRanges);
           }
 
           @Override
@@ -273,20 +293,10 @@ public final class ScanService implements AutoCloseable {
     return new DistributedCount(fleet, runner, query, ranges, Readers.of(fleet)).countRanges();
   }
 
-  /**
-   * Selects the batch size. A large split never gets small batches, since each would wait behind
-   * the store reads of the other scans.
-   */
-  private int[] countChunksInBatches(ScanQuery query, IdRange range, boolean isExport)
-      throws InterruptedException {
-    boolean isLargeSplit =
-        !isExport
-            && query.estimateReadBytes(countKeys(List.of(range)))
-                > ScanExecutor.MAX_SMALL_SCAN_BYTES;
+  private int[] countChunksInBatches(ScanQuery query, IdRange range) throws InterruptedException {
     boolean isFirst = countingRequestCount.getAndIncrement() == 0;
     try {
-      return countChunks(
-          query, range, isFirst || isLargeSplit ? CHUNK_COUNT_SHARE : SMALL_BATCH_SHARE);
+      return countChunks(query, range, isFirst ? CHUNK_COUNT_SHARE : SMALL_BATCH_SHARE);
     } finally {
       countingRequestCount.decrementAndGet();
     }
@@ -342,7 +352,7 @@ public final class ScanService implements AutoCloseable {
         query,
         keyCount,
         0,
-        () -> executor.runScan(query, keyCount, collector.getMaxBytes(), task));
+        () -> executor.runFirstScan(query, keyCount, collector.getMaxBytes(), task));
   }
 
   private static long countKeys(List<IdRange> ranges) {
@@ -364,8 +374,10 @@ public final class ScanService implements AutoCloseable {
   private <T> CompletableFuture<T> admitRequest(
       AdmissionQueue queue, ScanQuery query, long keyCount, long heapBytes, Callable<T> body) {
     long readBytes = query.estimateReadBytes(keyCount);
+    // A stalled export runs no scan, so twice as many may be open if their heap fits.
+    int divisor = queue.equals(budgets.exports()) ? 2 : 1;
     long runningBytes =
-        Math.max(heapBytes, ScanExecutor.getMinimumReservation(budgets.requests(), readBytes));
+        Math.max(heapBytes, ScanExecutor.getMinimumReservation(queue, readBytes) / divisor);
     return Cancellation.composeStages(
         queue.requestAdmission(query.client(), new Price(runningBytes, 0, readBytes, false)),
         heap -> {

@@ -2,12 +2,13 @@ package io.roost.query.scan;
 
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RoostException;
 import io.roost.query.scan.plan.ScanQuery;
+import io.roost.query.scan.result.ExportFormat;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Assignment, retries, hedging and cancellation of a count over three readers. */
@@ -74,29 +77,67 @@ class DistributedCountTest extends ScanFixture {
     waitUntil(() -> silentReplies.stream().allMatch(Future::isCancelled));
   }
 
-  /** A known issue: the inner assertions are the promises. */
-  @Test
-  void expectedFailureBusyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork() throws Exception {
-    // No part may wait for a window, because its refusal would release running_scans.
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "page", "split", "export"})
+  void busyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork(String operation) {
     ScanService coordinator = startReaders(3, 16 * WINDOW_BYTES);
-    storage.gate = new CompletableFuture<>();
-    peerBehavior = (_, _) -> CompletableFuture.completedFuture(new long[1]);
-    var forwardedParts =
-        LongStream.range(1, 8)
-            .mapToObj(
-                id -> coordinator.countRanges(query, List.of(new IdRange(id, 400 << 16)), false))
-            .toList();
-    waitUntil(() -> coordinator.getStatistics().activeCount() == forwardedParts.size());
-    CompletableFuture<Long> count = coordinator.count(query, IdRange.ALL);
+    var forwardedParts = fillRunningScans(coordinator);
+    CompletableFuture<?> request =
+        switch (operation) {
+          case "count" -> coordinator.count(query, IdRange.ALL);
+          case "page" -> coordinator.readMembers(query, IdRange.ALL, 1_000_000);
+          case "split" -> coordinator.split(query, IdRange.ALL, 4);
+          default ->
+              coordinator.export(
+                  query,
+                  IdRange.ALL,
+                  ExportFormat.ROARING,
+                  createSink(new ByteArrayOutputStream(), CompletableFuture.allOf()));
+        };
     waitUntil(() -> coordinator.getStatistics().queuedCount() == 1);
     admissionClockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
-    RoostException refusal = assertFailure(count, ErrorCode.OVERLOADED);
+    RoostException refusal = assertFailure(request, ErrorCode.OVERLOADED);
     forwardedParts.forEach(part -> part.cancel(false));
 
-    assertThat(refusal).hasMessageContaining("running_scans");
-    assertThatThrownBy(() -> assertThat(refusal).hasMessageContaining("queued for 2000 ms"))
-        .isInstanceOf(AssertionError.class);
-    assertThatThrownBy(() -> assertThat(sentParts).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(refusal).hasMessageContainingAll("running_scans", "queued for 2000 ms");
+    assertThat(sentParts).isEmpty();
+  }
+
+  @Test
+  void countThatHasBegunOutwaitsAForwardedPart() throws Exception {
+    ScanService coordinator = startReaders(3, 16 * WINDOW_BYTES);
+    var peerFailure = new CompletableFuture<long[]>();
+    peerBehavior = (_, _) -> peerFailure.copy();
+    CompletableFuture<Long> count = coordinator.count(query, IdRange.ALL);
+    waitUntil(() -> !sentParts.isEmpty());
+    List<IdRange> peerRanges = sentParts.getFirst().ranges();
+    waitUntil(
+        () -> storage.requestCount.get() > 0 && coordinator.getStatistics().activeCount() == 0);
+    fillRunningScans(coordinator);
+    var forwardedPart = coordinator.countRanges(query, peerRanges, false);
+    waitUntil(() -> coordinator.getStatistics().queuedCount() == 1);
+    peerFailure.completeExceptionally(new RoostException(ErrorCode.OVERLOADED, "refused"));
+    waitUntil(() -> coordinator.getStatistics().queuedCount() > 1);
+    admissionClockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+
+    assertThat(assertFailure(forwardedPart, ErrorCode.OVERLOADED))
+        .hasMessageContaining("queued for 10000 ms");
+    storage.gate.complete(null);
+    assertThat(count.get()).isEqualTo(expected.getLongCardinality());
+  }
+
+  /**
+   * Starts seven large forwarded parts that wait for the store. The reader's windows must hold all
+   * of them, because the refusal of one would release {@code running_scans}.
+   */
+  private List<CompletableFuture<long[]>> fillRunningScans(ScanService reader) {
+    storage.gate = new CompletableFuture<>();
+    var parts =
+        LongStream.range(1, 8)
+            .mapToObj(id -> reader.countRanges(query, List.of(new IdRange(id, 400 << 16)), false))
+            .toList();
+    waitUntil(() -> reader.getStatistics().activeCount() == parts.size());
+    return parts;
   }
 
   private static CompletableFuture<long[]> addSilentReply(List<CompletableFuture<long[]>> replies) {

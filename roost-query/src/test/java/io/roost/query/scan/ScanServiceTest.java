@@ -233,17 +233,17 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
-  void splitWaitsForChunkCountsOnceAndForTwoSeconds() throws Exception {
+  void runsSevenLargeSplitsAndSmallScansBesideThem() throws Exception {
     ScanQuery smallQuery = createQueryOfAllChunks();
     addDenseSegment("large", 1024);
     ScanQuery query = storage.createQuery("a OR large");
     storage.gate = new CompletableFuture<>();
     var running =
-        List.of(
-            service.split(query, new IdRange(0, Ids.MAX_ID), 4),
-            service.split(query, new IdRange(1, Ids.MAX_ID), 4));
-    waitUntil(() -> service.getStatistics().activeCount() == 2);
-    var refused = service.split(query, new IdRange(2, Ids.MAX_ID), 4);
+        IntStream.range(0, 7)
+            .mapToObj(i -> service.split(query, new IdRange(i, Ids.MAX_ID), 4))
+            .toList();
+    waitUntil(() -> service.getStatistics().activeCount() == 7);
+    var refused = service.split(query, new IdRange(7, Ids.MAX_ID), 4);
     var smallSplit =
         service.split(
             new ScanQuery(smallQuery.expression(), smallQuery.versions(), "split client"),
@@ -256,14 +256,15 @@ class ScanServiceTest extends ScanFixture {
             ExportFormat.ROARING,
             createSink(new ByteArrayOutputStream(), CompletableFuture.allOf()));
     waitUntil(
-        () -> service.getStatistics().activeCount() + service.getStatistics().queuedCount() == 5);
+        () -> service.getStatistics().activeCount() + service.getStatistics().queuedCount() == 10);
     admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
 
     assertThat(refused).failsWithin(Duration.ofSeconds(30));
     storage.gate.complete(null);
     assertThat(smallSplit.get()).hasSize(4);
     export.get();
-    assertThat(assertFailure(refused, ErrorCode.OVERLOADED)).hasMessageContaining("chunk_counts");
+    assertThat(assertFailure(refused, ErrorCode.OVERLOADED))
+        .hasMessageContainingAll("scan_requests", "queued for 2000 ms");
     for (var split : running) {
       assertThat(split.get()).hasSize(4);
     }

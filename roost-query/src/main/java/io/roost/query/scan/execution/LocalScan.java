@@ -119,7 +119,7 @@ public final class LocalScan {
   private boolean executePlan(KeyPlan plan, ChunkVisitor visitor)
       throws InterruptedException, ExecutionException, IOException {
     BitSet keys = plan.getResultKeys();
-    try (var stream = new OperandStream(executor, cpu, listOperands(plan), readAhead)) {
+    try (var stream = openStream(listOperands(plan))) {
       for (int key = keys.nextSetBit(0); key >= 0; ) {
         stream.seekKey(key);
         chunk.bindOperands(key, plan, stream);
@@ -179,7 +179,7 @@ public final class LocalScan {
 
   private void readExactKeys(List<ScanOperand> operands, List<Occupancy> occupancies, BitSet keys)
       throws InterruptedException, ExecutionException {
-    try (var stream = new OperandStream(executor, cpu, operands, readAhead)) {
+    try (var stream = openStream(operands)) {
       for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
         stream.seekKey(key);
         for (int i = 0; i < operands.size(); i++) {
@@ -189,6 +189,10 @@ public final class LocalScan {
         }
       }
     }
+  }
+
+  private OperandStream openStream(List<ScanOperand> operands) {
+    return new OperandStream(executor, cpu, operands, readAhead, ScanExecutor.getMaxDelay(query));
   }
 
   private void countStoredPages(KeyPlan plan, RangeCounter counter) {

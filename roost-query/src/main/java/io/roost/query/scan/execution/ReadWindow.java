@@ -2,6 +2,7 @@ package io.roost.query.scan.execution;
 
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Price;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,8 +45,12 @@ final class ReadWindow implements AutoCloseable {
   private int bufferedCount;
   private int startedCount;
 
-  /** Waits for the minimum reservation. */
-  ReadWindow(ScanExecutor executor, List<List<PageRead>> readsByOperand, ReadAhead readAhead)
+  /** Waits up to {@code maxDelay} for the minimum reservation. */
+  ReadWindow(
+      ScanExecutor executor,
+      List<List<PageRead>> readsByOperand,
+      ReadAhead readAhead,
+      Duration maxDelay)
       throws InterruptedException {
     this.executor = executor;
     this.readAhead = readAhead;
@@ -59,7 +64,8 @@ final class ReadWindow implements AutoCloseable {
     reservation =
         reads.isEmpty()
             ? executor.windows.getBudget().reserveBytes(this, 0)
-            : executor.windows.awaitAdmission(this, new Price(minimumBytes, 0, minimumBytes, true));
+            : executor.windows.awaitAdmission(
+                this, new Price(minimumBytes, 0, minimumBytes, true, maxDelay));
   }
 
   /** Starts the reads that {@code key} needs. All reads that end before it must be released. */

@@ -10,6 +10,7 @@ import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>A scan takes heap, then fetch buffers, then a CPU permit, and never waits for an earlier
  * resource while it holds a later one, so scans cannot deadlock. They run on platform threads,
  * because long computations on virtual threads would delay the store requests of checks.
+ *
+ * <p>A request can be refused only in its first wait, {@link #awaitCapacity} or {@link
+ * #runFirstScan}. Its later waits have no limit, and end because a running scan never waits for a
+ * peer's part. A forwarded part can always be refused, since its coordinator redoes it elsewhere.
  */
 public final class ScanExecutor implements AutoCloseable {
   /** Seven large scans, and small ones beside them. */
@@ -92,6 +97,24 @@ public final class ScanExecutor implements AutoCloseable {
   }
 
   /**
+   * Waits until a scan of {@code keyCount} keys could start, or throws {@code overloaded}. It keeps
+   * no reservation, because the caller may wait for peers whose parts wait for this reader.
+   */
+  public void awaitCapacity(ScanQuery query, long keyCount) throws InterruptedException {
+    long heapBytes = SmallSetCounter.hasSmallOperands(query) ? 0 : estimateHeapBytes(query);
+    reserveHeap(query, keyCount, heapBytes, AdmissionQueue.MAX_DELAY).close();
+  }
+
+  /** As {@link #runScan}, for a request that has done no work and so can be refused. */
+  public <T> T runFirstScan(ScanQuery query, long keyCount, long outputBytes, Task<T> task)
+      throws InterruptedException, ExecutionException {
+    long heapBytes = estimateHeapBytes(query) + outputBytes;
+    return runWithHeap(
+        reserveHeap(query, keyCount, heapBytes, AdmissionQueue.MAX_DELAY),
+        cpu -> task.run(new LocalScan(this, cpu, query)));
+  }
+
+  /**
    * Waits for admission and for the result of {@code task}. Interrupting the caller cancels it.
    *
    * @param keyCount the number of chunk keys that {@code task} is expected to visit
@@ -109,16 +132,33 @@ public final class ScanExecutor implements AutoCloseable {
   /** As {@link #runScan}, for a task that allocates {@code heapBytes} in all. */
   <T> T runTask(ScanQuery query, long keyCount, long heapBytes, LeasedTask<T> task)
       throws InterruptedException, ExecutionException {
+    return runWithHeap(reserveHeap(query, keyCount, heapBytes, getMaxDelay(query)), task);
+  }
+
+  /** Returns the limit of each wait of an admitted {@code query}. */
+  static Duration getMaxDelay(ScanQuery query) {
+    return query.isForwarded()
+        ? AdmissionQueue.MAX_CONTINUATION_DELAY
+        : AdmissionQueue.UNLIMITED_DELAY;
+  }
+
+  /** All waiters rank as continuations, so that exports and parts cannot starve a new request. */
+  private Reservation reserveHeap(ScanQuery query, long keyCount, long heapBytes, Duration maxDelay)
+      throws InterruptedException {
+    long readBytes = query.estimateReadBytes(keyCount);
+    long runningBytes = Math.max(heapBytes, getMinimumReservation(runningScans, readBytes));
+    return runningScans.awaitAdmission(
+        query.client(), new Price(runningBytes, 0, readBytes, true, maxDelay));
+  }
+
+  private <T> T runWithHeap(Reservation heap, LeasedTask<T> task)
+      throws InterruptedException, ExecutionException {
     var result =
         new FutureTask<T>(() -> {
           try (var cpu = new CpuLease(cpuPermits, admission::isSaturated)) {
             return task.run(cpu);
           }
         });
-    long readBytes = query.estimateReadBytes(keyCount);
-    long runningBytes = Math.max(heapBytes, getMinimumReservation(runningScans, readBytes));
-    Reservation heap =
-        runningScans.awaitAdmission(query.client(), new Price(runningBytes, 0, readBytes, true));
     threads.execute(() -> {
       try (heap) {
         activeCount.incrementAndGet();

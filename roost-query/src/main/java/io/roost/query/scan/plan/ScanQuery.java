@@ -11,8 +11,10 @@ import java.util.Map;
  *
  * @param versions one version for each segment index of {@code expression}
  * @param client the identity of the caller, for fair shares
+ * @param isForwarded whether it is a part of a count that another reader coordinates
  */
-public record ScanQuery(Expression expression, List<SegmentVersion> versions, Object client) {
+public record ScanQuery(
+    Expression expression, List<SegmentVersion> versions, Object client, boolean isForwarded) {
   public ScanQuery {
     versions = List.copyOf(versions);
     if (versions.size() != expression.getSegmentCount()) {
@@ -20,6 +22,15 @@ public record ScanQuery(Expression expression, List<SegmentVersion> versions, Ob
           "versions has %d entries, but the expression has %d segments"
               .formatted(versions.size(), expression.getSegmentCount()));
     }
+  }
+
+  /** Creates a query that this reader coordinates. */
+  public ScanQuery(Expression expression, List<SegmentVersion> versions, Object client) {
+    this(expression, versions, client, false);
+  }
+
+  public ScanQuery toForwardedPart() {
+    return new ScanQuery(expression, versions, client, true);
   }
 
   /** Estimates the stored bytes that a scan of {@code keyCount} chunk keys reads. */
