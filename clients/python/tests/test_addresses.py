@@ -5,12 +5,13 @@ import json
 import socket
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from contextlib import ExitStack, closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import httpx
 import pytest
+from mock_servers import BlockingAdapter
 
 import roost
 from roost._exchange import Attempt
@@ -21,13 +22,19 @@ ADDRESSES = ("127.0.0.1", "127.0.0.2")
 
 
 class ReaderHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    failure_status = 503
+    failure_code = "store_unavailable"
+
     def do_GET(self) -> None:
         is_ready = self.connection.getsockname()[0] == ADDRESSES[1]
         count = {"count": int(self.headers["Host"].startswith(HOST_NAME)), "versions": {"a": 1}}
-        error = {"code": "store_unavailable", "message": "injected failure"}
-        self.send_response(200 if is_ready else 503)
+        error = {"code": self.failure_code, "message": "injected failure"}
+        body = json.dumps(count if is_ready else error).encode()
+        self.send_response(200 if is_ready else self.failure_status)
+        self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(json.dumps(count if is_ready else error).encode())
+        self.wfile.write(body)
 
 
 @pytest.fixture
@@ -44,7 +51,7 @@ def url(monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
     with ExitStack() as stack:
         port = 0
         for address in ADDRESSES:
-            server = stack.enter_context(HTTPServer((address, port), ReaderHandler))
+            server = stack.enter_context(ThreadingHTTPServer((address, port), ReaderHandler))
             port = server.server_port
             threading.Thread(target=server.serve_forever).start()
             stack.callback(server.shutdown)
@@ -62,6 +69,19 @@ def test_async_client_retries_on_the_next_address_of_a_host_name(url: str) -> No
             return (await client.count("a")).value
 
     assert asyncio.run(count_members()) == 1
+
+
+@pytest.mark.parametrize("client_type", [roost.Client, BlockingAdapter])
+@pytest.mark.parametrize("status", [401, 404])
+def test_the_call_after_a_server_failure_does_not_reuse_its_connection(
+    url: str, monkeypatch: pytest.MonkeyPatch, client_type: Any, status: int
+) -> None:
+    monkeypatch.setattr(ReaderHandler, "failure_status", status)
+    monkeypatch.setattr(ReaderHandler, "failure_code", "unauthenticated")
+    with closing(client_type(url)) as client:
+        with pytest.raises(roost.RoostError):
+            client.count("a")
+        assert client.count("a").value == 1
 
 
 def test_a_refusing_address_costs_no_backoff_until_all_have_refused(url: str) -> None:

@@ -16,13 +16,26 @@ _CONNECT_EVENT = "connection.connect_tcp.started"
 
 @dataclass
 class AddressSelector:
+    url: str
     offset: int
     """The number of addresses to skip, modulo their count."""
-    address_count: int = 1
-    """The number of addresses, once `select_address` has resolved the name."""
+    address_counts: dict[str, int]
+    """The number of addresses by URL at its last resolution. A service's attempts share it."""
+    always_resolves: bool = False
+    """Whether to count the addresses even if `offset` is 0."""
+
+    @property
+    def address_count(self) -> int:
+        return self.address_counts.get(self.url, 1)
+
+    @property
+    def address_index(self) -> int:
+        """Only attempts with equal values may share a connection."""
+        address_count = self.address_counts.get(self.url)
+        return self.offset % address_count if address_count else self.offset
 
     def select_address(self, event: str, arguments: dict[str, Any]) -> None:
-        if event != _CONNECT_EVENT or not self.offset:
+        if not self._needs_resolution(event):
             return
         with suppress(OSError):  # httpx resolves the name again, and reports the failure.
             entries = socket.getaddrinfo(
@@ -30,10 +43,13 @@ class AddressSelector:
             )
             # The addresses of another family belong to the same servers, and may have no route.
             addresses = [address[0] for family, *_, address in entries if family == entries[0][0]]
-            self.address_count = len(addresses)
+            self.address_counts[self.url] = len(addresses)
             if index := self.offset % len(addresses):
                 arguments["host"] = addresses[index]
 
     async def select_address_async(self, event: str, arguments: dict[str, Any]) -> None:
-        if event == _CONNECT_EVENT and self.offset:
+        if self._needs_resolution(event):
             await asyncio.to_thread(self.select_address, event, arguments)
+
+    def _needs_resolution(self, event: str) -> bool:
+        return event == _CONNECT_EVENT and (self.offset > 0 or self.always_resolves)

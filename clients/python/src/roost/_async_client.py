@@ -100,28 +100,16 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
         return await self._run_operation(call.service, self._begin_exchange(call).run_attempts())
 
     async def _run_operation(self, service: Service, operation: Operation[T]) -> T:
-        async with self._connections.get_value()[service].acquire_client() as http:
+        pool = self._connections.get_value()[service]
+        async with pool.semaphore:
             with closing(operation):
                 try:
                     step = next(operation)
                     while True:
                         if isinstance(step, Attempt):
-                            step = operation.send(await _send_attempt(http, step))
+                            step = operation.send(await pool.send_attempt(step))
                         else:
                             await asyncio.sleep(step)
                             step = next(operation)
                 except StopIteration as stop:
                     return cast(T, stop.value)
-
-
-async def _send_attempt(http: httpx.AsyncClient, attempt: Attempt) -> httpx.Response | Exception:
-    body = attempt.content
-    content = None if body is None else body.read_blocks_async()
-    try:
-        return await http.request(
-            **attempt.arguments,
-            extensions={"trace": attempt.selector.select_address_async},
-            content=content,
-        )
-    except Exception as failure:
-        return failure

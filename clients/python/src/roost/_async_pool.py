@@ -1,51 +1,72 @@
 """The connections of an asyncio client."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import Callable
+from typing import cast
 
 import httpx
 
+from ._exchange import Attempt, Watchdog
+from ._pool import HttpPool
+
 # An addition holds its connection until it is published. Many systems allow 1,024 descriptors.
 MAX_CONCURRENT_CALLS = 400
-_MAX_IDLE_CLIENTS = 100
 
 
 class AsyncPool:
-    """Gives each call to one service an httpx client of its own.
-
-    A shared one keeps the socket of a request that is cancelled while it connects or closes, and
-    scans all its connections for each request.
-    """
+    """Sends the attempts to one service. A call holds `semaphore` for all of its attempts."""
 
     def __init__(self, create_http: Callable[[], httpx.AsyncClient]) -> None:
-        self._create_http = create_http
-        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
-        self._idle: list[httpx.AsyncClient] = []
-        self._active: set[httpx.AsyncClient] = set()
-        self._is_closed = False
+        self.semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        self._clients = HttpPool(create_http)
 
-    @asynccontextmanager
-    async def acquire_client(self) -> AsyncIterator[httpx.AsyncClient]:
-        async with self._semaphore:
-            if self._is_closed:
-                raise RuntimeError("the client is closed")
-            http = self._idle.pop() if self._idle else self._create_http()
-            self._active.add(http)
-            is_cancelled = False
-            try:
-                yield http
-            except asyncio.CancelledError:
-                is_cancelled = True
-                raise
-            finally:
-                self._active.remove(http)
-                if is_cancelled or len(self._idle) == _MAX_IDLE_CLIENTS:
-                    await http.aclose()
-                else:
-                    self._idle.append(http)
+    async def send_attempt(self, attempt: Attempt) -> httpx.Response | Exception:
+        if attempt.watchdog is None:
+            return await self._send_request(attempt)
+        request = asyncio.ensure_future(self._send_request(attempt))
+        try:
+            return await self._run_watchdog(attempt.watchdog, request) or await request
+        finally:
+            if request.cancel():
+                await asyncio.wait([request])
 
     async def aclose(self) -> None:
-        self._is_closed = True
-        for http in [*self._idle, *self._active]:
+        for http in self._clients.mark_closed():
             await http.aclose()
+
+    async def _run_watchdog(
+        self, watchdog: Watchdog, request: asyncio.Future[httpx.Response | Exception]
+    ) -> Exception | None:
+        """Return the reason to abandon `request`, or None to wait for it."""
+        outcome = None
+        while not request.done():
+            try:
+                step = watchdog.send(outcome)
+            except StopIteration as stop:
+                return cast(Exception | None, stop.value)
+            outcome = None
+            if isinstance(step, Attempt):
+                outcome = await self._send_request(step)
+            else:
+                await asyncio.wait([request], timeout=step)
+        return None
+
+    async def _send_request(self, attempt: Attempt) -> httpx.Response | Exception:
+        body = attempt.content
+        content = None if body is None else body.read_blocks_async()
+        http = self._clients.acquire_client(attempt.selector.address_index)
+        outcome: httpx.Response | Exception | None = None
+        try:
+            outcome = await http.request(
+                **attempt.arguments,
+                extensions={"trace": attempt.selector.select_address_async},
+                content=content,
+            )
+        except Exception as failure:
+            outcome = failure
+        finally:
+            if unused := self._clients.release_client(
+                http, attempt.selector.address_index, outcome
+            ):
+                await unused.aclose()
+        return outcome

@@ -10,6 +10,7 @@ import httpx
 
 from . import _queries, _segments
 from ._base import BaseClient
+from ._blocking_pool import BlockingPool
 from ._call import Call
 from ._exchange import Attempt, Operation
 from ._load import Load
@@ -48,7 +49,7 @@ def _bind_pager(
     return iterate_pages
 
 
-class Client(BaseClient[httpx.Client]):
+class Client(BaseClient[BlockingPool]):
     """A blocking, thread-safe and fork-safe client. Close it, or use it in a `with` statement."""
 
     contains = _bind_call(_queries.contains)
@@ -79,10 +80,8 @@ class Client(BaseClient[httpx.Client]):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _create_connections(self, ssl_context: ssl.SSLContext) -> httpx.Client:
-        # Each addition holds a connection until its version is published.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=100)
-        return httpx.Client(verify=ssl_context, limits=limits)
+    def _create_connections(self, ssl_context: ssl.SSLContext) -> BlockingPool:
+        return BlockingPool(lambda: httpx.Client(verify=ssl_context))
 
     def _execute_call(self, call: Call[T]) -> T:
         return self._run_operation(self._begin_exchange(call).run_attempts())
@@ -93,22 +92,9 @@ class Client(BaseClient[httpx.Client]):
                 step = next(operation)
                 while True:
                     if isinstance(step, Attempt):
-                        step = operation.send(_send_attempt(self._connections.get_value(), step))
+                        step = operation.send(self._connections.get_value().send_attempt(step))
                     else:
                         time.sleep(step)
                         step = next(operation)
             except StopIteration as stop:
                 return cast(T, stop.value)
-
-
-def _send_attempt(http: httpx.Client, attempt: Attempt) -> httpx.Response | Exception:
-    body = attempt.content
-    content = None if body is None else body.read_blocks()
-    try:
-        return http.request(
-            **attempt.arguments,
-            content=content,
-            extensions={"trace": attempt.selector.select_address},
-        )
-    except Exception as failure:
-        return failure

@@ -34,6 +34,10 @@ _SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "cor
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
 _LARGE_BATCH_TIMEOUT_FACTOR = 12
+_PROBE_INTERVAL_SECONDS = 2.0
+_PROBE_TIMEOUT_SECONDS = 5.0
+# Behind a balancer a probe may reach another server than the request, and so abandon a healthy one.
+_MAX_FAILOVER_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -43,10 +47,21 @@ class Attempt:
     arguments: dict[str, Any]
     content: Upload | None
     selector: AddressSelector
+    watchdog: "Watchdog | None" = None
 
 
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
 """Yields attempts, whose response or exception it receives, and delays in seconds."""
+
+Watchdog = Operation[Exception | None]
+"""Runs while a request is in flight. It returns the request's failure, or None to wait for it."""
+
+
+class _UnresponsiveError(Exception):
+    """A request's server did not answer a probe, and the server at `next_index` is ready."""
+
+    def __init__(self, next_index: int) -> None:
+        self.next_index = next_index
 
 
 class StoreBinding:
@@ -94,6 +109,37 @@ class Servers:
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
         self.index = 0
         """Advances with each failure, through the URLs and then through their hosts' addresses."""
+        self.address_counts: dict[str, int] = {}
+
+    def create_selector(self, index: int) -> AddressSelector:
+        offset, url_index = divmod(index, len(self.urls))
+        return AddressSelector(self.urls[url_index], offset, self.address_counts)
+
+    def watch_server(self, index: int) -> Watchdog:
+        """Detect a paused server, whose kernel still accepts connections and requests."""
+        while True:
+            yield _PROBE_INTERVAL_SECONDS
+            probe = self._create_probe(index, "/healthz")
+            outcome = yield probe
+            server_count = len(self.urls) * probe.selector.address_count
+            if server_count == 1:
+                return None
+            # A draining server refuses connections, but still answers its requests in flight.
+            if isinstance(outcome, httpx.TimeoutException):
+                for next_index in range(index + 1, index + server_count):
+                    outcome = yield self._create_probe(next_index, "/readyz")
+                    if isinstance(outcome, httpx.Response) and outcome.is_success:
+                        return _UnresponsiveError(next_index)
+
+    def _create_probe(self, index: int, path: str) -> Attempt:
+        selector = replace(self.create_selector(index), always_resolves=True)
+        arguments = {
+            "method": "GET",
+            "url": selector.url + path,
+            "headers": {"Connection": "close"},
+            "timeout": _PROBE_TIMEOUT_SECONDS,
+        }
+        return Attempt(arguments, None, selector)
 
 
 class Exchange(Generic[T]):
@@ -122,6 +168,7 @@ class Exchange(Generic[T]):
         self._deadline: float | None = None
         self._failure_count = 0
         self._connect_failure_count = 0
+        self._failover_count = 0
         self._errors_by_code: dict[str, RoostError] = {}
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
@@ -145,9 +192,16 @@ class Exchange(Generic[T]):
             self.may_have_published = True
             if self._may_extend_timeout and self._read_timeout_count:
                 outcome = yield from self._run_extended_attempt(url, attempt)
+            elif self._call.method == "GET" and not self._call.uses_check_timeout:
+                outcome = yield self._add_watchdog(attempt)
             else:
                 outcome = yield attempt
             assert outcome is not None
+            if isinstance(outcome, _UnresponsiveError):
+                # The next server is ready, so neither a backoff nor the retry timeout applies.
+                self._failover_count += 1
+                self._index = self._servers.index = outcome.next_index
+                continue
             if isinstance(outcome, httpx.Response):
                 try:
                     self._store.check_response(url, outcome)
@@ -181,12 +235,17 @@ class Exchange(Generic[T]):
         assert self._deadline is not None
         seconds = self._timeout.read * _LARGE_BATCH_TIMEOUT_FACTOR
         attempt.arguments["timeout"] = httpx.Timeout(seconds, connect=self._timeout.connect)
-        outcome = yield attempt
+        outcome = yield self._add_watchdog(attempt)
         if isinstance(outcome, httpx.ReadTimeout):
             # A balancer may have chosen a paused reader, so the short attempts keep their time.
             self._may_extend_timeout = False
             self._deadline += seconds
         return outcome
+
+    def _add_watchdog(self, attempt: Attempt) -> Attempt:
+        if self._failover_count == _MAX_FAILOVER_COUNT:
+            return attempt
+        return replace(attempt, watchdog=self._servers.watch_server(self._index))
 
     def _create_attempt(self, url: str, content: Upload | None) -> Attempt:
         headers = self._servers.headers | self._store.headers
@@ -200,7 +259,7 @@ class Exchange(Generic[T]):
             "headers": headers,
             "timeout": self._timeout,
         }
-        return Attempt(arguments, content, AddressSelector(self._index // len(self._servers.urls)))
+        return Attempt(arguments, content, self._servers.create_selector(self._index))
 
     def _parse_response(self, response: httpx.Response) -> T:
         is_retryable = response.status_code in _RETRYABLE_STATUSES

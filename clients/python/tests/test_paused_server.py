@@ -1,0 +1,70 @@
+"""Requests with a long timeout, to a server that accepts connections but sends nothing."""
+
+import socket
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Any
+
+import httpx
+import pytest
+from mock_servers import BlockingAdapter, MockServers
+
+import roost
+from roost._exchange import Attempt, Servers
+
+TIMEOUT = httpx.ReadTimeout("")
+READY = httpx.Response(200)
+
+
+@pytest.fixture
+def paused_url() -> Iterator[str]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("client_type", [roost.Client, BlockingAdapter])
+def test_a_count_leaves_a_paused_reader(
+    paused_url: str, monkeypatch: pytest.MonkeyPatch, client_type: Any
+) -> None:
+    monkeypatch.setattr("roost._exchange._PROBE_INTERVAL_SECONDS", 0.01, raising=False)
+    monkeypatch.setattr("roost._exchange._PROBE_TIMEOUT_SECONDS", 0.2, raising=False)
+    monkeypatch.setattr("random.SystemRandom.shuffle", lambda *_: None)
+    with closing(MockServers(uses_asyncio=False)) as servers:
+        servers.outcomes += [httpx.Response(200, json={"count": 3, "versions": {"a": 1}})] * 1000
+        urls = [paused_url, servers.urls[0]]
+        with closing(client_type(urls, timeout=30, retry_timeout=0)) as client:
+            assert client.count("a").value == 3
+
+
+@pytest.mark.parametrize(
+    ("url_count", "outcomes", "expected_probes", "expected_result"),
+    [
+        (3, [TIMEOUT, TIMEOUT, READY], ["0/healthz", "1/readyz", "2/readyz"], "abandons"),
+        (2, [READY, READY], ["0/healthz", "0/healthz"], "continues"),
+        (2, [httpx.ConnectError(""), READY], ["0/healthz", "0/healthz"], "continues"),
+        (2, [TIMEOUT, httpx.Response(503)], ["0/healthz", "1/readyz"], "continues"),
+        (1, [TIMEOUT], ["0/healthz"], "ends"),
+    ],
+)
+def test_a_request_is_abandoned_only_for_another_server_that_is_ready(
+    url_count: int,
+    outcomes: list[httpx.Response | Exception],
+    expected_probes: list[str],
+    expected_result: str,
+) -> None:
+    servers = Servers("reader", [], None)
+    servers.urls = [f"http://{index}" for index in range(url_count)]
+    watchdog = servers.watch_server(0)
+    probes, result = [], "continues"
+    step = next(watchdog)
+    try:
+        for outcome in outcomes:
+            if not isinstance(step, Attempt):
+                step = next(watchdog)
+            assert isinstance(step, Attempt)
+            probes.append(step.arguments["url"].removeprefix("http://"))
+            step = watchdog.send(outcome)
+    except StopIteration as stop:
+        result = "abandons" if stop.value else "ends"
+
+    assert (probes, result) == (expected_probes, expected_result)
