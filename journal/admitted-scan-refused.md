@@ -1,18 +1,20 @@
-# An admitted scan waits for 10 s and is then refused (open)
+# An admitted scan waited for 10 s and was then refused
 
-**Found by** a model's reading of the admission code. A unit test confirms it for `running_scans`; it was not reproduced with real processes.
+**Found by** a model's reading of the admission code.
 
-**Symptom.** While seven large parts of other readers' counts run on a reader, its own count waits for 10 s instead of 2 s. It then
-fails with `overloaded`, although its peers have counted their parts.
+**Symptom.** While seven large parts of other readers' counts ran on a reader, its own count failed with `overloaded` after 10.1 s,
+when its peers had begun their parts. Three of the ten other counts were refused after 10-11 s too.
 
-**Cause.** Admission reserves only `scan_requests`. Each local scan later queues for `running_scans`, and each of its passes for
-`scan_windows`, with the priority and delay limit of a forwarded part.
+**Cause.** Admission reserved only `scan_requests`. Each local scan later queued for `running_scans`, and each of its passes for
+`scan_windows`, with the delay limit of a forwarded part.
 
-**Not fixed.** None of these options was built.
+**Fix.** Before any work, a request waits up to 2 s for `running_scans`. A page keeps that reservation. A count, split or export
+returns it at once, because coordinators that held it could wait for each other's parts. The request's later waits have no limit.
+They end, since a running scan never waits for another reader's part. A forwarded part is still refused after 10 s and redone elsewhere.
 
-- A limit of 2 s for a coordinator's own scans would refuse more requests whose work has begun.
-- Without a limit, an overload would hold callers until their timeout of 5 minutes.
-- Reserving both budgets at admission lets coordinators that hold them wait for each other's parts. Parts would need budgets of their
-  own, as those of batches have, and a window's size is known only after the directories were read.
+On the same three readers the count and a split were then refused after 2.1 s, and no request later than that.
 
-**Test.** `DistributedCountTest.expectedFailureBusyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork`.
+**Tests.** `busyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork` and `countThatHasBegunOutwaitsAForwardedPart` in `DistributedCountTest`.
+
+**Cost.** A reader that runs seven large scans refuses a large count even if peers hold all its data. In a sustained overload,
+smaller scans can pass an admitted one that needs most of a budget until its caller's timeout.

@@ -15,10 +15,13 @@ uses batches of a sixteenth of that budget, which fit in its headroom.
 **A regression.** At first only exports beside other exports got small batches. An independent model tester showed that two long
 splits then made a reader refuse a split or export of 1,000 ids.
 
-Small batches for large splits too were rejected by reasoning: each batch would queue behind the long scans' store reads.
+**A second regression.** Large splits kept their large batches, so only two ran at a time instead of seven. Now every request but the
+first uses small batches. A split reserves its 256 KiB of counts instead of 384 KiB, and `scan_requests` is twice as large, so that
+seven large splits and a small one fit. Of eight simultaneous splits of 720 MB, with reads that took 400 ms, seven were answered in
+5.5-11 s and one was refused after 2.1 s. A small split beside them took 0.6 s. 11b557a answered two in 5 s and refused six.
 
-**Tests.** `FailoverTest.retriesAnOverloadOnAnotherGivenReader`, and `splitWaitsForChunkCountsOnceAndForTwoSeconds` and
+**Tests.** `FailoverTest.retriesAnOverloadOnAnotherGivenReader`, and `runsSevenLargeSplitsAndSmallScansBesideThem` and
 `sevenRoaringExportsCountTheirChunksAtOnce` in `ScanServiceTest`.
 
-**Cost.** The second reader may forward the request to the overloaded one. The retry budget bounds that. At 512 MiB a third
-simultaneous large split is refused after 2 s, and a concurrent Roaring export counts in six times as many batches.
+**Cost.** The second reader may forward the request to the overloaded one. The retry budget bounds that. A split or Roaring export beside
+another counts in six times as many batches, which made the second of two large splits take 2.3 s instead of 1.1 s.

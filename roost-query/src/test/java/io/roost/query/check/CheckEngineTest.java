@@ -4,6 +4,7 @@ import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.roost.cache.CacheSettings;
@@ -463,6 +464,26 @@ class CheckEngineTest {
           return refusingPeer.checkIds(version, ids, retry);
         });
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1001]));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureSmallBatchThatHasQueuedEndsWithinTheCheckTimeout() {
+    var reservations =
+        IntStream.range(0, 384)
+            .mapToObj(client -> admission.admitBatchReads(client, 1, 0, false).resultNow())
+            .toList();
+    assignOwner("b", (_, _, _) -> new CompletableFuture<>());
+    var batch = engine.check(this, engine.prepare("a XOR b"), 1, 9);
+    fixture.advanceMillis(1900);
+    fixture.resolver.pollCatalog();
+    reservations.forEach(Budget.Reservation::close);
+    waitUntil(() -> engine.getStatistics().peerRequestCount() == 1);
+    // The peer may queue the part for 2 s in each of two queues.
+    fixture.advanceMillis(3100);
+    boolean wasPending = batch.cancel(false);
+
+    assertThatThrownBy(() -> assertThat(wasPending).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   /** Returns a peer that refuses its first request, and passes later ones to {@code delegate}. */
