@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from typing import Any
 
 import httpx
@@ -97,3 +98,47 @@ def test_a_refusing_address_costs_no_backoff_until_all_have_refused(url: str) ->
             has_backoff.append(steps.send(outcome) != 0)
 
     assert has_backoff == [True, False, True, False, True]
+
+
+@pytest.mark.parametrize(
+    ("other_urls", "failure", "failure_seconds", "recovers_at_index"),
+    [
+        ([], httpx.ConnectTimeout(""), 2, 0),
+        (["http://down"], httpx.ConnectError(""), 0, 0),
+        (["http://down"], httpx.ConnectError(""), 0, 35),
+        ([], httpx.ConnectTimeout(""), 2, 10),
+    ],
+)
+def test_stale_addresses_do_not_use_up_the_retry_timeout(
+    monkeypatch: pytest.MonkeyPatch,
+    other_urls: list[str],
+    failure: Exception,
+    failure_seconds: int,
+    recovers_at_index: int,
+) -> None:
+    """Of 40 addresses, the first has lost its store, and one answers after the first attempt."""
+    now = 1.0
+    monkeypatch.setattr("roost._exchange.time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr("random.SystemRandom.shuffle", lambda *_: None)
+    request = httpx.Request("GET", "http://name")
+    outage = httpx.Response(503, json={"code": "store_unavailable", "message": ""}, request=request)
+    answer = httpx.Response(200, json={"members": [True], "versions": {"a": 1}}, request=request)
+    with roost.Client(["http://name", *other_urls]) as client:
+        client._servers["reader"].address_counts["http://name"] = 40
+        steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+        next(steps)
+        step = steps.send(outage)
+        while True:
+            if not isinstance(step, Attempt):
+                now += step
+                step = next(steps)
+                continue
+            index = step.selector.address_index if step.selector.url == "http://name" else None
+            if index == recovers_at_index:
+                break
+            now += 0 if index == 0 else failure_seconds
+            step = steps.send(outage if index == 0 else failure)
+        with pytest.raises(StopIteration) as stop:
+            steps.send(answer)
+
+    assert stop.value.value.value == [True]

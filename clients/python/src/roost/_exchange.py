@@ -38,6 +38,7 @@ _PROBE_INTERVAL_SECONDS = 2.0
 _PROBE_TIMEOUT_SECONDS = 5.0
 # Behind a balancer a probe may reach another server than the request, and so abandon a healthy one.
 _MAX_FAILOVER_COUNT = 4
+_REVISIT_INTERVAL_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -110,6 +111,8 @@ class Servers:
         self.index = 0
         """Advances with each failure, through the URLs and then through their hosts' addresses."""
         self.address_counts: dict[str, int] = {}
+        self.reachable_index: int | None = None
+        """The last server that responded, unless it has since failed without a retry hint."""
 
     def create_selector(self, index: int) -> AddressSelector:
         offset, url_index = divmod(index, len(self.urls))
@@ -169,6 +172,10 @@ class Exchange(Generic[T]):
         self._failure_count = 0
         self._connect_failure_count = 0
         self._failover_count = 0
+        self._revisit_time = 0.0
+        """The earliest time for another attempt on the servers' `reachable_index`."""
+        self._resume_index: int | None = None
+        """During that attempt, the server at which the search continues."""
         self._errors_by_code: dict[str, RoostError] = {}
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
@@ -203,25 +210,48 @@ class Exchange(Generic[T]):
                 self._index = self._servers.index = outcome.next_index
                 continue
             if isinstance(outcome, httpx.Response):
+                self._servers.reachable_index = self._index
                 try:
                     self._store.check_response(url, outcome)
                     return self._parse_response(outcome)
                 except RoostError as error:
                     outcome = error
+            self._record_failure(outcome)
             self.may_have_published = has_unsettled_attempt or not _is_refusal(outcome)
             if isinstance(outcome, httpx.ReadTimeout):
                 self._read_timeout_count += 1
-            has_untried_address = False
-            if isinstance(outcome, httpx.ConnectError):
-                self._connect_failure_count += 1
-                has_untried_address = (
-                    self._connect_failure_count % attempt.selector.address_count > 0
-                )
+            is_connect_failure = isinstance(outcome, (httpx.ConnectError, httpx.ConnectTimeout))
             if isinstance(outcome, httpx.RequestError):
                 outcome = RoostError("unreachable", f"{url}: {outcome!r}", 0)
             elif isinstance(outcome, httpx.InvalidURL):
                 outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
-            yield self._prepare_retry(outcome, has_untried_address)
+            yield self._prepare_retry(outcome, is_connect_failure)
+
+    def _record_failure(self, failure: Exception) -> None:
+        if isinstance(failure, RoostError) and failure.retry_after is not None:
+            delay = max(failure.retry_after, _REVISIT_INTERVAL_SECONDS)
+            self._revisit_time = time.monotonic() + delay
+        elif self._servers.reachable_index == self._index and (
+            not isinstance(failure, RoostError) or failure.code in _SERVER_FAILURE_CODES
+        ):
+            self._servers.reachable_index = None
+
+    def _select_next_server(self, is_connect_failure: bool) -> None:
+        """Revisit a reachable server in between, so that stale addresses cannot hide it."""
+        next_index = self._index + 1 if self._resume_index is None else self._resume_index
+        self._resume_index = None
+        reachable_index = self._servers.reachable_index
+        is_due = is_connect_failure and time.monotonic() >= self._revisit_time
+        if is_due and reachable_index is not None:
+            self._resume_index, next_index = next_index, reachable_index
+        self._index = self._servers.index = next_index
+
+    def _has_untried_address(self) -> bool:
+        """Count a failed connection, and return whether the round over all addresses continues."""
+        self._connect_failure_count += 1
+        address_count = max(self._servers.address_counts.copy().values(), default=1)
+        server_count = address_count * len(self._servers.urls)
+        return address_count > 1 and self._connect_failure_count % server_count > 0
 
     def _run_extended_attempt(
         self, url: str, attempt: Attempt
@@ -278,20 +308,20 @@ class Exchange(Generic[T]):
             self._last_seen.record_versions(self._call.get_result_versions(result))
         return result
 
-    def _prepare_retry(self, error: Exception, has_untried_address: bool) -> float:
+    def _prepare_retry(self, error: Exception, is_connect_failure: bool) -> float:
         """Select the next server and return the delay in seconds, or raise `error`."""
         if not isinstance(error, RoostError):
             raise error
+        was_revisit = self._resume_index is not None
         if error.retry_after is not None or error.code in _SERVER_FAILURE_CODES:
-            self._index = self._servers.index = self._index + 1
+            self._select_next_server(is_connect_failure)
         if error.retry_after is None:
             raise self._add_earlier_errors(error)
         self._errors_by_code[error.code] = error
         self._failure_count += 1
         exponent = min(self._failure_count - len(self._servers.urls), _MAX_BACKOFF_EXPONENT)
-        backoff = (
-            0 if exponent < 0 or has_untried_address else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
-        )
+        skips_backoff = was_revisit or (is_connect_failure and self._has_untried_address())
+        backoff = 0 if exponent < 0 or skips_backoff else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
         delay = max(error.retry_after, backoff) * random.uniform(1, 1.5)
         if self._deadline is None:
             self._deadline = time.monotonic() + self._retry_timeout
