@@ -2,9 +2,11 @@ package io.roost.storage;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -13,17 +15,41 @@ import java.util.function.Supplier;
  *
  * @param readCount the number of consecutive identical failures that proves corruption
  * @param interval the delay before a read is repeated
+ * @param usesStoreChecksum whether the corrupt bytes must also match the store's own checksum
  */
-public record CorruptionCheck(int readCount, Duration interval) {
-  public static final CorruptionCheck IMMEDIATE = new CorruptionCheck(4, Duration.ZERO);
+public record CorruptionCheck(int readCount, Duration interval, boolean usesStoreChecksum) {
+  public static final CorruptionCheck IMMEDIATE = new CorruptionCheck(4, Duration.ZERO, false);
 
-  /** For a result that can discard a version. It outlasts 2 s of identical damage in transit. */
-  public static final CorruptionCheck EXTENDED = new CorruptionCheck(32, Duration.ofMillis(65));
+  /**
+   * For a result that can discard a version. Without a checksum, it outlasts 2 s of identical
+   * damage in transit.
+   */
+  public static final CorruptionCheck EXTENDED =
+      new CorruptionCheck(32, Duration.ofMillis(65), true);
 
   /** Tells an enclosing check not to repeat the read. */
   private static final class ConfirmedCorruptionException extends RoostException {
     ConfirmedCorruptionException(RoostException failure) {
       super(ErrorCode.CORRUPT_DATA, failure.getMessage(), failure.getCause());
+    }
+  }
+
+  /** As below, and repeats a read that seems corrupt on a {@link ChecksumVerifyingStore}. */
+  <T> T readVerified(
+      StorageEnvironment environment, ObjectStore store, Function<ObjectStore, T> read) {
+    try {
+      return readVerified(environment, () -> read.apply(store));
+    } catch (ConfirmedCorruptionException failure) {
+      if (!usesStoreChecksum || failure.getCause() instanceof StoreException) {
+        throw failure;
+      }
+      try {
+        return read.apply(new ChecksumVerifyingStore(store));
+      } catch (RoostException last) {
+        throw last.getCode() == ErrorCode.CORRUPT_DATA
+            ? new ConfirmedCorruptionException(last)
+            : last;
+      }
     }
   }
 

@@ -51,15 +51,20 @@ public final class ObjectLoader {
   /** As {@link #loadObject}, for a range of bytes that {@code verifier} verifies and converts. */
   public <T> T loadRange(
       SegmentVersion version, int start, int length, Function<MemorySegment, T> verifier) {
-    return metadata.readVerified(() -> downloadRange(version, start, length, verifier));
+    return environment
+        .createRetrier()
+        .readVerified(store, view -> downloadRange(view, version, start, length, verifier));
   }
 
   /** Derives the reference to an object that no record names from its footer and directory. */
   public SegmentVersion describeObject(ObjectKey key) {
-    return key.toVersion(metadata.readVerified(() -> readDescriptor(key.format())));
+    return key.toVersion(
+        environment
+            .createRetrier()
+            .readVerified(store, view -> readDescriptor(view, key.format())));
   }
 
-  private ObjectDescriptor readDescriptor(String key) {
+  private static ObjectDescriptor readDescriptor(ObjectStore store, String key) {
     long length =
         store.listPage(key, "").objects().stream()
             .filter(object -> object.key().equals(key))
@@ -94,22 +99,28 @@ public final class ObjectLoader {
   }
 
   private <T> T downloadRange(
-      SegmentVersion version, int start, int length, Function<MemorySegment, T> verifier) {
+      ObjectStore view,
+      SegmentVersion version,
+      int start,
+      int length,
+      Function<MemorySegment, T> verifier) {
     String key = version.getObjectKey();
     MemorySegment bytes =
         length < MIN_OFF_HEAP_LENGTH
             ? MemorySegment.ofArray(new byte[length])
             : Arena.ofAuto().allocate(length, Long.BYTES);
     StoreRetrier retrier = environment.createRetrier();
+    // That view reads the whole object for each range.
+    int rangeLength = view instanceof ChecksumVerifyingStore ? length : RANGE_LENGTH;
     try {
       environment.forEachInParallel(
-          LongStream.iterate(0, offset -> offset < length, offset -> offset + RANGE_LENGTH)
+          LongStream.iterate(0, offset -> offset < length, offset -> offset + rangeLength)
               .boxed()
               .toList(),
           PARALLELISM,
           offset -> {
-            MemorySegment range = bytes.asSlice(offset, Math.min(RANGE_LENGTH, length - offset));
-            retrier.run(() -> store.getRange(key, start + offset, range));
+            MemorySegment range = bytes.asSlice(offset, Math.min(rangeLength, length - offset));
+            retrier.run(() -> view.getRange(key, start + offset, range));
           });
       return verifier.apply(bytes);
     } catch (CorruptDataException failure) {

@@ -1,5 +1,6 @@
 package io.roost.storage;
 
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.security.SecureRandom;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -55,6 +57,12 @@ public record StorageEnvironment(
       @Override
       public <T> T readVerified(Supplier<T> read) {
         return corruptionCheck.readVerified(StorageEnvironment.this, () -> call(read));
+      }
+
+      @Override
+      public <T> T readVerified(ObjectStore store, Function<ObjectStore, T> read) {
+        return corruptionCheck.readVerified(
+            StorageEnvironment.this, store, view -> call(() -> read.apply(view)));
       }
 
       @Override

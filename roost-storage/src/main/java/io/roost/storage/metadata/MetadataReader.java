@@ -253,7 +253,7 @@ public final class MetadataReader {
 
   /** Reads an object that {@code decoder} verifies. Returns empty if it does not exist. */
   public <T> Optional<T> readObject(String key, Function<StoredObject, T> decoder) {
-    return readVerified(() -> store.get(key).map(decoder));
+    return retrier.readVerified(store, view -> view.get(key).map(decoder));
   }
 
   /** Returns empty for a key that Roost cannot have written. */

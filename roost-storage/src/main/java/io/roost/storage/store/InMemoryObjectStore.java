@@ -10,6 +10,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A deterministic store on the heap with S3's semantics, for tests and simulations. */
 public final class InMemoryObjectStore implements ObjectStore {
@@ -64,6 +67,13 @@ public final class InMemoryObjectStore implements ObjectStore {
       throw new StoreException(Kind.INVALID_RANGE, key + " ends before offset " + end);
     }
     destination.copyFrom(MemorySegment.ofArray(content).asSlice(offset, destination.byteSize()));
+  }
+
+  @Override
+  public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
+    String digest = HexFormat.of().formatHex(Md5Utils.computeMD5Hash(getContent(key)));
+    HeadObjectResponse head = HeadObjectResponse.builder().eTag(digest).build();
+    return ObjectChecksum.fromHead(head, _ -> head);
   }
 
   @Override

@@ -77,6 +77,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
+    return intercept(Operation.GET, key, () -> delegate.readChecksum(key, retrier));
+  }
+
+  @Override
   public InputStream openStream(String key) {
     return intercept(Operation.OPEN_STREAM, key, () -> delegate.openStream(key));
   }

@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +37,11 @@ public interface StoreRetrier {
         }
       }
     }
+  }
+
+  /** As above. {@code read} gets {@code store}, or a view of it that verifies its checksums. */
+  default <T> T readVerified(ObjectStore store, Function<ObjectStore, T> read) {
+    return readVerified(() -> read.apply(store));
   }
 
   /** Returns a retrier on the system clock that starts no attempt after {@code timeout}. */

@@ -12,9 +12,13 @@ import io.roost.storage.ObjectVerifier;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectChecksum;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the responses of an intact store. */
 class TransitDamageTest extends DamageFixture {
@@ -112,13 +117,67 @@ class TransitDamageTest extends DamageFixture {
         .isEqualTo(new ObjectLoader(store, environment).describeObject(key));
   }
 
+  @Test
+  void verificationReportsALongBurstAsUnavailable() {
+    ObjectStore damaging = damageReads("data/", count -> count <= 200 ? 1 : 0);
+
+    assertThat(new StoreInspector(damaging, environment).verifySegments(List.of()).errors())
+        .singleElement()
+        .asString()
+        .contains("not verified: store_unavailable");
+  }
+
+  @ParameterizedTest
+  @FieldSource("PREFIXES")
+  void repairFailsAndChangesNothingIfEveryReadHasTheSameDamage(String prefix) {
+    List<ObjectSummary> before = store.list("");
+    var repairer = new PointerRepairer(damageReads(prefix, _ -> 1), environment);
+
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> repairer.repairPointer("vip", firstKey));
+
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @Test
+  void permanentDamageInTransitDoesNotMarkABaseAsDamaged() {
+    var verifier = new ObjectVerifier(damageReads("data/", _ -> 1), environment);
+
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedDamageIsFoundWithoutAUsableChecksum(boolean hasRandomEtags) {
+    flipByte(readPointer().getData().getObjectKey(), 10);
+    var verifier = new ObjectVerifier(replaceChecksums(store, hasRandomEtags), environment);
+
+    assertThat(verifier.isDamaged(readPointer().getData(), true)).isTrue();
+  }
+
   /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureVerificationReportsNoDamageAfterALongBurst() {
-    ObjectStore damaging = damageReads("data/", count -> count <= 200 ? 1 : 0);
+  void expectedFailureVerificationWithoutChecksumsReportsNoDamageAfterALongBurst() {
+    ObjectStore damaging =
+        replaceChecksums(damageReads("data/", count -> count <= 200 ? 1 : 0), false);
     var errors = new StoreInspector(damaging, environment).verifySegments(List.of()).errors();
 
     assertThatThrownBy(() -> assertThat(errors).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns a view whose objects have the checksum of another object, or none. */
+  private ObjectStore replaceChecksums(ObjectStore target, boolean hasChecksums) {
+    return new InterceptingObjectStore(target) {
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        return request.get();
+      }
+
+      @Override
+      public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
+        return hasChecksums ? super.readChecksum(firstKey, retrier) : Optional.empty();
+      }
+    };
   }
 
   private ObjectStore damageFirstReads(String prefix) {
@@ -153,6 +212,11 @@ class TransitDamageTest extends DamageFixture {
       public void getRange(String key, long offset, MemorySegment destination) {
         super.getRange(key, offset, destination);
         damageBytes(key, destination);
+      }
+
+      @Override
+      public InputStream openStream(String key) {
+        return new ByteArrayInputStream(get(key).orElseThrow().content());
       }
 
       private void damageBytes(String key, MemorySegment response) {
