@@ -16,18 +16,21 @@ after its upload. Readers used to serve the earlier version, and collections del
 as always with f3adcc0, that state now counts as damage until `repair --object` decides it. With a complete catalog it is no damage, and
 `rebuild-catalog` writes the missing records before it drops that catalog.
 
-One case remains: the pointer's version has a record from a later release, and f3adcc0 published after that. Every upload that b4ced8b abandoned
-looks the same and is kept, so refusing would fail healthy segments at each rebuild. Collections keep the object until the next publish, `verify` warns of it, and
-`repair --object` publishes it. `expectedFailureUnrecordedSuccessorOfARecordedVersionIsNotSkipped` shows it.
+One case remained: the pointer's version has a record from b4ced8b, and f3adcc0 published after that. Every upload that b4ced8b abandoned
+looks the same and is kept, so refusing all would fail healthy segments at each rebuild. The record of such a version now counts only together with a marker, which
+a collection, publish or rebuild writes once it has verified the pointer. Until then the state counts as damage without a catalog.
 
-Neither rule covers a publisher of f3adcc0 that follows one of b050df6 or later, which no supported upgrade has.
+If an earlier release has already rebuilt the catalog from the restored pointer, collections keep the object until the next publish, `verify` warns of it, and
+`repair --object` publishes it.
+
+No rule covers a publisher of f3adcc0 that follows one of b050df6 or later, which no supported upgrade has.
 
 ## Tests
 
-`PointerRepairerTest.lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog`, `restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog` and
+`PointerRepairerTest.unrecordedSuccessorOfARecordedVersionIsNotSkipped`, `lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog`, `restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog` and
 `lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog`.
 
 ## Cost
 
 Abandoned uploads on top of a version of those two releases stay until the segment's next publish. If the catalog is lost before the first collection after an upgrade
-from f3adcc0, a segment with such an upload needs a repair.
+from f3adcc0 or b4ced8b, a segment with such an upload needs a repair. Verifying the pointer of such a version takes one more GET, and `rebuild-catalog` lists `data/` once more.

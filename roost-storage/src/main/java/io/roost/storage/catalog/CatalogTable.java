@@ -2,6 +2,7 @@ package io.roost.storage.catalog;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
@@ -93,6 +94,15 @@ public final class CatalogTable {
     segments.addAll(catalog.entries.keySet());
     Map<String, String> etags = metadata.listPointerEtags();
     Set<String> settingsKeys = Set.copyOf(metadata.listKeys(PointerSettings.PREFIX, Optional::of));
+    // Without the catalog, such an upload can look like an unrecorded version of release f3adcc0.
+    Set<String> segmentsWithUpload =
+        Set.copyOf(
+            metadata.listKeys(
+                ObjectKey.PREFIX,
+                key ->
+                    ObjectKey.parse(key)
+                        .filter(object -> object.version() > catalog.getVersion(object.segment()))
+                        .map(ObjectKey::segment)));
     PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     EvidenceWriter evidence = new EvidenceWriter(store, environment);
     environment.forEachInParallel(
@@ -100,6 +110,7 @@ public final class CatalogTable {
             .map(catalog::getEntry)
             .filter(entry ->
                 !entry.matchesEtag(etags.get(entry.segment()))
+                    || segmentsWithUpload.contains(entry.segment())
                     || !settingsKeys.contains(PointerSettings.getKey(entry.segment())))
             .toList(),
         POINTER_READ_PARALLELISM,

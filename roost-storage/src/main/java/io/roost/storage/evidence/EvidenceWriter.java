@@ -35,6 +35,14 @@ public final class EvidenceWriter {
     this.metadata = new MetadataReader(store, retrier);
   }
 
+  /**
+   * Returns the key that shows that no version of release f3adcc0 lacks a record. That release can
+   * follow a version that b4ced8b recorded, so the record of such a version does not show it.
+   */
+  static String getUpgradeMarkerKey(String segment) {
+    return "guard/upgraded/" + segment + "/marker";
+  }
+
   /** Writes the evidence that a crashed publisher or an earlier release did not. */
   public VerifiedPointer recordPointer(VerifiedPointer verified) {
     Pointer pointer = verified.getPointer();
@@ -46,6 +54,10 @@ public final class EvidenceWriter {
       environment.forEachInParallel(
           earlier, earlier.size(), record -> recordVersion(pointer, record));
       recordCurrentVersion(pointer);
+      if (pointer.history().getLast().mayHaveUnrecordedSuccessor()) {
+        String key = getUpgradeMarkerKey(pointer.segment());
+        retrier.run(() -> store.put(key, new byte[0], WriteCondition.NONE));
+      }
     }
     return new VerifiedPointer(verified.stored(), true, true);
   }

@@ -13,6 +13,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +51,7 @@ public final class PointerVerifier {
 
   private record Evidence(
       List<VersionRecord> records,
+      boolean isHistoryComplete,
       Optional<PointerSettings> settings,
       SegmentListing listing,
       CatalogEntry announced) {}
@@ -128,7 +130,7 @@ public final class PointerVerifier {
       if (contradiction.isEmpty()) {
         return new VerifiedPointer(
             stored,
-            pointer.getVersion() == 0 || hasCurrentRecord(pointer, evidence.records()),
+            pointer.getVersion() == 0 || evidence.isHistoryComplete(),
             evidence.settings().filter(settings -> settings.matchesPointer(pointer)).isPresent());
       }
       StoredPointer latest = metadata.readPointer(segment);
@@ -165,14 +167,15 @@ public final class PointerVerifier {
         metadata.findArchivedRecord(segment, record.version()).ifPresent(records::add);
       }
     }
+    boolean isHistoryComplete = hasCurrentRecord(pointer, records) && isUpgraded(pointer);
     SegmentListing listing =
-        scope == Scope.ALL || !(hasCurrentRecord(pointer, records) || isRecordPending(pointer))
+        scope == Scope.ALL || !(isHistoryComplete || isRecordPending(pointer))
             ? Objects.requireNonNullElseGet(
                 earlierListing, () -> SegmentListing.listSegment(metadata, segment))
             : SegmentListing.EMPTY;
     StorageEnvironment.joinFuture(CompletableFuture.allOf(successor, settings, announced));
     successor.join().ifPresent(records::addFirst);
-    return new Evidence(records, settings.join(), listing, announced.join());
+    return new Evidence(records, isHistoryComplete, settings.join(), listing, announced.join());
   }
 
   /**
@@ -184,6 +187,14 @@ public final class PointerVerifier {
     return previousVersion > 0
         && !pointer.history().getLast().mayHaveUnrecordedSuccessor()
         && metadata.findArchivedRecord(pointer.segment(), previousVersion).isPresent();
+  }
+
+  /** Returns whether a successor of the version of {@code pointer} would have a record. */
+  private boolean isUpgraded(Pointer pointer) {
+    return !pointer.history().getLast().mayHaveUnrecordedSuccessor()
+        || metadata
+            .readObject(EvidenceWriter.getUpgradeMarkerKey(pointer.segment()), StoredObject::etag)
+            .isPresent();
   }
 
   private static boolean hasCurrentRecord(Pointer pointer, List<VersionRecord> records) {
@@ -251,12 +262,12 @@ public final class PointerVerifier {
             && !listing.objects().isEmpty()
             && evidence.announced().isUnknown()
             && evidence.settings().isEmpty();
-    // Release f3adcc0 recorded neither this version nor a successor that a restored pointer lacks.
+    // Release f3adcc0 did not record a successor that a restored pointer lacks.
     boolean hasUnrecordedSuccessor =
         evidence.announced().isUnknown()
             && listing.objects().stream()
                 .anyMatch(key -> SegmentListing.mayBeUnrecordedVersion(key, pointer))
-            && !hasCurrentRecord(pointer, evidence.records());
+            && !evidence.isHistoryComplete();
     return hasOrphanedObject
             || hasUnrecordedSuccessor
             || listing.provesReplacement(pointer.getVersion(), pointer.getData(), pointer.gaps())

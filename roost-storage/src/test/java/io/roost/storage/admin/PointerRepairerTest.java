@@ -290,11 +290,13 @@ class PointerRepairerTest extends DamageFixture {
     assertVerifies();
   }
 
-  @Test
-  void abandonedUploadOfAnEarlierReleaseIsNoDamageWithAnIntactCatalog() {
-    publishUnrecordedSuccessor();
-    catalogWriter.rebuildCatalog();
-    deleteEvidence();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedUploadOfAnEarlierReleaseIsNoDamageWithAnIntactCatalog(boolean hasRecord) {
+    rebuildCatalogAsEarlierRelease(publishUnrecordedSuccessor());
+    if (!hasRecord) {
+      deleteEvidence();
+    }
 
     assertThat(inspector.readHistory("vip", 10)).hasSize(1);
     catalogWriter.rebuildCatalog();
@@ -302,20 +304,38 @@ class PointerRepairerTest extends DamageFixture {
     assertThat(readCatalog()).containsEntry("vip", 1L);
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureUnrecordedSuccessorOfARecordedVersionIsNotSkipped() {
-    publishUnrecordedSuccessor();
+  void abandonedUploadOfAnEarlierReleaseIsNoDamageWithoutACatalogAfterACollection() {
+    rebuildCatalogAsEarlierRelease(publishUnrecordedSuccessor());
+    runCollections(1);
+    store.delete(CatalogHead.KEY);
 
     catalogWriter.rebuildCatalog();
 
-    assertThatThrownBy(() -> assertThat(readCatalog()).doesNotContainEntry("vip", 1L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(readCatalog()).containsEntry("vip", 1L);
+  }
+
+  @Test
+  void unrecordedSuccessorOfARecordedVersionIsNotSkipped() {
+    String key = publishUnrecordedSuccessor();
+
+    catalogWriter.rebuildCatalog();
+
+    assertThat(readCatalog()).doesNotContainEntry("vip", 1L);
+    assertThat(collector.collectGarbage().problems()).hasSize(1);
+    assertFails(
+        ErrorCode.CORRUPT_DATA, () -> publisher.addIds("vip", IdSet.of(3), LoadOptions.DEFAULT));
+    assertThatThrownBy(() -> repairer.repairPointer("vip", null))
+        .hasMessageContainingAll("--object", key);
+    repairer.repairPointer("vip", key);
+    assertContent("vip", 2);
+    assertVerifies();
   }
 
   @Test
   void lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog() {
     String key = publishUnrecordedSuccessor();
+    rebuildCatalogAsEarlierRelease(key);
 
     runCollections(4);
 
@@ -522,6 +542,14 @@ class PointerRepairerTest extends DamageFixture {
     store.delete(VersionRecord.getKey("vip", 2));
     store.delete(CatalogHead.KEY);
     return key;
+  }
+
+  /** An earlier release ignores the object at {@code uploadKey}. */
+  private void rebuildCatalogAsEarlierRelease(String uploadKey) {
+    byte[] content = store.get(uploadKey).orElseThrow().content();
+    store.delete(uploadKey);
+    catalogWriter.rebuildCatalog();
+    store.put(uploadKey, content, WriteCondition.NONE);
   }
 
   private void assertRepair(Outcome expectedOutcome, long expectedVersion, int expectedId) {
