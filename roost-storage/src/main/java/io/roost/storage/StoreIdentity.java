@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,15 +39,16 @@ import org.slf4j.LoggerFactory;
  * <p>An id is a nonce and a hash of the store's URL, so a copy under another name has other ids.
  * For a copy under the same name, the set also holds a fingerprint of the modification time of
  * {@link ConditionCheckingStore#PROBE_KEY}, which is written once. Copying changes that time, and a
- * set with only other fingerprints is discarded. The fingerprint has the form of a nonce, and is
- * the id of a server that is denied the key. A running server retires its nonces when it finds a
- * copy of {@link RestoreGuard#ORIGIN_KEY}.
+ * set with only other fingerprints is discarded, unless the time of the origin key is unchanged.
+ * The fingerprint has the form of a nonce, and is the id of a server that is denied the key. A
+ * running server retires its nonces when it finds a copy of {@link RestoreGuard#ORIGIN_KEY}.
  */
 public final class StoreIdentity implements AutoCloseable {
   /** Under the only prefix that readers may write. */
   public static final String KEY = "members/store-id";
 
   private static final String RETIRED_PREFIX = "members/retired-store-ids/";
+  private static final String ORIGIN_PREFIX = "members/origin-store-ids/";
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
   private static final int NONCE_LENGTH = 2 * Long.BYTES;
@@ -60,6 +62,7 @@ public final class StoreIdentity implements AutoCloseable {
   private volatile List<String> ids = List.of();
   private volatile @Nullable String lastFingerprint;
   private volatile RestoreGuard.@Nullable Marker lastOrigin;
+  private volatile Map.@Nullable Entry<RestoreGuard.Marker, List<String>> lastRecordedNonces;
   private volatile boolean wasRejected;
   private volatile boolean isClosed;
 
@@ -159,7 +162,8 @@ public final class StoreIdentity implements AutoCloseable {
             && (!selectRandomNonces(fields).equals(fields)
                 || (fingerprint != null && isRestored()));
     List<String> stored =
-        isCopied ? List.of() : removeRetiredNonces(selectOwnNonces(fields, fingerprint));
+        removeRetiredNonces(
+            isCopied ? selectNoncesOfOrigin(fields) : selectOwnNonces(fields, fingerprint));
     List<String> known = removeRetiredNonces(getRandomNonces());
     if (isConfirmed
         && lastFingerprint != null
@@ -175,6 +179,7 @@ public final class StoreIdentity implements AutoCloseable {
     }
     if (stored.containsAll(merged) && (isConfirmed || fingerprint == null)) {
       setIds(stored, fingerprint);
+      recordNoncesOfOrigin(stored);
       return true;
     }
     WriteCondition condition =
@@ -194,7 +199,42 @@ public final class StoreIdentity implements AutoCloseable {
       throw failure;
     }
     setIds(merged, fingerprint);
+    recordNoncesOfOrigin(merged);
     return true;
+  }
+
+  /** Returns the nonces in {@code fields} that were in use while the origin key had its time. */
+  private List<String> selectNoncesOfOrigin(List<String> fields) {
+    RestoreGuard.Marker origin = lastOrigin;
+    if (origin == null) {
+      return List.of();
+    }
+    return store
+        .get(getOriginKey(ORIGIN_PREFIX, origin))
+        .map(StoreIdentity::decodeNonces)
+        .orElse(List.of())
+        .stream()
+        .filter(fields::contains)
+        .toList();
+  }
+
+  /** Lets a server that starts after a change of the fingerprint alone keep {@code nonces}. */
+  private void recordNoncesOfOrigin(List<String> nonces) {
+    RestoreGuard.Marker origin = lastOrigin;
+    if (origin == null || Map.entry(origin, nonces).equals(lastRecordedNonces)) {
+      return;
+    }
+    try {
+      // A restore that is in progress may have copied the origin key, but not the probe key yet.
+      if (!isRestored()) {
+        store.put(getOriginKey(ORIGIN_PREFIX, origin), encodeNonces(nonces), WriteCondition.NONE);
+      }
+    } catch (StoreException failure) {
+      if (failure.isTransient()) {
+        return; // The next refresh repeats it.
+      }
+    }
+    lastRecordedNonces = Map.entry(origin, nonces);
   }
 
   /**
@@ -214,13 +254,13 @@ public final class StoreIdentity implements AutoCloseable {
       retiredNonces.addAll(getRandomNonces());
     }
     lastOrigin = origin;
-    shareRetiredNonces(getRetiredKey(origin));
+    shareRetiredNonces(getOriginKey(RETIRED_PREFIX, origin));
   }
 
   /** Makes every server drop the nonces in {@link #KEY}, which a restore may have left in place. */
   static void retireStoredNonces(
       ObjectStore store, StoreRetrier retrier, RestoreGuard.Marker origin) {
-    String retiredKey = getRetiredKey(origin);
+    String retiredKey = getOriginKey(RETIRED_PREFIX, origin);
     List<String> nonces =
         Stream.of(retiredKey, KEY)
             .flatMap(key -> retrier.call(() -> store.get(key)).stream())
@@ -232,8 +272,8 @@ public final class StoreIdentity implements AutoCloseable {
     }
   }
 
-  private static String getRetiredKey(RestoreGuard.Marker origin) {
-    return RETIRED_PREFIX + origin.value() + "-" + origin.writeTime();
+  private static String getOriginKey(String prefix, RestoreGuard.Marker origin) {
+    return prefix + origin.value() + "-" + origin.writeTime();
   }
 
   private boolean isRestored() {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the ids of a bucket's copy that has the same name and content. */
 class StoreCopyTest extends StorageFixture {
@@ -182,20 +183,34 @@ class StoreCopyTest extends StorageFixture {
     assertThat(startServer().getIds()).contains(boundId);
   }
 
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureServerThatStartsAfterARewriteOfTheProbeKeyKeepsTheId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatStartsAfterARewriteOrLossOfTheProbeKeyKeepsTheId(boolean isDeleted) {
     publisher.publishSegment("vip", IdSet.of(1));
     StoreIdentity running = startServer();
     String boundId = running.selectId(null);
 
     time.sleep(Duration.ofSeconds(1));
-    store.put(ConditionCheckingStore.PROBE_KEY, new byte[0], WriteCondition.NONE);
-    startServer();
+    if (isDeleted) {
+      store.delete(ConditionCheckingStore.PROBE_KEY);
+    } else {
+      store.put(ConditionCheckingStore.PROBE_KEY, new byte[0], WriteCondition.NONE);
+    }
+    assertThat(startServer().getIds()).startsWith(boundId);
     running.refreshIds();
 
-    assertThatThrownBy(() -> assertThat(running.getIds()).contains(boundId))
-        .isInstanceOf(AssertionError.class);
+    assertThat(running.getIds()).contains(boundId);
+  }
+
+  @Test
+  void snapshotGetsItsOwnIdAfterTheDocumentedDeletions() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    List<String> originalIds = startServer().getIds();
+
+    store.delete(StoreIdentity.KEY);
+    store.delete(ConditionCheckingStore.PROBE_KEY);
+
+    assertThat(startServer().getIds()).isNotEmpty().doesNotContainAnyElementsOf(originalIds);
   }
 
   @ParameterizedTest
