@@ -130,6 +130,25 @@ class GarbageCollectorTest extends StorageFixture {
         });
   }
 
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureDailyJobsOnNewMachinesEndALongRetention() {
+    publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(1)));
+    startRetention();
+
+    for (int day = 1; day <= 7; day++) {
+      time.sleep(Duration.ofDays(1));
+      var job =
+          new GarbageCollector(store, CollectorOptions.DEFAULT, environment, "machine-" + day);
+      assertThat(job.collectGarbage().problems()).isEmpty();
+      time.sleep(GarbageCollector.CONFIRMATION_DELAY);
+      assertThat(job.collectGarbage().problems()).isEmpty();
+    }
+
+    assertThatThrownBy(() -> assertThat(store.get(first.getObjectKey())).isEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void timeThatTheStoreClockRepeatsIsNotCountedTwice() {
     runCollections(12);
