@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectChecksum;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
@@ -65,6 +68,11 @@ class InputIntegrityTest {
           protected <T> T intercept(
               InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
             return request.get();
+          }
+
+          @Override
+          public Optional<ObjectChecksum> readChecksum(String key, StoreRetrier retrier) {
+            return Optional.empty();
           }
 
           @Override
