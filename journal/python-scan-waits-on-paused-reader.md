@@ -17,3 +17,4 @@ four times for the same reason. A short first timeout was rejected, because ever
 
 **Cost.** One connection every 2 s during a long request. The blocking client sends each such request on a new thread, because httpx
 cannot interrupt a read. An abandoned or interrupted request keeps that thread and its connection until its response or timeout.
+A cached count on loopback takes 1.1 ms instead of 0.6 ms, and a check as long as before.
