@@ -111,6 +111,35 @@ class VersionGapTest extends DamageFixture {
   }
 
   @Test
+  void repairOfAnObjectThatIsCorruptedAfterTheRestoreSkipsNoServedVersion() {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    publishVersions(1);
+    confirmRestore();
+    flipByte(readPointer().getData().getObjectKey(), 10);
+
+    repairer.repairPointer("vip", objectKey);
+
+    assertThat(metadata.readRecord(readPointer(), 2).loadId()).isEqualTo("load-2");
+    assertVerifies();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureRepairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion() {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    publishVersions(1);
+    confirmRestore();
+    store.delete(readPointer().getData().getObjectKey());
+
+    repairer.repairPointer("vip", objectKey);
+
+    assertThatThrownBy(() -> assertThat(readPointer().gaps().containsVersion(2)).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void pointerFromBeforeTheGapIsNotServedWithoutACatalog() {
     publishVersions(2);
     long floor = confirmRestore();

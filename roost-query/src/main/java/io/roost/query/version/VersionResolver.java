@@ -368,7 +368,11 @@ public final class VersionResolver implements AutoCloseable {
             ? metadata.readRecord(read.stored().pointer(), version)
             : metadata.readRecordOrLost(read.stored().pointer(), version);
     if (record.isLost()) {
-      throw MetadataReader.createSkippedVersionError(record.segment(), version);
+      // For a minimum, version_not_found would claim that the segment has no later version.
+      throw new RoostException(
+          ErrorCode.VERSION_EXPIRED,
+          "version %d of segment %s was lost in a restore of the store, so later versions may lack its ids"
+              .formatted(version, record.segment()));
     }
     CatalogEntry entry = new CatalogEntry(record.segment(), version, record.data(), 0);
     state.addEarlierVersion(entry, read.reloadCount());

@@ -357,7 +357,11 @@ public final class PointerRepairer {
       long floor = store.checkOrigin();
       VersionGaps nextGaps =
           lastVersion < floor
-              ? gaps.withFloor(content == null ? lastVersion : content.version(), floor)
+              ? gaps.withFloor(
+                  content != null && listing.lacksObject(plan.getKnownData())
+                      ? content.version()
+                      : lastVersion,
+                  floor)
               : gaps;
       return new RebuiltHistory(
           Outcome.REPUBLISHED,

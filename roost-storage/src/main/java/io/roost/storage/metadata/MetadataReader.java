@@ -51,7 +51,7 @@ public final class MetadataReader {
         ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " does not exist");
   }
 
-  public static RoostException createSkippedVersionError(String segment, long version) {
+  private static RoostException createSkippedVersionError(String segment, long version) {
     return new RoostException(
         ErrorCode.VERSION_NOT_FOUND,
         "segment %s has no version %d, because the store was restored from a copy that lacks it"
