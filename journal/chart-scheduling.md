@@ -24,3 +24,13 @@ Upgrades from b050df6's chart worked with Kubernetes 1.34.3's API server and con
 **Why it was reverted.** A model tester's review showed that one pod on a dead node silently stopped the upgrade of all zones, as did `maxUnavailable: 0`.
 `helm --wait` no longer waited for the readers, and the chart needed one more pod, with a Role that may delete pods. That is worse than
 restarting one reader in each zone, which the chart documents. `tools/known-issues/test_deployment.py` shows the bug.
+
+**`minReadySeconds` depends on Kubernetes.** A script marked pods ready for a real API server and controller manager. It replaced a zone's three readers after:
+
+| Controller manager | `minReadySeconds` | Seconds |
+| --- | --- | --- |
+| 1.33.4 | 30 | 0, 1, 1 |
+| 1.34.3 | 30 | 0, 30, 90 |
+| 1.34.3 | 0 | 0, 1, 1 |
+
+So the chart is unchanged. For older versions, a readiness probe's initial delay would also prolong every recovery from a crash, and a longer `preStop` every eviction. Neither was built.

@@ -9,9 +9,11 @@ The project's earlier notes recorded these from reading. The fixes in the table 
 | `ROOST_JAVA_OPTS` in `env` appeared twice | It is appended to the chart's own options |
 | The JDK's security file overrode the negative DNS TTL | `Main` copies the system property to the security property |
 
-**Open.** With a storage class, a changed `disk.limit` changes `volumeClaimTemplates`, which is immutable. 29a51d3 kept the existing size with `lookup`, and
-its controller expanded the claims. That worked on a real API server, but was [reverted with the controller](chart-scheduling.md).
+**A changed `disk.limit`** with a storage class changed `volumeClaimTemplates`, which is immutable, so the upgrade was rejected. The chart now keeps an installed
+StatefulSet's size with `lookup`. Kubernetes 1.34.3's API server rejected 10Gi to 20Gi before. Now it accepts that from the charts of b050df6 and 11b557a, and a decrease to 5Gi too.
 
-**Tests.** `check_unusual_values` in `deploy/test/check_chart.py`, and `NegativeDnsTtlTest`.
+**Open.** The chart does not expand claims, since that took [the reverted controller](chart-scheduling.md). `helm template` has no `lookup`, so its output still changes the field.
+
+**Tests.** `check_unusual_values` and `check_disk_limit_upgrade` in `deploy/test/check_chart.py`, and `NegativeDnsTtlTest`.
 
 **Cost.** A values file with unknown keys is refused.

@@ -22,6 +22,9 @@ object. That applies to SSE-KMS or SSE-C without an upload checksum. It also app
 report the parts' lengths: guessed lengths could confirm an object, but a mismatch would prove nothing. There a range is accepted
 from two equal responses. `tools/known-issues/test_inputs.py` shows it.
 
+Refusing such objects was measured on a MinIO bucket with SSE-KMS. It would refuse 6 of 8 ordinary uploads: the small and large ones of pyarrow, of `mc`, and of
+boto3 with optional checksums off. Neither HEAD nor `GetObjectAttributes` gave a checksum or the MD5 for them, so a damaged one has the responses of an intact upload of the wrong bytes.
+
 **Test.** `CorruptInputTest`, `InputIntegrityTest.anObjectWithoutAChecksumNeedsTwoEqualResponses` and `ObjectChecksumTest`.
 Plain, CRC-32, SHA-256, SSE-S3 and SSE-KMS objects loaded from MinIO, as single and as multipart uploads. Amazon S3 was not tested.
 

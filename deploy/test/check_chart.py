@@ -17,6 +17,7 @@ from pathlib import Path
 
 import yaml
 
+from api_server import serve_manifests
 from pods import Manifest, Pod, can_isolate_processes, create_pods, wait_until
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
@@ -26,7 +27,7 @@ PEER_DOMAIN = "roost-peers.test.svc"
 ROUNDS_PER_STEP = 5
 
 
-def render_chart(*settings: str) -> list[Manifest]:
+def render_chart(*settings: str, api_url: str = "") -> list[Manifest]:
     command = [
         "helm",
         "template",
@@ -36,6 +37,9 @@ def render_chart(*settings: str) -> list[Manifest]:
         "--values=values.yaml",
     ]
     command += [f"--set={setting}" for setting in settings]
+    if api_url:
+        command += ["--dry-run=server", "--disable-openapi-validation", "--take-ownership"]
+        command += [f"--kube-apiserver={api_url}", f"--kubeconfig={os.devnull}"]
     return list(yaml.safe_load_all(subprocess.check_output(command, cwd=TEST_DIRECTORY)))
 
 
@@ -58,6 +62,21 @@ def check_manifests() -> None:
         assert spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"] == {
             "storage": "11264Mi"
         }
+
+
+def check_disk_limit_upgrade() -> None:
+    """An installed zone keeps its immutable claim template, and a new zone gets the new size."""
+    storage_class = "reader.disk.storageClassName=local"
+    installed = render_chart(storage_class, "reader.zones={a}", "reader.disk.limit=10Gi")
+    with serve_manifests(installed) as api_url:
+        manifests = render_chart(
+            storage_class, "reader.zones={a,b}", "reader.disk.limit=20Gi", api_url=api_url
+        )
+    specs = [manifest["spec"] for manifest in manifests if manifest["kind"] == "StatefulSet"]
+    for size, spec in zip(("11264Mi", "22528Mi"), specs, strict=True):
+        requests = spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"]
+        assert requests == {"storage": size}, requests
+        assert "--disk-limit=20Gi" in spec["template"]["spec"]["containers"][0]["args"]
 
 
 def check_unusual_values() -> None:
@@ -336,6 +355,7 @@ def check_release(tarball: str, directory: Path, stack: ExitStack) -> None:
 
 def main() -> None:
     check_manifests()
+    check_disk_limit_upgrade()
     check_unusual_values()
     os.umask(0o022)
     with tempfile.TemporaryDirectory() as name, ExitStack() as stack:

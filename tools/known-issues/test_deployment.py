@@ -22,11 +22,11 @@ def render_readers(*settings: str) -> str:
 def test_an_upgrade_restarts_one_reader_at_a_time() -> None:
     count = render_readers().count("podManagementPolicy: Parallel")
 
-    check_promise(count == 0, f"{count} StatefulSets update at once, without minReadySeconds")
+    check_promise(count == 0, f"{count} StatefulSets update at once")
 
 
 @known_issue
-def test_a_new_disk_limit_changes_no_immutable_field() -> None:
+def test_a_new_disk_limit_changes_no_immutable_field_without_a_cluster() -> None:
     before, after = (
         re.findall(
             r"requests: \{storage: (\w+)",

@@ -21,6 +21,7 @@ spec:
     - {name: roost, port: {{ $reader.port }}, targetPort: roost}
 
 {{- range $zone := $reader.zones | default (list "") | toStrings }}
+{{- $name := list $.Release.Name "reader" (lower $zone | replace "_" "-") | compact | join "-" }}
 {{- $memory := add (include "roost.mebibytes" $reader.memoryLimit) (include "roost.mebibytes" $reader.socketBufferMemory) }}
 {{- $pod := dict "root" $ "component" "reader" "zone" $zone "memory" (printf "%dMi" $memory) }}
 {{- $args := list "--id=$(POD_NAME)" "--token-file=/etc/roost/read/tokens" (printf "--memory-limit=%s" $reader.memoryLimit) }}
@@ -46,7 +47,7 @@ spec:
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ list $.Release.Name "reader" (lower $zone | replace "_" "-") | compact | join "-" }}
+  name: {{ $name }}
   labels: {{- include "roost.labels" $pod | nindent 4 }}
 spec:
   serviceName: {{ $peers }}
@@ -58,6 +59,10 @@ spec:
     matchLabels: {{- include "roost.labels" $pod | nindent 6 }}
   template: {{- include "roost.pod" (set $pod "args" $args) | nindent 4 }}
   {{- if and $volumeSize $reader.disk.storageClassName }}
+  {{- /* The template is immutable. A reader shrinks its cache to fit a smaller volume. */}}
+  {{- range dig "spec" "volumeClaimTemplates" list (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name) }}
+  {{- $volumeSize = .spec.resources.requests.storage }}
+  {{- end }}
   volumeClaimTemplates:
     - metadata: {name: cache}
       spec:

@@ -10,6 +10,7 @@ import io.lettuce.core.RedisClient;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
 import java.net.URI;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,18 @@ class RedisClientsTest {
                   "{\"q\":\"even\",\"ids\":[1,2]}",
                   "http://" + address + "/v1/contains"))
           .isEqualTo("{\"members\":[false,true],\"versions\":{\"even\":1}}\n");
+    }
+  }
+
+  @Test
+  void refusesAClientOfAnotherStoreWithAnyPassword() {
+    try (var fleet = new ReaderFleet()) {
+      String url = "redis://roost-store-0123456789abcdef:unused@" + startReaders(fleet, "");
+      assertThatThrownBy(() -> new Jedis(URI.create(url)).close())
+          .hasMessageContaining("store_unavailable");
+      try (var client = RedisClient.create(url)) {
+        assertThatThrownBy(client::connect).hasStackTraceContaining("store_unavailable");
+      }
     }
   }
 
