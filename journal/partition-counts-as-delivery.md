@@ -12,6 +12,6 @@ resend erased a later addition.
 A reset carries no acknowledgement, and may replace a delayed one. Some proxies end every connection with one, so a reset within 500 ms of the response still
 counts as a delivery. Real callers left no marker after a close, a reset or a partial read, at once or after 0.9 s, with and without TLS.
 
-**Test.** `DeliveryCheckTest` covers the check. The whole case needs a network namespace, and was run by hand.
+**Test.** `DeliveryCheckTest` covers the check. The whole case needs a network namespace, and is not part of the build.
 
 **Cost.** Two system calls for each request without a load id. The check needs epoll and Linux 4.19.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
  * Every later request then fails at once. Unreadable keys in a store that answers the probe leave
  * it closed, so that the operation continues with other segments. They use up the retry timeout
  * too: later keys get only a few quick attempts.
+ *
+ * <p>A top-level directory, which may be on a shard of its own, has such a circuit too. It opens
+ * only if no key in it has answered for the retry timeout, and reads of unused keys in it fail as
+ * well.
  */
 public final class CircuitBreakerStore extends InterceptingObjectStore {
   private static final int MAX_QUICK_ATTEMPT_COUNT = 4;
   private static final Duration QUICK_RETRY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The keys of one directory may be spread over several shards. */
+  private static final int DIRECTORY_PROBE_COUNT = 3;
 
   /** Consecutive transient failures of one key, and the start of their first request. */
   private record FailureSeries(long startNanos, int failureCount) {}
@@ -30,6 +38,8 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
   private final StorageEnvironment environment;
 
   private final Map<String, FailureSeries> failuresByKey = new ConcurrentHashMap<>();
+  private final Map<String, Long> responseNanosByDirectory = new ConcurrentHashMap<>();
+  private final Map<String, StoreException> outagesByDirectory = new ConcurrentHashMap<>();
   private volatile long lastResponseNanos;
   private volatile boolean isRetryTimeoutSpent;
   private volatile @Nullable StoreException outage;
@@ -50,11 +60,13 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     try {
       T result = operation.get();
       if (outage != null && !hasFindings.test(result)) {
-        checkCircuit();
+        checkCircuit(outage);
       }
       return result;
     } finally {
       failuresByKey.clear();
+      responseNanosByDirectory.clear();
+      outagesByDirectory.clear();
       isRetryTimeoutSpent = false;
       outage = null;
     }
@@ -62,7 +74,8 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
 
   @Override
   protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
-    checkCircuit();
+    checkCircuit(outage);
+    checkCircuit(outagesByDirectory.get(getDirectory(key)));
     long startNanos = environment.time().nanoTime();
     try {
       T result = request.get();
@@ -81,6 +94,7 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
   private void recordResponse(String key) {
     failuresByKey.remove(key);
     lastResponseNanos = environment.time().nanoTime();
+    responseNanosByDirectory.put(getDirectory(key), lastResponseNanos);
   }
 
   private void recordFailure(String key, long startNanos, StoreException failure) {
@@ -93,8 +107,10 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     if (hasElapsed(series.startNanos, timeout)
         || (isRetryTimeoutSpent && hasElapsed(lastResponseNanos, timeout))) {
       isRetryTimeoutSpent = true;
-      if (isOutage()) {
+      if (isUnavailable(HeadGuard.KEY)) {
         outage = failure.markRetriesExhausted();
+      } else if (isDirectoryUnavailable(getDirectory(key))) {
+        outagesByDirectory.put(getDirectory(key), failure.markRetriesExhausted());
       }
     }
     if (isRetryTimeoutSpent
@@ -104,8 +120,7 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     }
   }
 
-  private void checkCircuit() {
-    StoreException failure = outage;
+  private static void checkCircuit(@Nullable StoreException failure) {
     if (failure != null) {
       throw new StoreException(failure.getKind(), failure.getMessage(), failure)
           .markRetriesExhausted();
@@ -116,10 +131,22 @@ public final class CircuitBreakerStore extends InterceptingObjectStore {
     return environment.time().nanoTime() - startNanos >= duration.toNanos();
   }
 
-  private boolean isOutage() {
+  private static String getDirectory(String key) {
+    return key.substring(0, key.indexOf('/') + 1);
+  }
+
+  private boolean isDirectoryUnavailable(String directory) {
+    Long responseNanos = responseNanosByDirectory.get(directory);
+    return !directory.isEmpty()
+        && (responseNanos == null || hasElapsed(responseNanos, environment.retryTimeout()))
+        && IntStream.range(0, DIRECTORY_PROBE_COUNT)
+            .allMatch(index -> isUnavailable(directory + "_probe-" + index));
+  }
+
+  private boolean isUnavailable(String key) {
     try {
-      var _ = store.get(HeadGuard.KEY);
-      recordResponse(HeadGuard.KEY);
+      var _ = store.get(key);
+      recordResponse(key);
       return false;
     } catch (StoreException failure) {
       return failure.isTransient();

@@ -108,21 +108,42 @@ class RetryBudgetTest extends StorageFixture {
     assertThat(verifySegments(failing).errors()).hasSize(1);
   }
 
+  @Test
+  void unansweredKeysShareOneTimeout() {
+    ObjectStore hanging = hangReads(Pointer.PREFIX);
+
+    assertThat(measureMillis(() -> verifySegments(hanging))).isLessThan(60_000L);
+    assertThat(measureMillis(createCollector(hanging)::collectGarbage)).isLessThan(60_000L);
+    assertThat(verifySegments(hanging).errors()).hasSize(SEGMENT_COUNT);
+  }
+
+  @Test
+  void unansweredKeysHideNoDamageInTheirDirectory() {
+    flipByte(Pointer.getKey("segment-9"), 20);
+
+    assertThat(verifySegments(hangReads(Pointer.getKey("segment-1"))).errors())
+        .hasSize(12)
+        .anyMatch(error -> error.contains("pointers/segment-9 is corrupt"));
+  }
+
   /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureUnansweredKeysShareOneTimeout() {
-    ObjectStore hanging =
-        interceptAll(
-            Operation.GET,
-            Pointer.PREFIX,
-            _ -> {
-              time.sleep(Duration.ofSeconds(5));
-              return throwTimeout();
-            });
+  void expectedFailureUnansweredKeysBesideReadableOnesShareOneTimeout() {
+    ObjectStore hanging = hangReads(Pointer.getKey("segment-1"));
     long elapsedMillis = measureMillis(() -> verifySegments(hanging));
 
     assertThatThrownBy(() -> assertThat(elapsedMillis).isLessThan(60_000L))
         .isInstanceOf(AssertionError.class);
+  }
+
+  private ObjectStore hangReads(String prefix) {
+    return interceptAll(
+        Operation.GET,
+        prefix,
+        _ -> {
+          time.sleep(Duration.ofSeconds(5));
+          return throwTimeout();
+        });
   }
 
   private long measureMillis(Runnable operation) {

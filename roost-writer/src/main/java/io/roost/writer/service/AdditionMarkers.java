@@ -166,7 +166,7 @@ final class AdditionMarkers {
       int pollCount = 0;
       while (!otherMarkers.isEmpty()
           && publisher.mayHaveRemoved(pointer, otherMarkers.getFirst().getStartVersion(), ids)) {
-        while (markers.isStored(otherMarkers.getFirst())) {
+        while (markers.isActive(otherMarkers.getFirst())) {
           if (++pollCount > RequestMarkers.MAX_POLL_COUNT) {
             throw refuseCopy();
           }

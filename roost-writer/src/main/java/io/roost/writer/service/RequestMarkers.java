@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,8 +47,9 @@ final class RequestMarkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestMarkers.class);
   private static final String PREFIX = "requests/";
   private static final String SECONDARY_INFIX = ".secondary/";
+  private static final String TOMBSTONE_SUFFIX = ".answered";
   private static final Pattern KEY =
-      Pattern.compile(PREFIX + "[0-9a-f]{64}(?:" + Pattern.quote(SECONDARY_INFIX) + ".+)?");
+      Pattern.compile(PREFIX + "[0-9a-f]{64}(?:\\.secondary/.+|_.+\\.answered)?");
 
   /** A caller's next request can overtake the deletion of the marker, so it waits for that. */
   static final int MAX_POLL_COUNT = 10;
@@ -66,6 +68,11 @@ final class RequestMarkers {
     long getStartVersion() {
       return GeneratedLoadIds.findStartVersion(loadId).orElse(0);
     }
+
+    /** That key voids this marker, which a PUT with an unknown outcome may create again. */
+    private String getTombstoneKey() {
+      return key.replace(SECONDARY_INFIX, "_") + "_" + loadId + TOMBSTONE_SUFFIX;
+    }
   }
 
   private record PendingDeletion(CompletableFuture<?> completion) {}
@@ -83,6 +90,7 @@ final class RequestMarkers {
 
   private final Set<PendingDeletion> pendingDeletions = ConcurrentHashMap.newKeySet();
   private final Set<Marker> delayedDeletions = ConcurrentHashMap.newKeySet();
+  private final RequestHedger writeHedger = new RequestHedger();
   private final ObjectStore store;
   private final StoreRetrier retrier = StorageEnvironment.SYSTEM.createRetrier();
   private final Executor executor = StorageEnvironment.SYSTEM.executor();
@@ -101,6 +109,7 @@ final class RequestMarkers {
     private final String key;
     private final UUID nonce = UUID.randomUUID();
     private final Set<Marker> ownMarkers = ConcurrentHashMap.newKeySet();
+    private final Set<Marker> unresolvedMarkers = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Deletion> deletion = new CompletableFuture<>();
 
     Claim(String key) {
@@ -109,7 +118,7 @@ final class RequestMarkers {
 
     /** Returns the primary marker, which has {@code loadId} unless another request holds it. */
     Marker claimPrimary(String loadId) {
-      return writeHedged(loadId, isCancelled -> putPrimary(key, loadId, isCancelled));
+      return writeHedged(loadId, isCancelled -> putPrimary(loadId, isCancelled));
     }
 
     void writeSecondary(String loadId) {
@@ -133,19 +142,68 @@ final class RequestMarkers {
     private Marker writeHedged(String loadId, Function<BooleanSupplier, Marker> write) {
       var isFinished = new AtomicBoolean();
       try {
-        return StorageEnvironment.SYSTEM.callHedged(
-            HedgedReadStore.HEDGE_DELAY,
+        return writeHedger.callHedged(
             () -> {
               Marker marker = write.apply(isFinished::get);
               // The PUT of a run that ends after the release may have followed the marker's
               // deletion.
               if (marker.loadId().equals(loadId) && (ownMarkers.add(marker) || deletion.isDone())) {
-                scheduleDeletion(marker, deletion);
+                scheduleDeletion(marker, deletion, RequestMarkers.this::deleteMarker);
               }
               return marker;
-            });
+            },
+            () -> false);
       } finally {
         isFinished.set(true);
+      }
+    }
+
+    private Marker putPrimary(String loadId, BooleanSupplier isCancelled) {
+      var ownMarker = new Marker(key, loadId);
+      WriteCondition condition = WriteCondition.IF_ABSENT;
+      for (int count = 0; !tryPutMarker(ownMarker, condition, isCancelled); count++) {
+        StoredObject stored = readMarker(key).orElse(null);
+        if (stored != null) {
+          var marker = new Marker(key, getLoadId(stored));
+          if (marker.equals(ownMarker) || !(isExpired(stored) || hasTombstone(marker))) {
+            return marker;
+          }
+        }
+        condition =
+            stored == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(stored.etag());
+        if (count > 0) {
+          TimeSource.SYSTEM.sleep(POLL_INTERVAL);
+        }
+      }
+      return ownMarker;
+    }
+
+    /** A cancelled call is not retried, since it could write the marker after its deletion. */
+    private boolean tryPutMarker(
+        Marker marker, WriteCondition condition, BooleanSupplier isCancelled) {
+      try {
+        retrier.run(() -> {
+          if (!isCancelled.getAsBoolean()) {
+            putMarker(marker, condition);
+          }
+        });
+        return true;
+      } catch (StoreException failure) {
+        if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+          throw failure;
+        }
+        return false;
+      }
+    }
+
+    private void putMarker(Marker marker, WriteCondition condition) {
+      try {
+        store.put(marker.key(), marker.loadId().getBytes(UTF_8), condition);
+      } catch (StoreException failure) {
+        if (failure.getKind() == StoreException.Kind.UNAVAILABLE && unresolvedMarkers.add(marker)) {
+          scheduleDeletion(marker, deletion, RequestMarkers.this::writeTombstone);
+        }
+        throw failure;
       }
     }
   }
@@ -167,7 +225,16 @@ final class RequestMarkers {
         markers -> markers.stream().map(Marker::loadId).allMatch(MarkerIds::isIntact));
   }
 
-  boolean isStored(Marker marker) {
+  /** Returns whether {@code marker} still stands for an unanswered request. */
+  boolean isActive(Marker marker) {
+    return isStored(marker) && !hasTombstone(marker);
+  }
+
+  private boolean hasTombstone(Marker marker) {
+    return retrier.call(() -> store.get(marker.getTombstoneKey())).isPresent();
+  }
+
+  private boolean isStored(Marker marker) {
     return readMarker(marker.key())
         .map(RequestMarkers::getLoadId)
         .filter(marker.loadId()::equals)
@@ -211,50 +278,17 @@ final class RequestMarkers {
         });
   }
 
-  private Marker putPrimary(String key, String loadId, BooleanSupplier isCancelled) {
-    var ownMarker = new Marker(key, loadId);
-    WriteCondition condition = WriteCondition.IF_ABSENT;
-    for (int count = 0; !tryPutMarker(ownMarker, condition, isCancelled); count++) {
-      StoredObject stored = readMarker(key).orElse(null);
-      if (stored != null && !isExpired(stored)) {
-        return new Marker(key, getLoadId(stored));
-      }
-      condition = stored == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(stored.etag());
-      if (count > 0) {
-        TimeSource.SYSTEM.sleep(POLL_INTERVAL);
-      }
-    }
-    return ownMarker;
-  }
-
-  /** A cancelled call is not retried, since it could write the marker after its deletion. */
-  private boolean tryPutMarker(
-      Marker marker, WriteCondition condition, BooleanSupplier isCancelled) {
-    try {
-      retrier.run(() -> {
-        if (!isCancelled.getAsBoolean()) {
-          store.put(marker.key(), marker.loadId().getBytes(UTF_8), condition);
-        }
-      });
-      return true;
-    } catch (StoreException failure) {
-      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
-        throw failure;
-      }
-      return false;
-    }
-  }
-
   private Instant readExpiryTime() {
     return retrier.call(store::getStoreTime).minus(MARKER_LIFETIME);
   }
 
-  private void scheduleDeletion(Marker marker, CompletableFuture<Deletion> deletion) {
+  private void scheduleDeletion(
+      Marker marker, CompletableFuture<Deletion> deletion, Consumer<Marker> deleteNow) {
     CompletableFuture<?> completion =
         deletion.thenAcceptAsync(
             value -> {
               switch (value) {
-                case IMMEDIATE -> deleteMarker(marker);
+                case IMMEDIATE -> deleteNow.accept(marker);
                 case AFTER_COPY_TIMEOUT -> deleteAfterCopyTimeout(marker);
                 case AT_EXPIRY -> {}
               }
@@ -296,6 +330,14 @@ final class RequestMarkers {
 
   private boolean isExpired(StoredObject stored) {
     return stored.lastModified().isBefore(readExpiryTime());
+  }
+
+  private void writeTombstone(Marker marker) {
+    try {
+      retrier.run(() -> store.put(marker.getTombstoneKey(), new byte[1], WriteCondition.NONE));
+    } catch (RuntimeException failure) {
+      LOGGER.warn("Cannot write {}: {}", marker.getTombstoneKey(), failure.getMessage());
+    }
   }
 
   private void deleteMarker(Marker marker) {

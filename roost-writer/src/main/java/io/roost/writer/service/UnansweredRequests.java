@@ -15,7 +15,6 @@ import io.roost.writer.service.RequestMarkers.Deletion;
 import io.roost.writer.service.RequestMarkers.Marker;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -155,16 +154,19 @@ final class UnansweredRequests {
   /** Selects {@code ownId}, or the load id of an identical request that remains unanswered. */
   private Selection selectLoadId(String key, String ownId, RequestMarkers.Claim claim) {
     List<Marker> otherMarkers = new ArrayList<>(markers.listSecondaries(key));
+    otherMarkers.sort(Comparator.comparingLong(Marker::getStartVersion));
     int pollCount = 0;
     for (; !otherMarkers.isEmpty() && pollCount < RequestMarkers.MAX_POLL_COUNT; pollCount++) {
       TimeSource.SYSTEM.sleep(RequestMarkers.POLL_INTERVAL);
-      otherMarkers.retainAll(markers.listSecondaries(key));
+      // One remaining marker decides, so the others are read only after it has gone.
+      while (!otherMarkers.isEmpty() && !markers.isActive(otherMarkers.getFirst())) {
+        otherMarkers.removeFirst();
+      }
     }
     if (!otherMarkers.isEmpty()) {
-      String loadId =
-          Collections.min(otherMarkers, Comparator.comparingLong(Marker::getStartVersion)).loadId();
+      String loadId = otherMarkers.getFirst().loadId();
       var primary = new Marker(key, loadId);
-      if (markers.isStored(primary)) {
+      if (markers.isActive(primary)) {
         otherMarkers.add(primary);
         claim.writeSecondary(loadId);
       }
@@ -174,7 +176,7 @@ final class UnansweredRequests {
     while (!primary.loadId().equals(ownId)) {
       TimeSource.SYSTEM.sleep(RequestMarkers.POLL_INTERVAL);
       pollCount++;
-      if (!markers.isStored(primary)) {
+      if (!markers.isActive(primary)) {
         primary = claim.claimPrimary(ownId);
       } else if (pollCount >= RequestMarkers.MAX_POLL_COUNT) {
         claim.writeSecondary(primary.loadId());

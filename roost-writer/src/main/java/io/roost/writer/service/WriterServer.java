@@ -67,7 +67,7 @@ public final class WriterServer implements AutoCloseable {
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
     this.limiter = limiter;
-    var loadStore = new HedgedReadStore(store);
+    var loadStore = new HedgedReadStore(store, new RequestHedger());
     publisher = new Publisher(loadStore);
     unansweredRequests = new UnansweredRequests(loadStore, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());

@@ -66,7 +66,6 @@ class HedgedReadStoreTest {
             return request.get();
           }
         },
-        delay,
-        permitCount);
+        new RequestHedger(delay, permitCount));
   }
 }

@@ -14,6 +14,7 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +22,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -42,6 +44,10 @@ class RequestIntegrityTest {
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
 
   private volatile Operation stalledOperation = Operation.PUT;
+
+  /** If set, the next PUT of a marker fails, and this receives the request. */
+  private final AtomicReference<CompletableFuture<Supplier<?>>> failedPut = new AtomicReference<>();
+
   private final Semaphore resumePermit = new Semaphore(0);
   private final Semaphore markerDeletions = new Semaphore(0);
   @AutoClose private WriterServer server;
@@ -60,6 +66,13 @@ class RequestIntegrityTest {
               T result = request.get();
               markerDeletions.release();
               return result;
+            }
+            if (operation == Operation.PUT && key.startsWith("requests/")) {
+              CompletableFuture<Supplier<?>> receiver = failedPut.getAndSet(null);
+              if (receiver != null) {
+                receiver.complete(request);
+                throw new StoreException(StoreException.Kind.UNAVAILABLE, "connection closed");
+              }
             }
             String prefix = stalledPrefix.get();
             if (operation == stalledOperation
@@ -402,6 +415,21 @@ class RequestIntegrityTest {
     assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
 
     assertThat(sendRequest(addition)).contains("outcome_unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
+  void markerThatAFailedPutCreatesLateRefusesNoRequest(String target, String laterTarget)
+      throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    var latePut = new CompletableFuture<Supplier<?>>();
+    failedPut.set(latePut);
+    assertThat(sendRequest(request)).contains("200 OK");
+    markerDeletions.acquire();
+    var _ = latePut.get().get();
+    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(request)).contains("200 OK", "\"version\":4");
   }
 
   @Test
