@@ -123,11 +123,6 @@ public final class Publisher implements AutoCloseable {
     return addition.awaitResult();
   }
 
-  /** Returns whether a version after {@code version} may have removed one of {@code ids}. */
-  public boolean mayHaveRemoved(Pointer pointer, long version, IdSet ids) {
-    return getSegment(pointer.segment()).rules.mayHaveRemoved(pointer, version, ids);
-  }
-
   /** Returns the latest version that this process had read or published by {@code nanos}, or 0. */
   public long getObservedVersion(String segment, long nanos) {
     return timeline.findObservedVersion(segment, nanos);

@@ -1,6 +1,5 @@
 package io.roost.storage.publish;
 
-import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -9,8 +8,6 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Decides whether a load may be built on a later version than its start version. Thread-safe.
@@ -98,33 +95,6 @@ final class RebaseRules {
             checkAddedIds(record, startVersion, removed);
           }
         });
-  }
-
-  /** Returns whether a version after {@code startVersion} may have removed one of {@code ids}. */
-  boolean mayHaveRemoved(Pointer pointer, long startVersion, IdSet ids) {
-    if (pointer.gaps().countVersions(startVersion, pointer.getVersion())
-        > MAX_SKIPPED_VERSION_COUNT) {
-      return true;
-    }
-    SegmentObject encoded = IdUpdate.encodeIds(ids);
-    var isFound = new AtomicBoolean();
-    publisher.environment.forEachInParallel(
-        pointer.gaps().streamVersions(startVersion, pointer.getVersion()).boxed().toList(),
-        SegmentPublisher.HISTORY_READ_PARALLELISM,
-        version -> {
-          if (mayRemoveIds(publisher.metadata.readRecordOrLost(pointer, version), encoded)) {
-            isFound.set(true);
-          }
-        });
-    return isFound.get();
-  }
-
-  private boolean mayRemoveIds(VersionRecord record, SegmentObject ids) {
-    return VersionKind.OVERWRITE.matchesRecord(record)
-        || (!VersionKind.isPureAddition(record)
-            && UpdateIds.readRemovedIds(publisher.metadata, record)
-                .map(removed -> Arrays.stream(removed).anyMatch(ids::contains))
-                .orElse(true));
   }
 
   private void checkAddedIds(VersionRecord addition, long startVersion, SegmentObject removed) {

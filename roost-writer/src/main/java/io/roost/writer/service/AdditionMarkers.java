@@ -57,12 +57,14 @@ final class AdditionMarkers {
   }
 
   private final RequestMarkers markers;
+  private final RemovalScanner removals;
   private final Publisher publisher;
 
   /** Holds no group without members. Guarded by {@code this}. */
   private final Map<GroupKey, Group> groups = new HashMap<>();
 
-  AdditionMarkers(RequestMarkers markers, Publisher publisher) {
+  AdditionMarkers(RequestMarkers markers, RemovalScanner removals, Publisher publisher) {
+    this.removals = removals;
     this.markers = markers;
     this.publisher = publisher;
   }
@@ -139,7 +141,7 @@ final class AdditionMarkers {
 
     private void checkAttempt(Pointer base) {
       IdSet ids = requireNonNull(addedIds);
-      if (mayBeCopy && publisher.mayHaveRemoved(base, checkedVersion, ids)) {
+      if (mayBeCopy && removals.mayHaveRemoved(base, checkedVersion, ids)) {
         throw refuseCopy();
       }
       checkedVersion = base.getVersion();
@@ -152,11 +154,11 @@ final class AdditionMarkers {
     /** The observed version needs no request, but may be older than the start version. */
     private boolean mayHaveRemovedSinceArrival(Pointer base, IdSet ids) {
       long observedVersion = publisher.getObservedVersion(segment, caller.getArrivalNanos());
-      if (observedVersion > 0 && !publisher.mayHaveRemoved(base, observedVersion, ids)) {
+      if (observedVersion > 0 && !removals.mayHaveRemoved(base, observedVersion, ids)) {
         return false;
       }
       var query = new StartQuery(caller.getArrivalNanos(), 0, base.getVersion(), false, null);
-      return publisher.mayHaveRemoved(
+      return removals.mayHaveRemoved(
           base, publisher.readStartVersion(segment, query).version(), ids);
     }
 
@@ -165,7 +167,7 @@ final class AdditionMarkers {
       Pointer pointer = publisher.readPointer(segment);
       int pollCount = 0;
       while (!otherMarkers.isEmpty()
-          && publisher.mayHaveRemoved(pointer, otherMarkers.getFirst().getStartVersion(), ids)) {
+          && removals.mayHaveRemoved(pointer, otherMarkers.getFirst().getStartVersion(), ids)) {
         while (markers.isActive(otherMarkers.getFirst())) {
           if (++pollCount > RequestMarkers.MAX_POLL_COUNT) {
             throw refuseCopy();

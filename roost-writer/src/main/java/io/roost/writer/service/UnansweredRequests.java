@@ -55,7 +55,7 @@ final class UnansweredRequests {
 
   UnansweredRequests(ObjectStore store, Publisher publisher) {
     this.markers = new RequestMarkers(store);
-    this.additions = new AdditionMarkers(markers, publisher);
+    this.additions = new AdditionMarkers(markers, new RemovalScanner(store), publisher);
     this.publisher = publisher;
   }
 

@@ -433,6 +433,19 @@ class RequestIntegrityTest {
   }
 
   @Test
+  void retryOfAnAdditionSucceedsAfterManyVersions() throws Exception {
+    String addition = formatRequest("PUT", "?mode=add", "8\n");
+    abandonRequest(addition, "pointers/");
+    try (var publisher = new Publisher(backend)) {
+      for (int count = 0; count < 1030; count++) {
+        publisher.addIds("a", IdSet.of(9), LoadOptions.DEFAULT);
+      }
+    }
+
+    assertThat(sendRequest(addition)).contains("200 OK");
+  }
+
+  @Test
   void secondaryMarkerExpires() throws Exception {
     String addition = formatRequest("PUT", "?mode=add", "8\n");
     abandonRequest(addition, "pointers/");
