@@ -21,5 +21,5 @@ was rejected, because their versions would contradict the promised order.
 
 **Tests.** `RequestIntegrityTest.updateDoesNotWaitForALostResponse` and `additionDoesNotWaitForALostMarkerResponse`, and `HedgedReadStoreTest`.
 
-**Cost.** Up to two more requests for a slow one, and at most 32 such reads at a time. A commit's writes and its download of the base are not hedged,
+**Cost.** Up to two more requests for a slow one, and at most 32 such reads and 32 such PUTs at a time. A commit's writes and its download of the base are not hedged,
 so three losses among those of two consecutive commits still fill the queue at that rate.

@@ -16,6 +16,9 @@ fails too. Opening it at eight failed keys as well [hid damage](verify-discards-
 
 Keys that failed while the probe succeeded then still got 30 s each. Now the first such key uses up the operation's timeout, and later ones get four attempts, or two if those take over a second.
 Every key is still tried, so no damage is hidden. That leaves one slow case: each key whose requests get no response costs two request timeouts. Only a request shows whether a key
-answers, so a bound would have to skip readable segments, in every collection. `expectedFailureUnansweredKeysShareOneTimeout` shows it.
+answers, so a bound would have to skip readable segments, in every collection. `expectedFailureUnansweredKeysBesideReadableOnesShareOneTimeout` shows it.
+
+Where a whole top-level directory is silent, as when its shard is down, probes can show that. After 30 s without a response from it, and three failed reads of unused keys
+in it, its other keys fail at once (`unansweredKeysShareOneTimeout`). With 640 segments and no responses under `history/`, `gc` took 52 s instead of 126 s.
 
 `RetryBudgetTest` measures each case on a manual clock. The cost is that a collection which an outage ends prints no partial report.

@@ -13,6 +13,9 @@ until the segment is repaired, and the message names the object.
 
 `corrupt_data` was the first choice of code. It would say that the load is not published, which becomes false once someone restores the object.
 
+It cannot be narrower by checking the load's own object instead. An acknowledgement promises that readers serve that version or a newer one, and they serve
+only the current one. A replacement of the damaged object also undoes the load. A tombstone has no object, and needs no check.
+
 **Test.** `RepeatAfterRestoreTest.noRepeatIsAcknowledgedWhileTheCurrentObjectIsUnreadable`.
 
 **Cost.** A repeat, or a batch of repeated additions, downloads the current object once. All such downloads of a process share 64 MiB.
