@@ -22,10 +22,13 @@ widens them, which can cost a conflict. A loss now needs both skewed clocks and 
 On a store without latency the error of the bounds exceeds a whole load. A load of under 100 ms therefore counts as if it had taken 100 ms.
 **Wrong guess: the fine check replaces the coarse one.** With that tolerance it accepted a short load from a clock that was 30 days behind, so both apply.
 
+A model tester's review showed that a writer extrapolated a measurement for 30 s after a step of the store's clock, or a suspension of its own machine.
+Each version now reads the time once more beside its upload, which detects a step of over a second unless that read is late or lost.
+
 **Tests.** `LoadStartTest.commandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind` and `StoreClockTest`.
 
 **Cost.** A process reads the store's time with LISTs for up to a second before its first commit, unless its load has already taken 1.5 s, and again every 30 s
-while it publishes or runs as a writer. Each record grows by about 30 bytes. One run of each release, on two shared cores and with separate monotonic clocks:
+while it publishes or runs as a writer. Each version costs one more LIST, and its record grows by about 30 bytes. One run of each release, on two shared cores and with separate monotonic clocks:
 
 | Store latency | Mean of 25 `publish --remove`, before and after | Conflicts in 178 consecutive loads across machines, before and after |
 | --- | --- | --- |

@@ -285,7 +285,7 @@ final class PointerTransaction {
         store.checkConditions();
       }
       if (originCheck == null) {
-        timeline.storeClock.refreshBounds();
+        timeline.storeClock.verifyBounds();
         originCheck = CompletableFuture.supplyAsync(store::checkOrigin, environment.executor());
       }
       if (observed.stored().isMissing()) {

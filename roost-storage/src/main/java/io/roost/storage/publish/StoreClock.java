@@ -64,6 +64,17 @@ final class StoreClock {
     }
   }
 
+  /**
+   * As {@link #refreshBounds}, but one read also tests recent bounds for a jump or a suspension.
+   */
+  void verifyBounds() {
+    if (wasMeasuredWithin(REFRESH_NANOS)) {
+      // A failed read leaves the bounds as they are.
+      var _ = CompletableFuture.supplyAsync(this::readTime, environment.executor());
+    }
+    refreshBounds();
+  }
+
   /** Waits for a measurement until {@code deadlineNanos}, unless one is recent. */
   void awaitBounds(long deadlineNanos) {
     if (time.nanoTime() >= deadlineNanos || wasMeasuredWithin(2 * REFRESH_NANOS)) {
@@ -152,13 +163,16 @@ final class StoreClock {
     long minMillis = reading.storeTime().toEpochMilli();
     long maxMillis = maxTime.toEpochMilli() + Math.ceilDiv(nanos - maxNanos, 1_000_000);
     Bounds known = bounds == null ? null : bounds.moveTo(nanos);
-    // Bounds that contradict the new ones are from before a jump of the store's clock.
-    bounds =
-        known == null || known.maxMillis() < minMillis || maxMillis < known.minMillis()
-            ? new Bounds(nanos, minMillis, maxMillis)
-            : new Bounds(
-                nanos,
-                Math.max(minMillis, known.minMillis()),
-                Math.min(maxMillis, known.maxMillis()));
+    if (known == null || known.maxMillis() < minMillis || maxMillis < known.minMillis()) {
+      // Bounds that contradict the new ones are from before a jump of either clock.
+      bounds = new Bounds(nanos, minMillis, maxMillis);
+      measuredNanos = null;
+    } else {
+      bounds =
+          new Bounds(
+              nanos,
+              Math.max(minMillis, known.minMillis()),
+              Math.min(maxMillis, known.maxMillis()));
+    }
   }
 }

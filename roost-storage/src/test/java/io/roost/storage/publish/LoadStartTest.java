@@ -12,6 +12,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
+import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -283,6 +284,16 @@ class LoadStartTest extends StorageFixture {
   void commandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind(long skewMillis) {
     assertFails(ErrorCode.CONFLICT, () -> removeBeforeAddition(Duration.ofMillis(skewMillis)));
     assertContent("a", 1, 7);
+  }
+
+  @Test
+  void versionRecordsAJumpOfTheStoresClockSinceTheLastMeasurement() {
+    publisher.addIds("a", IdSet.of(7), DEFAULT);
+    storeClockOffset = Duration.ofSeconds(2);
+    long sentMillis = store.getStoreTime().toEpochMilli();
+
+    assertThat(SendTime.parseStoreMillis(publisher.addIds("a", IdSet.of(7), DEFAULT)).orElseThrow())
+        .isGreaterThanOrEqualTo(sentMillis);
   }
 
   @Test
