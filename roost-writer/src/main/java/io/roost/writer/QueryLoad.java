@@ -12,6 +12,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -154,9 +155,20 @@ public final class QueryLoad {
         POINTER_READ_PARALLELISM,
         index -> {
           String name = expression.getSegment(index);
-          versions.put(name, Math.max(1, readVerifiedPointer(metadata, name).getVersion()));
+          versions.put(
+              name, Math.max(1, readOperandPointer(metadata, expression, index).getVersion()));
         });
     return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
+  }
+
+  /** Fails if a restore has lost the minimum version of the operand at {@code index}. */
+  static Pointer readOperandPointer(MetadataReader metadata, Expression expression, int index) {
+    Pointer pointer = readVerifiedPointer(metadata, expression.getSegment(index));
+    long minimumVersion = expression.getMinimumVersion(index);
+    if (VersionGaps.mayBeSkipped(minimumVersion, pointer.getVersion())) {
+      var _ = metadata.readMinimumRecord(pointer, minimumVersion);
+    }
+    return pointer;
   }
 
   static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {

@@ -94,7 +94,7 @@ final class StoreQuery implements IdSource {
   private static SegmentVersion resolveOperand(
       MetadataReader metadata, Expression query, int index) {
     String segment = query.getSegment(index);
-    Pointer pointer = QueryLoad.readVerifiedPointer(metadata, segment);
+    Pointer pointer = QueryLoad.readOperandPointer(metadata, query, index);
     if (pointer.getVersion() == 0) {
       throw MetadataReader.createNotFoundError(segment);
     }

@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionGaps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that a request carries beside its expression, by segment index; 0 is no constraint.
@@ -77,6 +78,17 @@ public final class RequestedVersions {
               .formatted(requested, segment));
     }
     return new VersionConstraint(segment, requested, true);
+  }
+
+  /** Returns the lower of a segment's two minimums, unless {@link #getConstraint} implies it. */
+  @Nullable VersionConstraint findLowerMinimum(Expression expression, int segmentIndex) {
+    long minimum = expression.getMinimumVersion(segmentIndex);
+    long requested = getVersion(segmentIndex);
+    long lower = Math.min(minimum, requested);
+    return !isPinned(expression, segmentIndex)
+            && VersionGaps.mayBeSkipped(lower, Math.max(minimum, requested))
+        ? new VersionConstraint(expression.getSegment(segmentIndex), lower, false)
+        : null;
   }
 
   private long getVersion(int segmentIndex) {

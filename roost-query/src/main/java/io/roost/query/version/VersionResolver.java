@@ -174,7 +174,13 @@ public final class VersionResolver implements AutoCloseable {
     try {
       Arrival arrival = recordArrival();
       for (int i = 0; i < expression.getSegmentCount(); i++) {
-        versions.add(resolveConstraint(requested.getConstraint(expression, i), arrival));
+        VersionConstraint constraint = requested.getConstraint(expression, i);
+        VersionConstraint lower = requested.findLowerMinimum(expression, i);
+        versions.add(
+            lower == null
+                ? resolveConstraint(constraint, arrival)
+                : resolveConstraint(lower, arrival)
+                    .thenCompose(_ -> resolveConstraint(constraint, arrival)));
       }
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
@@ -366,14 +372,7 @@ public final class VersionResolver implements AutoCloseable {
     VersionRecord record =
         constraint.isExact()
             ? metadata.readRecord(read.stored().pointer(), version)
-            : metadata.readRecordOrLost(read.stored().pointer(), version);
-    if (record.isLost()) {
-      // For a minimum, version_not_found would claim that the segment has no later version.
-      throw new RoostException(
-          ErrorCode.VERSION_EXPIRED,
-          "version %d of segment %s was lost in a restore of the store, so later versions may lack its ids"
-              .formatted(version, record.segment()));
-    }
+            : metadata.readMinimumRecord(read.stored().pointer(), version);
     CatalogEntry entry = new CatalogEntry(record.segment(), version, record.data(), 0);
     state.addEarlierVersion(entry, read.reloadCount());
     return entry;

@@ -2,8 +2,6 @@ package io.roost.query.version;
 
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.RestoreGuard;
@@ -49,14 +47,20 @@ class SkippedVersionTest {
     assertThat(fixture.pollAndResolve("new@>=1").version()).isEqualTo(floor);
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureLastSeenVersionDoesNotHideASkippedMinimum() {
-    Throwable refusal =
-        catchThrowable(
-            () -> fixture.resolveExpression("vip@>=3", RequestedVersions.atLeast(floor)));
-
-    assertThatThrownBy(() -> assertThat(refusal).isNotNull()).isInstanceOf(AssertionError.class);
+  void lastSeenVersionDoesNotHideASkippedMinimum() {
+    assertFailsWith(
+        ErrorCode.VERSION_EXPIRED,
+        () -> fixture.resolveExpression("vip@>=3", RequestedVersions.atLeast(floor)));
+    assertFailsWith(
+        ErrorCode.VERSION_EXPIRED,
+        () -> fixture.resolveExpression("vip@>=" + floor, RequestedVersions.atLeast(3)));
+    assertThat(
+            fixture
+                .resolveExpression("vip@>=2", RequestedVersions.atLeast(floor))
+                .getVersion(0)
+                .version())
+        .isEqualTo(floor);
   }
 
   @Test

@@ -153,6 +153,19 @@ public final class MetadataReader {
     return record;
   }
 
+  /** Returns the record of a minimum {@code version} that a restore may have lost, or fails. */
+  public VersionRecord readMinimumRecord(Pointer pointer, long version) {
+    VersionRecord record = readRecordOrLost(pointer, version);
+    if (record.isLost()) {
+      // For a minimum, version_not_found would claim that the segment has no later version.
+      throw new RoostException(
+          ErrorCode.VERSION_EXPIRED,
+          "version %d of segment %s was lost in a restore of the store, so later versions may lack its ids"
+              .formatted(version, record.segment()));
+    }
+    return record;
+  }
+
   /** Like {@link #readRecord}, but returns a lost record, also for a number in a gap. */
   public VersionRecord readRecordOrLost(Pointer pointer, long version) {
     if (version < 1 || version > pointer.getVersion()) {
