@@ -34,3 +34,6 @@ while it publishes or runs as a writer. Each version costs one more LIST, and it
 | --- | --- | --- |
 | None | 1.65 s, 1.91 s | 1 and 1, each a new writer's first request |
 | 20-80 ms | 2.30 s, 2.71 s | 0 and 0 |
+
+On MinIO a model tester measured a median of 1.30 s before and 1.97 s after, in one run each. With 1.8 s of skew, its commands erased 20 of 20 later additions
+before and none after, and about 250 consecutive loads across machines had no conflict.
