@@ -21,11 +21,14 @@ default name directly below a number now needs `--column` too. Other numeric dir
 dates. Test: `InputReaderTest.anUnnamedPartitionKeyMayBeTheIdColumn`.
 
 **Other names.** `customer=7/` above a column `age` still loaded the ages. Now a key such as `user`, `customer` or `member` counts like `customer_id`. So does any
-other numeric key that differs between the parts, unless it is a date or named like `day`, `region` or `bucket`, or the column is named like an id.
+other key that differs between the parts and reaches 60, unless it is a date or named like `day`, `region` or `bucket`, or the column is named like an id.
 Test: `aNumericPartitionMayBeTheIdColumn`. A single `kunde=7/` above `age` has the same bytes as a store's customers under a key of that name, and still loads.
 
 **Dates were refused.** The rule for unnamed keys refused `20270109/part-0.parquet`, which b050df6 loaded. Paths that end in a date from 2010 to 2039 now load. An export by
 ids is still refused if any id is no such date. Test: `anOrdinaryPartitionNeedsNoOption`.
 
-**Measured.** pandas, pyarrow and DuckDB wrote 360 exports with 12 partitionings and 5 column names. Without `--column`, b050df6 loaded all, 11b557a refused 96, and now 52 are
-refused, none of them partitioned by date or by a region's name. They have unnamed numeric keys (32), the key `region_id` (16), or `store=1` above a column `number` (4, new).
+**Found in review.** The first version loaded `101/20270108/part-0.parquet`, and refused `is_member=1` and `mm=01`. Now all numeric directories directly above the part must form
+the date, a person's name takes no prefix, and small values are exempt. `101/2027-01-08/` still loads, as in every release.
+
+**Measured.** pandas, pyarrow and DuckDB wrote 360 exports with 12 partitionings and 5 column names. Without `--column`, b050df6 loaded all, 11b557a refused 96, and now 48 are
+refused, none of them partitioned by date or by a region's name. They have unnamed numeric keys (32) or the key `region_id` (16).

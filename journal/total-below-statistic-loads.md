@@ -16,6 +16,9 @@ Found by an independent model tester.
 
 Without the limits, the ordinary ids 1, 2, 3 and 1000, 2000, 3000 would be sums, and the last of 0, 1, 2 a count.
 
+**Found in review.** The first version left out all preceding rows of statistics, so a last user named `Max Weber` hid the total, as did a count with an unknown label.
+Now each of the last 16 such rows may be data. A file of one column is not checked for a sum, since its blocks are parsed in parallel. That was not attempted.
+
 **What no design can detect.** `Ann,1`, `Bob,2`, `Gesamt,3` are the same bytes for two users with a total as for three users. A median, a distinct count or
 the total of a filtered sheet follows no rule that is checked. `tools/known-issues/test_inputs.py` shows the first.
 
@@ -26,7 +29,7 @@ the total of a filtered sheet follows no rule that is checked. `tools/known-issu
 | Names | Tables | b050df6 | 11b557a | Now |
 | --- | --- | --- | --- | --- |
 | Ordinary | 15,000 | 0 | 0 | 1 |
-| Half of them like `Total Care`, `count`, `Average` or `Max` | 15,000 | 102 | 718 | 767 |
+| Half of them like `Total Care`, `count`, `Average` or `Max` | 15,000 | 102 | 718 | 786 |
 
 Of the 616 that 11b557a added, 606 have consecutive ids, as in `Ann,1`, `Bob,2`, `Total Care,3`. That
 [cannot be told from `Total users,3`](small-ids-refused-as-total.md), so they stay refused. A dry run of 8 million rows took 1.9-2.1 s before and 2.0-2.2 s after.

@@ -1,6 +1,9 @@
 package io.roost.writer.input;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Recognises a spreadsheet's total row from the ids above it. Not thread-safe. */
@@ -19,6 +22,11 @@ final class ColumnTotal {
   /** Fewer ids may add up by their pattern, such as 1000, 2000, 3000. */
   private static final int MIN_UNLABELLED_ID_COUNT = 3;
 
+  private static final int MAX_STATISTIC_ROW_COUNT = 16;
+
+  /** The values of the fields of these names after some row. */
+  private record Prefix(long sum, long rowCount, long changeCount) {}
+
   private long sum;
   private long rowCount;
   private long previousId;
@@ -27,10 +35,12 @@ final class ColumnTotal {
   /** The number of ids that differ from their predecessor. A leading 0 does not count. */
   private long changeCount;
 
-  /** The sum and number of the last rows, while each of them is a statistic such as a mean. */
-  private long statisticSum;
+  /**
+   * The rows above each of the last rows, while those are labelled as statistics. Any of them may
+   * be data, such as a user named Max.
+   */
+  private final Deque<Prefix> prefixes = new ArrayDeque<>();
 
-  private long statisticRowCount;
   private long ambiguousSum;
   private long ambiguousRowCount;
 
@@ -40,13 +50,19 @@ final class ColumnTotal {
   private long groupStartRowCount;
 
   void addId(long id, boolean hasStatisticLabel) {
+    if (hasStatisticLabel) {
+      if (prefixes.size() == MAX_STATISTIC_ROW_COUNT) {
+        prefixes.removeFirst();
+      }
+      prefixes.addLast(new Prefix(sum, rowCount, changeCount));
+    } else if (!prefixes.isEmpty()) {
+      prefixes.clear();
+    }
     sum += id;
     rowCount++;
     minId = Math.min(minId, id);
     changeCount += id == previousId ? 0 : 1;
     previousId = id;
-    statisticSum = hasStatisticLabel ? statisticSum + id : 0;
-    statisticRowCount = hasStatisticLabel ? statisticRowCount + 1 : 0;
   }
 
   boolean isRepeatedId(long id) {
@@ -71,8 +87,7 @@ final class ColumnTotal {
   boolean isTotal(long id) {
     return id == sum
         || id == rowCount
-        || id == sum - statisticSum
-        || id == rowCount - statisticRowCount
+        || (!prefixes.isEmpty() && hasPrefix(prefix -> id == prefix.sum || id == prefix.rowCount))
         || id == sum - ambiguousSum
         || id == rowCount - ambiguousRowCount
         || id == sum - groupStartSum
@@ -81,22 +96,28 @@ final class ColumnTotal {
 
   /** Returns whether {@code id} is the sum of the earlier ids, and is unlikely to be by chance. */
   boolean isUnlabelledSum(long id) {
-    return id == sum - statisticSum
-        && id >= MIN_UNLABELLED_SUM
-        && changeCount - statisticRowCount >= MIN_UNLABELLED_ID_COUNT;
+    return id >= MIN_UNLABELLED_SUM
+        && hasPrefix(prefix -> id == prefix.sum && prefix.changeCount >= MIN_UNLABELLED_ID_COUNT);
   }
 
   /** Returns whether {@code id} is the number of earlier ids, and under a tenth of each of them. */
   boolean isUnlabelledCount(long id) {
-    return id == rowCount - statisticRowCount && id >= MIN_UNLABELLED_ID_COUNT && minId > 10 * id;
+    return id >= MIN_UNLABELLED_ID_COUNT
+        && minId > 10 * id
+        && hasPrefix(prefix -> id == prefix.rowCount);
   }
 
   /** Returns whether the row is labelled as a mean, and {@code id} is the rounded mean. */
   boolean isMean(long id, List<String> fields) {
-    long dataRowCount = rowCount - statisticRowCount;
-    return dataRowCount > 1
-        && Math.abs(id - (double) (sum - statisticSum) / dataRowCount) < 1
+    return hasPrefix(prefix ->
+        prefix.rowCount > 1 && Math.abs(id - (double) prefix.sum / prefix.rowCount) < 1)
         && fields.stream().anyMatch(MEAN_LABEL.asMatchPredicate());
+  }
+
+  /** Tests all rows so far, and each of {@link #prefixes}. */
+  private boolean hasPrefix(Predicate<Prefix> predicate) {
+    return predicate.test(new Prefix(sum, rowCount, changeCount))
+        || (!prefixes.isEmpty() && prefixes.stream().anyMatch(predicate));
   }
 
   /** Returns whether consecutive ids, such as 0, 1, 2, could have reached {@code id}. */

@@ -20,7 +20,7 @@ final class PartitionKeys {
 
   /** A key with this name may hold the ids, as may one such as {@code customer_id}. */
   private static final Pattern PERSON_NAME =
-      Pattern.compile("(?i)(.*[ _-])?(user|customer|member|account|subscriber|contact|person)");
+      Pattern.compile("(?i)(user|customer|member|account|subscriber|contact|person)");
 
   /** A key with this name does not hold the ids. */
   private static final Pattern DIMENSION_NAME =
@@ -28,19 +28,23 @@ final class PartitionKeys {
           "(?i)(.*[ _-])?(year|quarter|month|week|day|hour|minute|date|time|timestamp|dt|ds|ts|hr"
               + "|region|country|zone|shard|bucket|part|partition|batch|chunk)([ _-]code)?");
 
-  /** Ends a path with a date such as {@code 20270109}, {@code 2027} or {@code 2027/1/9/13}. */
-  private static final Pattern DATE_SUFFIX =
+  /** A date such as {@code 20270109}, {@code 2027} or {@code 2027/1/9/13}. */
+  private static final Pattern DATE =
       Pattern.compile(
-          "(.*/)?20[1-3]\\d(|-\\d\\d-\\d\\d/([01]?\\d|2[0-3])"
+          "20[1-3]\\d(|-\\d\\d-\\d\\d/([01]?\\d|2[0-3])"
               + "|(0[1-9]|1[0-2])((0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])?)?"
               + "|/(0?[1-9]|1[0-2])(/(0?[1-9]|[12]\\d|3[01])(/([01]?\\d|2[0-3]))?)?)");
+
+  /** A smaller value of an unknown key may be a flag or a part of a date or time. */
+  private static final int MIN_UNKNOWN_KEY_ID = 60;
 
   /** The rest of a path below a partition directory. */
   private static final Pattern PARTITION_TAIL = Pattern.compile("([^/=]+=[^/]*/|\\.?/)*+[^/]*");
 
-  /** pyarrow's default partitioning omits the key's name. */
+  /** pyarrow's default partitioning omits the keys' names. Group 1 has all numeric values. */
   private static final Pattern UNNAMED_PARTITION =
-      Pattern.compile("(?:.*/)?(\\d+)/+part-\\d{1,4}\\.(?:parquet|csv)");
+      Pattern.compile(
+          "(?:.*?/)??((?:(?:\\d+|\\d{4}-\\d\\d-\\d\\d)/)*\\d+)/+part-\\d{1,4}\\.(?:parquet|csv)");
 
   /** The keys that have several values among the parts of one read, as after a wildcard. */
   private final Set<String> varyingKeys = new HashSet<>();
@@ -65,7 +69,7 @@ final class PartitionKeys {
     Matcher unnamed = UNNAMED_PARTITION.matcher(part.getName());
     if (column == null
         && unnamed.matches()
-        && !DATE_SUFFIX.matcher(part.getName().substring(0, unnamed.end(1))).matches()
+        && !DATE.matcher(unnamed.group(1)).matches()
         && row.kind() != FirstRow.Kind.DATA
         && !USER_ID_NAME.matcher(row.value()).matches()) {
       throw Arguments.createError(
@@ -106,9 +110,10 @@ final class PartitionKeys {
       return true;
     }
     return varyingKeys.contains(key)
+        && Fields.findId(value) >= MIN_UNKNOWN_KEY_ID
         && !Fields.isIdName(columnName)
         && !PERSON_NAME.matcher(columnName).matches()
         && !DIMENSION_NAME.matcher(key).matches()
-        && !DATE_SUFFIX.matcher(value).matches();
+        && !DATE.matcher(value).matches();
   }
 }

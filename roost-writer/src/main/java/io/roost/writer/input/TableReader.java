@@ -130,7 +130,7 @@ final class TableReader {
       checkTotal(rows, row, id);
       checkFooter(rows, row, id, hasStatisticLabel);
     }
-    total.addId(id, hasStatisticLabel);
+    total.addId(id, hasStatisticLabel || suspectedFooter != null);
     if (rows.hasLiteralReturns()
         && !rows.isLineFeed(row.end())
         && quotings.size() > 1

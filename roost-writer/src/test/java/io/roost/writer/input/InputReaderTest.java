@@ -191,7 +191,13 @@ class InputReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"customer=7, day=1, order_id", "kunde=7, kunde=8, age", "20270109, 20270199, age"})
+  @CsvSource({
+    "customer=7, day=1, order_id",
+    "kunde=7, kunde=801, age",
+    "101/20270108, 102/20270109, age",
+    "101/2027, 102/2027, age",
+    "20270109, 20270199, age"
+  })
   void aNumericPartitionMayBeTheIdColumn(String first, String second, String column)
       throws IOException {
     writePartitions(column, first, second);
@@ -204,6 +210,9 @@ class InputReaderTest {
     "2027/1/9, 2027/12/31, number",
     "snapshot=20270109, snapshot=20270110, number",
     "day=7, day=8, number",
+    "is_member=0, is_member=1, customer_id",
+    "yyyy=2026/mm=12/dd=31, yyyy=2027/mm=01/dd=01, customerid",
+    "2027-01-09/13, 2027-01-09/14, number",
     "store=7, store=8, customer_id",
     "campaign=7/a, campaign=7/b, number"
   })

@@ -324,6 +324,9 @@ class TextReaderTest {
         "Average,1004\n",
         "Mean:,1003\nMax,1007\n",
         "Gesamt,3011\n",
+        "Max Weber,1020\nAverage,1008\nTotal,4031\n",
+        "max@example.com,1020\n,4031\n",
+        "Anzahl,3\nSumme,3011\n",
         ",3011\nMittelwert,1004\n",
         "Anzahl,3\n"
       })
