@@ -24,7 +24,7 @@ final class RateEstimator {
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then five more.
+  // A history is one array: three exponentially decayed fields per window, then six more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -40,9 +40,16 @@ final class RateEstimator {
   /** The highest uncapped count of an interval, decayed like the second window. */
   private static final int PEAK_COUNT = NEW_COUNT + 4;
 
+  /** The number of consecutive intervals, up to the last, whose counts were far above the rate. */
+  private static final int SURGE_LENGTH = NEW_COUNT + 5;
+
+  /** One batch fills the shortest window, so it raises the rate only after this many intervals. */
+  private static final int MIN_SURGE_LENGTH = 2;
+
   /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
   private static final float MAX_BURST_COUNT = 5;
 
+  private static final float CONTRADICTION_FACTOR = 3;
   private static final float MAX_GROWTH_PER_INTERVAL = 30;
   private static final float MAX_COUNT_WITHOUT_PRECEDENT = 100;
   private static final float MIN_SIGNIFICANT_COUNT = 10;
@@ -50,7 +57,7 @@ final class RateEstimator {
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[PEAK_COUNT + 1];
+  private final float[] emptyHistory = new float[SURGE_LENGTH + 1];
   private final int maxSegmentCount;
   private boolean hasNewProbes;
   private boolean hasChangedSinceSave;
@@ -188,6 +195,8 @@ final class RateEstimator {
             Math.max(MAX_COUNT_WITHOUT_PRECEDENT, precedentCount));
     float count = Math.min(history[NEW_COUNT], MAX_BURST_COUNT + maxCount);
     history[PEAK_COUNT] = Math.max(history[NEW_COUNT], decayCount(history[PEAK_COUNT], decays[1]));
+    boolean isSurge = history[NEW_COUNT] > CONTRADICTION_FACTOR * getRate(history) * seconds;
+    history[SURGE_LENGTH] = isSurge ? history[SURGE_LENGTH] + 1 : 0;
     float spreadCount = count == 0 ? 0 : history[NEW_SPREAD_COUNT] * count / history[NEW_COUNT];
     for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
       float decay = decays[window / WINDOW_LENGTH];
@@ -210,7 +219,9 @@ final class RateEstimator {
       float expectedCount = getRate(history) * history[window + EXPOSURE];
       float lower = Math.min(expectedCount, history[window + COUNT]);
       float higher = Math.max(expectedCount, history[window + COUNT]);
-      if (higher > 3 * lower + MAX_BURST_COUNT + 1) {
+      boolean isBurst =
+          window == 0 && higher > expectedCount && history[SURGE_LENGTH] < MIN_SURGE_LENGTH;
+      if (!isBurst && higher > CONTRADICTION_FACTOR * lower + MAX_BURST_COUNT + 1) {
         for (int longer = window + WINDOW_LENGTH; longer <= LONGEST; longer += WINDOW_LENGTH) {
           System.arraycopy(history, window, history, longer, WINDOW_LENGTH);
         }

@@ -1,7 +1,6 @@
 package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -82,10 +81,9 @@ final class AssignmentPlannerTest {
   }
 
   @Test
-  void expectedFailureTwoLargeBatchesSecondsApartMoveNoReplica() {
-    List<String> segments = listCopiedSegmentsAfter(10_400, 400, 400, 400, 10_400);
-    assertThatThrownBy(() -> assertThat(segments).containsExactly("copied"))
-        .isInstanceOf(AssertionError.class);
+  void twoLargeBatchesSecondsApartMoveNoReplica() {
+    assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 400, 10_400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(10_400, 400, 10_400, 400, 400)).containsExactly("copied");
   }
 
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
