@@ -130,11 +130,7 @@ public final class Fleet implements AutoCloseable {
     var handover = new Handover(self, store, cache, resolver::findLatestVersion);
     var started =
         new Services(
-            cache,
-            resolver,
-            drainForwardedCounts,
-            handover,
-            new MovedSegments(resolver::findLatestVersion, System::nanoTime));
+            cache, resolver, drainForwardedCounts, handover, new MovedSegments(System::nanoTime));
     services = started;
     tasks.start("roost-registration", REPORT_INTERVAL.multipliedBy(5), registry::renewIfDue);
     tasks.start("roost-report", REPORT_INTERVAL, () -> runReport(started));

@@ -2,13 +2,11 @@ package io.roost.reader.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
-import io.roost.storage.SegmentVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,13 +16,7 @@ final class MovedSegmentsTest {
   private static final SegmentRule BY_RANGE = new SegmentRule(true, 1);
 
   private long nowNanos;
-  private int objectLength = 8 << 20;
-  private final MovedSegments movedSegments =
-      new MovedSegments(
-          name ->
-              new SegmentVersion(
-                  name, 1, 0, 0, new ObjectDescriptor(objectLength, 0, 0, 0, 1, 0, 1023)),
-          () -> nowNanos);
+  private final MovedSegments movedSegments = new MovedSegments(() -> nowNanos);
 
   @Test
   void listsASegmentForALimitedTimeAfterEachMove() {
@@ -36,13 +28,6 @@ final class MovedSegmentsTest {
     assertThat(recordRules(rules)).containsExactlyInAnyOrder("a", "b");
     nowNanos++;
     assertThat(recordRules(rules)).isEmpty();
-  }
-
-  @Test
-  void omitsASegmentThatWouldSaturateItsFormerReplica() {
-    objectLength = 328_000_000;
-    assertThat(recordRules(Map.of())).isEmpty();
-    assertThat(recordRules(Map.of("a", BY_RANGE))).isEmpty();
   }
 
   private Set<String> recordRules(Map<String, SegmentRule> rules) {
