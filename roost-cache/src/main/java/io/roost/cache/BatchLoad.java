@@ -182,13 +182,22 @@ final class BatchLoad {
     return lastEntry;
   }
 
+  /** Returns false if the page's memory has been released. */
+  private boolean tryProbePage(CachedPage page, int startIndex, int endIndex) {
+    for (int i = startIndex; i < endIndex; i++) {
+      byte answer = controller.store.probe(page, ids[i]);
+      if (answer == PageStore.NOT_CACHED) {
+        return false;
+      }
+      members[i] = answer == PageStore.PRESENT;
+    }
+    return true;
+  }
+
   private void answerPage(
       CachedVersion cached, int entry, int startIndex, int endIndex, PendingRead read) {
     CachedPage page = cached.table.getPage(entry);
-    if (page != null && page.isCached()) {
-      for (int i = startIndex; i < endIndex; i++) {
-        members[i] = controller.store.probe(page, ids[i]) == PageStore.PRESENT;
-      }
+    if (page != null && page.isCached() && tryProbePage(page, startIndex, endIndex)) {
       return;
     }
     read.pageCount++;

@@ -240,8 +240,11 @@ final class CacheController {
     CachedPage page = cached.table.getPage(entry);
     if (id >>> 16 < cached.table.getFirstKey(entry)) {
       result.complete(false);
-    } else if (page != null && page.isCached()) {
-      result.complete(store.probe(page, id) == PageStore.PRESENT);
+      return;
+    }
+    byte answer = page != null && page.isCached() ? store.probe(page, id) : PageStore.NOT_CACHED;
+    if (answer != PageStore.NOT_CACHED) {
+      result.complete(answer == PageStore.PRESENT);
     } else if (!result.isDone()) {
       versions.prefetcher.extendMiss(cached, entry);
       pageLoader.readPage(

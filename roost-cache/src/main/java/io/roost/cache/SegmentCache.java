@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,7 +53,7 @@ public final class SegmentCache {
   private long lastHitCount;
   private long lastMissCount;
   private volatile long memoryLimitBytes;
-  private long appliedMemoryLimitBytes = Long.MAX_VALUE;
+  private final AtomicBoolean hasNewMemoryLimit = new AtomicBoolean(true);
 
   private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
       ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
@@ -340,18 +341,19 @@ public final class SegmentCache {
 
   /**
    * Limits the memory for pages to {@code byteCount} or to {@link CacheSettings#dataBytes},
-   * whichever is less. The cache thread returns the rest to the kernel before any queued task.
+   * whichever is less. The caller returns the rest to the kernel, and the cache thread evicts the
+   * affected pages before any queued task.
    */
   public void setMemoryLimit(long byteCount) {
     memoryLimitBytes = byteCount;
+    store.releaseMemory(byteCount);
+    hasNewMemoryLimit.set(true);
     cacheThread.execute(() -> {});
   }
 
   private void applyMemoryLimit() {
-    long limitBytes = memoryLimitBytes;
-    if (limitBytes != appliedMemoryLimitBytes) {
-      appliedMemoryLimitBytes = limitBytes;
-      controller.setMemoryLimit(limitBytes);
+    if (hasNewMemoryLimit.getAndSet(false)) {
+      controller.setMemoryLimit(memoryLimitBytes);
     }
   }
 

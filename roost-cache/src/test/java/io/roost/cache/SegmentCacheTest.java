@@ -23,6 +23,27 @@ class SegmentCacheTest {
       IntStream.range(0, 1_500_000).map(i -> i * 1000).toArray();
 
   @Test
+  void aPageThatIsReleasedDuringATaskIsReadAgain() {
+    var fixture = new CacheFixture(8 << 20, 1 << 20);
+    SegmentVersion version = fixture.addObject("s", 1, MULTIPLES_OF_1000);
+    int[] ids = IntStream.range(0, 1500).map(i -> i * 1_000_000).toArray();
+    var _ = fixture.cache.loadAll(version, ids, 4);
+    fixture.runTasks();
+    assertThat(fixture.cache.probe(version, ids[1000])).isEqualTo(SegmentCache.PRESENT);
+
+    // Unlike SegmentCache.setMemoryLimit, this leaves the pages cached at the start of each task.
+    fixture.cache.controller.store.releaseMemory(0);
+    assertThat(fixture.cache.probe(version, ids[1000])).isEqualTo(SegmentCache.NOT_CACHED);
+    CompletableFuture<boolean[]> members = fixture.cache.loadAll(version, ids, 4);
+    assertThat(fixture.checkId(version, ids[1000])).isTrue();
+    assertThat(members.resultNow()).containsOnly(true);
+
+    fixture.cache.setMemoryLimit(Long.MAX_VALUE);
+    assertThat(fixture.checkId(version, ids[1000])).isTrue();
+    assertThat(fixture.cache.probe(version, ids[1000])).isEqualTo(SegmentCache.PRESENT);
+  }
+
+  @Test
   void answersAgreeWithRoaringBitmapUnderEviction() {
     var fixture = new CacheFixture(512 << 10, 1 << 20);
     for (int seed = 1; seed <= 150; seed++) {

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * loads the location, reads the bytes, and accepts the result only if the location is still the
  * same. Otherwise it may have read recycled memory, and discards the result or the exception.
  *
- * <p>The arena shrinks by evicting the pages of its last regions and returning their memory to the
- * kernel. For a reader that is an overwrite with zeros, which the invariant covers.
+ * <p>The arena shrinks by clearing the locations in its last regions and returning their memory to
+ * the kernel. For a reader that is an overwrite with zeros, which the invariant covers. Any thread
+ * may do that, so every change holds the arena's monitor, and calls no code of the cache under it.
  */
 public final class PageArena implements PageStore {
   private static final int ADDRESS_BITS = 40;
@@ -51,13 +52,6 @@ public final class PageArena implements PageStore {
       this.address = address;
     }
 
-    void evictPages(Consumer<StoredPage> evictPage) {
-      while (!pages.isEmpty()) {
-        evictPage.accept(pages.getLast());
-      }
-      startGeneration();
-    }
-
     /** Call once no page has a location in this region. */
     void startGeneration() {
       pages.clear();
@@ -79,7 +73,13 @@ public final class PageArena implements PageStore {
   private Region emptyRegion;
 
   /** The regions from this index on are released. */
-  private volatile int activeRegionCount;
+  private int activeRegionCount;
+
+  /** Follows {@link #activeRegionCount} in {@link #setMemoryLimit}, so never within a task. */
+  private volatile int capacityRegionCount;
+
+  /** The pages that have lost their bytes since the last {@link #setMemoryLimit}. */
+  private List<StoredPage> releasedPages = new ArrayList<>();
 
   /** The end of the written memory. Regions are first opened in address order. */
   private volatile long residentBytes;
@@ -101,12 +101,13 @@ public final class PageArena implements PageStore {
     openRegion = regions[0];
     emptyRegion = regions[1];
     activeRegionCount = regions.length;
+    capacityRegionCount = regions.length;
   }
 
   /** Within this capacity some region always has room for the largest page once compacted. */
   @Override
   public long getCapacityBytes() {
-    return (activeRegionCount - 1L) * (regionBytes - Page.MAX_LENGTH);
+    return (capacityRegionCount - 1L) * (regionBytes - Page.MAX_LENGTH);
   }
 
   @Override
@@ -115,18 +116,18 @@ public final class PageArena implements PageStore {
   }
 
   @Override
-  public void setMemoryLimit(long byteCount, Consumer<StoredPage> evictPage) {
-    int regionCount = Math.clamp(byteCount / regionBytes, 2, regions.length);
-    if (regionCount == activeRegionCount) {
+  public synchronized void releaseMemory(long byteCount) {
+    int regionCount = getRegionCount(byteCount);
+    if (regionCount >= activeRegionCount) {
       return;
     }
     long endAddress = (long) regionCount * regionBytes;
     for (int i = regionCount; i < activeRegionCount; i++) {
-      regions[i].evictPages(evictPage);
+      releasePages(regions[i]);
     }
     if (emptyRegion.address >= endAddress) {
       emptyRegion = regions[regionCount - 1];
-      emptyRegion.evictPages(evictPage);
+      releasePages(emptyRegion);
     }
     if (openRegion.address >= endAddress || openRegion.address == emptyRegion.address) {
       openRegion = regions[emptyRegion.address == 0 ? 1 : 0];
@@ -139,7 +140,34 @@ public final class PageArena implements PageStore {
   }
 
   @Override
-  public void addPage(StoredPage page, MemorySegment source, long offset) {
+  public void setMemoryLimit(long byteCount, Consumer<StoredPage> evictPage) {
+    List<StoredPage> pages;
+    synchronized (this) {
+      releaseMemory(byteCount);
+      int regionCount = getRegionCount(byteCount);
+      if (regionCount > activeRegionCount) {
+        activeRegionCount = regionCount;
+        OffHeapMemory.retainPrefix(memory, (long) regionCount * regionBytes);
+      }
+      capacityRegionCount = regionCount;
+      pages = releasedPages;
+      releasedPages = new ArrayList<>();
+    }
+    for (StoredPage page : pages) {
+      // Since its release, the page may have been removed, or removed and added again.
+      if (page.isCached() && page.location == NO_LOCATION) {
+        evictPage.accept(page);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void addPage(StoredPage page, MemorySegment source, long offset) {
+    if (activeRegionCount < capacityRegionCount) {
+      // The caller has made room for a capacity that the remaining regions lack.
+      releasedPages.add(page);
+      return;
+    }
     if (openRegion.usedBytes + page.getCachedLength() > regionBytes) {
       compactEmptiestRegion();
     }
@@ -154,7 +182,10 @@ public final class PageArena implements PageStore {
   }
 
   @Override
-  public void removePage(StoredPage page) {
+  public synchronized void removePage(StoredPage page) {
+    if (page.location == NO_LOCATION) {
+      return;
+    }
     Region region = getRegion(page);
     page.location = NO_LOCATION;
     region.liveBytes -= page.getCachedLength();
@@ -166,7 +197,11 @@ public final class PageArena implements PageStore {
   }
 
   @Override
-  public void movePage(StoredPage source, StoredPage target) {
+  public synchronized void movePage(StoredPage source, StoredPage target) {
+    if (source.location == NO_LOCATION) {
+      releasedPages.add(target);
+      return;
+    }
     getRegion(source).pages.set(source.regionIndex, target);
     target.regionIndex = source.regionIndex;
     target.bitmapOffset = source.bitmapOffset;
@@ -282,6 +317,18 @@ public final class PageArena implements PageStore {
       }
     }
     return (byte) (firstOffset - offset);
+  }
+
+  private int getRegionCount(long byteCount) {
+    return Math.clamp(byteCount / regionBytes, 2, regions.length);
+  }
+
+  private void releasePages(Region region) {
+    for (StoredPage page : region.pages) {
+      page.location = NO_LOCATION;
+      releasedPages.add(page);
+    }
+    region.startGeneration();
   }
 
   private Region getRegion(StoredPage page) {

@@ -20,6 +20,13 @@ public interface PageStore {
   long getResidentBytes();
 
   /**
+   * Returns the memory above {@code byteCount} to the kernel. Any thread may call it, so a cached
+   * page can become {@link #NOT_CACHED} at any time. {@link #setMemoryLimit} must follow: until
+   * then the capacity is unchanged, and added pages are not stored.
+   */
+  default void releaseMemory(long byteCount) {}
+
+  /**
    * Changes the capacity so that the store occupies at most {@code byteCount}, within its minimum
    * and its initial size. {@code evictPage} gets each page in the released memory, and must call
    * {@link #removePage}. The remaining pages may exceed the new capacity.

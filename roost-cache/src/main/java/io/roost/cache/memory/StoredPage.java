@@ -1,6 +1,9 @@
 package io.roost.cache.memory;
 
-/** What a {@link PageStore} knows about one page. Only the cache thread changes it. */
+/**
+ * What a {@link PageStore} knows about one page. Only the cache thread changes it, except that
+ * {@link PageStore#releaseMemory} clears its location.
+ */
 public class StoredPage {
   /**
    * The default value of {@link #location}. Records are published without synchronization, so every

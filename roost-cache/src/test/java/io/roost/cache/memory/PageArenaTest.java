@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,48 @@ class PageArenaTest {
         }
       }
       assertThat(readers).isCompleted();
+    }
+  }
+
+  @Test
+  void aReleaseDuringWritesAndCompactionsCorruptsNoPage() {
+    int arenaBytes = 1 << 20;
+    var arena = new PageArena(arenaBytes);
+    List<Sample> samples = IntStream.range(2, 40).mapToObj(Sample::create).toList();
+    Consumer<StoredPage> evictPage =
+        page -> {
+          page.setCached(false);
+          arena.removePage(page);
+        };
+    try (var executor = Executors.newFixedThreadPool(2)) {
+      var reader = CompletableFuture.runAsync(() -> verifyReads(arena, samples, 1), executor);
+      var random = new SplittableRandom(0);
+      while (!reader.isDone()) {
+        int limitBytes = random.nextInt(arenaBytes);
+        var release = CompletableFuture.runAsync(() -> arena.releaseMemory(limitBytes), executor);
+        while (!release.isDone()) {
+          Sample sample = samples.get(random.nextInt(samples.size()));
+          long cachedBytes =
+              samples.stream()
+                  .mapToLong(other -> other.page.isCached() ? other.page.cachedLength : 0)
+                  .sum();
+          if (sample.page.isCached()) {
+            evictPage.accept(sample.page);
+          } else if (cachedBytes + sample.page.cachedLength <= arena.getCapacityBytes()) {
+            arena.addPage(sample.page, sample.bytes, 0);
+            sample.page.setCached(true);
+          }
+        }
+        arena.setMemoryLimit(arenaBytes, evictPage);
+        assertThat(release).isCompleted();
+        assertThat(samples).allMatch(sample -> sample.isStored() == sample.page.isCached());
+        Sample sample = samples.get(random.nextInt(samples.size()));
+        if (!sample.isStored()) {
+          arena.addPage(sample.page, sample.bytes, 0);
+          sample.page.setCached(true);
+        }
+      }
+      assertThat(reader).isCompleted();
     }
   }
 

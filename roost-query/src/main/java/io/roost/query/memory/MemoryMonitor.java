@@ -16,7 +16,8 @@ import java.util.concurrent.locks.LockSupport;
  * margin. The bound falls with the first sample that requires it, and rises only at the end of a
  * window, by half of what stayed free throughout that window.
  *
- * <p>The sampling thread never waits for the cache. journal/memory-monitor.md has the measurements.
+ * <p>The sampling thread releases the memory itself, and waits at most for the copy of one region.
+ * journal/memory-monitor.md has the measurements.
  */
 public final class MemoryMonitor implements AutoCloseable {
   private static final long MIB = 1 << 20;
@@ -76,9 +77,7 @@ public final class MemoryMonitor implements AutoCloseable {
   void recordSample(long residentBytes, long cacheBytes) {
     long otherBytes = residentBytes - cacheBytes;
     maxGrowthBytes.accumulateAndGet(otherBytes - previousOtherBytes, Math::max);
-    // During a release, cacheBytes still includes memory that the kernel has taken back.
-    previousOtherBytes =
-        cacheBytes > cacheLimitBytes ? Math.max(previousOtherBytes, otherBytes) : otherBytes;
+    previousOtherBytes = otherBytes;
     windowPeakOtherBytes = Math.max(windowPeakOtherBytes, otherBytes);
     long availableBytes = plan.limitBytes() - MARGIN_BYTES - windowPeakOtherBytes;
     long targetBytes = cacheLimitBytes;

@@ -3,12 +3,15 @@ package io.roost.query.memory;
 import static io.roost.query.memory.MemoryMonitor.MARGIN_BYTES;
 import static io.roost.query.memory.MemoryMonitor.WINDOW_SAMPLE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roost.bitmap.IdSet;
+import io.roost.bitmap.SegmentObject;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.memory.PageArena;
+import io.roost.cache.memory.StoredPage;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryMonitorTest {
@@ -54,28 +57,39 @@ class MemoryMonitorTest {
   }
 
   @Test
-  void expectedFailureKeepsTheLimitWhileTheCacheThreadIsStalled() {
-    long peakBytes = simulateBurstPeakBytes(_ -> {});
-
-    assertThatThrownBy(() -> assertThat(peakBytes).isLessThanOrEqualTo(PLAN.limitBytes()))
-        .isInstanceOf(AssertionError.class);
+  void keepsTheLimitWhileTheCacheThreadIsStalled() {
+    assertThat(simulateBurstPeakBytes(_ -> {})).isLessThanOrEqualTo(PLAN.limitBytes());
   }
 
   /** Returns the highest resident size while 96 MiB are allocated beside a full cache. */
   private static long simulateBurstPeakBytes(Executor cacheThread) {
     var fullCache =
-        new SegmentCache(
-            CacheSettings.of(CACHE_BYTES, MIB), new PageArena(CACHE_BYTES), null, cacheThread);
+        new SegmentCache(CacheSettings.of(CACHE_BYTES, MIB), createFullArena(), null, cacheThread);
     var burstMonitor = new MemoryMonitor(PLAN, fullCache);
     long bytesPerSample = 4096 * MIB * MemoryMonitor.SAMPLE_INTERVAL_NANOS / 1_000_000_000;
     long peakBytes = 0;
     for (long burstBytes = 0; burstBytes <= 96 * MIB; burstBytes += bytesPerSample) {
-      long cacheBytes = fullCache.getStatistics().capacityBytes();
+      long cacheBytes = fullCache.getResidentBytes();
       long residentBytes = PLAN.limitBytes() - MARGIN_BYTES - CACHE_BYTES + burstBytes + cacheBytes;
       peakBytes = Math.max(peakBytes, residentBytes);
       burstMonitor.recordSample(residentBytes, cacheBytes);
     }
     return peakBytes;
+  }
+
+  /** The cache does not know these pages, so it evicts none of them. */
+  private static PageArena createFullArena() {
+    int[] evenIds = IntStream.range(0, 1 << 15).map(index -> 2 * index).toArray();
+    SegmentObject object = SegmentObject.encode(IdSet.of(evenIds));
+    int length = object.getDirectory().getLength(0);
+    var arena = new PageArena(CACHE_BYTES);
+    for (long count = arena.getCapacityBytes() / length; count > 0; count--) {
+      var page = new StoredPage(0, 0, length, evenIds.length) {};
+      page.setCachedLength(length);
+      arena.addPage(page, object.getBytes(), object.getDirectory().getOffset(0));
+    }
+    assertThat(arena.getResidentBytes()).isGreaterThan(120 * MIB);
+    return arena;
   }
 
   /**
