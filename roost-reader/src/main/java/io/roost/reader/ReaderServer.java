@@ -175,7 +175,9 @@ public final class ReaderServer implements AutoCloseable {
     resolver.deferSwitches(fleet::isHot);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
-    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
+    var peers =
+        new Peers(
+            fleet.getSelf(), fleet::getAssignment, peerConnections, fills.getSlowPeerTracker());
     // Prepared expressions get the other half.
     long checkBytes = memory.getCheckHeapBytes() / 2;
     var admission =

@@ -26,8 +26,10 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +53,7 @@ class PeerCallTest {
   private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("test", 1);
   private final ConnectionPool pool =
       new ConnectionPool(eventLoops, new ConnectionOptions("", null));
-  private final Peers peers = new Peers(self, () -> assignment, pool);
+  private final Peers peers = new Peers(self, () -> assignment, pool, (_, _, _) -> {});
 
   PeerCallTest() throws IOException {}
 
@@ -84,6 +86,43 @@ class PeerCallTest {
     assertThat(IntStream.of(ids).mapToObj(id -> next.findPeer(VERSION, id)).distinct())
         .hasSize(2)
         .doesNotContainNull();
+  }
+
+  @Test
+  void checksAnIdLocallyOnceItsOnlyPeerIsFoundSlow() {
+    var storeAvailability = new CompletableFuture<Boolean>();
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer slowReader = fleet.startReader();
+      SegmentVersion version = slowReader.getServices().resolver().resolveSegment("even").join();
+      fleet.storeHook =
+          key -> {
+            if (key.contains("/even")) {
+              storeAvailability.join();
+            }
+          };
+      var onePeer =
+          new LocalAssignment(
+              Assignment.createDefault(List.of(slowReader.getFleet().getSelf()), 0), self);
+      List<Future<?>> trackedReplies = new ArrayList<>();
+      var trackedPeers =
+          new Peers(self, () -> onePeer, pool, (_, _, reply) -> trackedReplies.add(reply));
+      CompletableFuture<boolean[]> answers =
+          trackedPeers
+              .createCheckRouter()
+              .findPeer(version, 2)
+              .checkIds(
+                  version,
+                  new int[] {2},
+                  _ -> CompletableFuture.completedFuture(new boolean[] {true}));
+
+      trackedReplies.forEach(reply -> reply.cancel(false));
+      boolean isAnswered = answers.isDone();
+      storeAvailability.complete(true);
+
+      assertThat(trackedReplies).hasSize(1);
+      assertThat(isAnswered).isTrue();
+      assertThat(answers.join()).containsExactly(true);
+    }
   }
 
   @Test

@@ -86,7 +86,7 @@ final class FillTransport implements PeerTransport, AutoCloseable {
                   .getEndpoint(source.member())
                   .sendWhileResponsive(call, timeout);
           if (source.mayLoad() && priority != Priority.SCAN) {
-            slowPeers.trackFill(source.member(), request.version().getObjectKey(), priority, reply);
+            slowPeers.trackFill(source.member(), request.version(), priority, reply);
           }
           return reply.whenComplete((_, _) -> call.detachDestination());
         };

@@ -16,6 +16,7 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.version.VersionResolver;
+import io.roost.reader.peer.SlowPeerTracker;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
@@ -97,6 +98,10 @@ public final class PeerFills implements AutoCloseable {
 
   public PageSource getPageSource() {
     return pageSource;
+  }
+
+  public SlowPeerTracker getSlowPeerTracker() {
+    return slowPeers;
   }
 
   /** Returns a fetcher that prefers the peers' caches to {@code store}. */

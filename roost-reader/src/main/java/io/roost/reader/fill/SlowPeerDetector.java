@@ -1,7 +1,10 @@
 package io.roost.reader.fill;
 
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.reader.peer.SlowPeerTracker;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,8 +24,8 @@ import java.util.function.LongSupplier;
  * replica read a partition. So while one peer is bypassed, another is bypassed only for a query
  * that has waited for {@link #MAX_QUERY_WAIT}, and never for a prefetch.
  */
-final class SlowPeerDetector {
-  /** The age at which a fill starts a probe, and the limit for each of that probe's reads. */
+final class SlowPeerDetector implements SlowPeerTracker {
+  /** The age at which a request starts a probe, and the limit for each of that probe's reads. */
   static final Duration SLOW_READ_DURATION = Duration.ofMillis(400);
 
   static final Duration BYPASS_DURATION = Duration.ofSeconds(5);
@@ -34,14 +37,19 @@ final class SlowPeerDetector {
   /** One read can succeed by chance on a store that throttles all readers. */
   private static final int READS_PER_PROBE = 3;
 
-  private record PendingFill(
-      Member peer, String objectKey, Priority priority, long startNanos, Future<?> reply) {}
+  private record PendingRequest(
+      HostPort peer,
+      SegmentVersion version,
+      Priority priority,
+      boolean isFill,
+      long startNanos,
+      Future<?> reply) {}
 
   private final Consumer<String> readObject;
   private final Executor probeExecutor;
   private final LongSupplier nanoClock;
-  private final Queue<PendingFill> pendingFills = new ConcurrentLinkedQueue<>();
-  private final Map<Member, Long> bypassEndNanosByPeer = new ConcurrentHashMap<>();
+  private final Queue<PendingRequest> pendingRequests = new ConcurrentLinkedQueue<>();
+  private final Map<HostPort, Long> bypassEndNanosByPeer = new ConcurrentHashMap<>();
   private long nextProbeNanos;
 
   /** {@code readObject} reads a few bytes of the object with the given key, and may block. */
@@ -53,44 +61,60 @@ final class SlowPeerDetector {
   }
 
   /** Registers a fill from a first replica. {@code reply} is cancelled if that peer is bypassed. */
-  void trackFill(Member peer, String objectKey, Priority priority, Future<?> reply) {
-    pendingFills.add(new PendingFill(peer, objectKey, priority, nanoClock.getAsLong(), reply));
+  void trackFill(Member peer, SegmentVersion version, Priority priority, Future<?> reply) {
+    pendingRequests.add(
+        new PendingRequest(
+            peer.address(), version, priority, /* isFill= */ true, nanoClock.getAsLong(), reply));
+  }
+
+  @Override
+  public void trackCheck(HostPort peer, SegmentVersion version, Future<?> reply) {
+    pendingRequests.add(
+        new PendingRequest(
+            peer, version, Priority.CHECK, /* isFill= */ false, nanoClock.getAsLong(), reply));
   }
 
   boolean isBypassed(Member peer) {
+    return isBypassed(peer.address());
+  }
+
+  private boolean isBypassed(HostPort peer) {
     Long endNanos = bypassEndNanosByPeer.get(peer);
     return endNanos != null && nanoClock.getAsLong() - endNanos < 0;
   }
 
   /** Call it every 100 ms, from one thread. */
   void runMaintenance() {
-    cancelBypassedFills();
-    pendingFills.removeIf(fill -> fill.reply.isDone());
+    cancelBypassedRequests();
+    pendingRequests.removeIf(request -> request.reply.isDone());
     long nowNanos = nanoClock.getAsLong();
     bypassEndNanosByPeer.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
-    PendingFill oldest = pendingFills.stream().filter(this::isOverdue).findFirst().orElse(null);
+    PendingRequest oldest =
+        pendingRequests.stream().filter(this::isOverdue).findFirst().orElse(null);
     if (oldest != null && nowNanos - nextProbeNanos >= 0) {
       nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos();
       probeExecutor.execute(() -> {
-        if (isReadQuickly(oldest.objectKey) && !oldest.reply.isDone()) {
+        if (isReadQuickly(oldest.version.getObjectKey()) && !oldest.reply.isDone()) {
           bypassEndNanosByPeer.put(oldest.peer, nowNanos + BYPASS_DURATION.toNanos());
-          cancelBypassedFills();
+          cancelBypassedRequests();
         }
       });
     }
   }
 
-  private boolean isOverdue(PendingFill fill) {
+  private boolean isOverdue(PendingRequest request) {
     return bypassEndNanosByPeer.isEmpty()
-        ? isSlow(fill.startNanos)
-        : fill.priority != Priority.PREFETCH
-            && nanoClock.getAsLong() - fill.startNanos >= MAX_QUERY_WAIT.toNanos();
+        ? isSlow(request.startNanos)
+        : request.priority != Priority.PREFETCH
+            && nanoClock.getAsLong() - request.startNanos >= MAX_QUERY_WAIT.toNanos();
   }
 
-  private void cancelBypassedFills() {
-    pendingFills.stream()
-        .filter(fill -> isBypassed(fill.peer))
-        .forEach(fill -> fill.reply.cancel(false));
+  /** A bypassed peer still gets forwarded checks, because its cache answers most of them. */
+  private void cancelBypassedRequests() {
+    pendingRequests.stream()
+        .filter(
+            request -> isBypassed(request.peer) && (request.isFill || isSlow(request.startNanos)))
+        .forEach(request -> request.reply.cancel(false));
   }
 
   private boolean isReadQuickly(String objectKey) {

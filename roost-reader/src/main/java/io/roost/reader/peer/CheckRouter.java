@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param failedEndpoints the peers that have already failed these ids
  */
 record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerRouter {
+  /** A larger part may need many store reads, so its duration is no evidence against its peer. */
+  private static final int MAX_TRACKED_ID_COUNT = 64;
+
   @Override
   public @Nullable Peer findPeer(SegmentVersion version, int id) {
     SegmentPlacement segment = locateSegment(version);
@@ -93,7 +96,17 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
           }
         };
     call.start(endpoint);
+    if (ids.length <= MAX_TRACKED_ID_COUNT) {
+      hedgeIfPeerIsSlow(call, endpoint, version);
+    }
     return call;
+  }
+
+  /** The first attempt stays in flight, and the retry budget bounds the cost of wrong verdicts. */
+  private void hedgeIfPeerIsSlow(PeerCall<?> call, Endpoint endpoint, SegmentVersion version) {
+    CompletableFuture<Boolean> reply = call.handle((_, _) -> true);
+    var _ = reply.exceptionally(_ -> call.startHedge(Scope.ALL));
+    peers.slowPeers.trackCheck(endpoint.getAddress(), version, reply);
   }
 
   private record RemoteReader(CheckRouter router, Endpoint endpoint) implements Peer {

@@ -2,9 +2,11 @@ package io.roost.reader.fill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.bitmap.ObjectDescriptor;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class SlowPeerDetectorTest {
   private static final Member FIRST = new Member("first", new HostPort("127.0.0.1", 1));
   private static final Member SECOND = new Member("second", new HostPort("127.0.0.1", 2));
+  private static final SegmentVersion VERSION =
+      new SegmentVersion("a", 1, 0, 0, new ObjectDescriptor(1 << 20, 0, 0, 0, 1, 0, 127));
 
   private long nowNanos;
   private int readCount;
@@ -68,6 +72,21 @@ final class SlowPeerDetectorTest {
   }
 
   @Test
+  void reportsOnlyTheForwardedChecksThatWaitForASlowPeer() {
+    var waitingReply = new CompletableFuture<Void>();
+    detector.trackCheck(FIRST.address(), VERSION, waitingReply);
+    nowNanos += SlowPeerDetector.SLOW_READ_DURATION.toNanos();
+    var recentReply = new CompletableFuture<Void>();
+    detector.trackCheck(FIRST.address(), VERSION, recentReply);
+
+    detector.runMaintenance();
+
+    assertThat(waitingReply).isCancelled();
+    assertThat(recentReply).isNotDone();
+    assertThat(detector.isBypassed(FIRST)).isTrue();
+  }
+
+  @Test
   void waitsForThePeerOnASlowStore() {
     storeRead = () -> nowNanos += SlowPeerDetector.SLOW_READ_DURATION.toNanos();
 
@@ -94,7 +113,7 @@ final class SlowPeerDetectorTest {
 
   private CompletableFuture<Void> delayFill(Member peer, Priority priority, Duration delay) {
     var reply = new CompletableFuture<Void>();
-    detector.trackFill(peer, "data/object", priority, reply);
+    detector.trackFill(peer, VERSION, priority, reply);
     nowNanos += delay.toNanos();
     detector.runMaintenance();
     return reply;
