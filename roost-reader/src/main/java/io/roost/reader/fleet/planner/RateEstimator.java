@@ -20,11 +20,11 @@ import java.util.stream.Stream;
  */
 final class RateEstimator {
   /** The heap of one segment's history, its name, its map entry and its listed rate. */
-  static final int SEGMENT_BYTES = 228;
+  static final int SEGMENT_BYTES = 236;
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then six more.
+  // A history is one array: three exponentially decayed fields per window, then seven more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -43,12 +43,19 @@ final class RateEstimator {
   /** The number of consecutive intervals, up to the last, whose counts were far above the rate. */
   private static final int SURGE_LENGTH = NEW_COUNT + 5;
 
-  /** One batch fills the shortest window, so it raises the rate only after this many intervals. */
-  private static final int MIN_SURGE_LENGTH = 2;
+  /** The probes above the rate in those intervals, or infinity if the segment was cold. */
+  private static final int SURGE_EXCESS_COUNT = NEW_COUNT + 6;
+
+  /** Readers report in different phases, so two intervals can share the probes of one batch. */
+  private static final int MAX_INTERVALS_PER_BATCH = 2;
+
+  /** The 10,000 ids of the largest batch, and a margin for the other traffic. */
+  private static final float MAX_BATCH_EXCESS_COUNT = 15_000;
 
   /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
   private static final float MAX_BURST_COUNT = 5;
 
+  private static final float MIN_WARM_RATE = 5;
   private static final float CONTRADICTION_FACTOR = 3;
   private static final float MAX_GROWTH_PER_INTERVAL = 30;
   private static final float MAX_COUNT_WITHOUT_PRECEDENT = 100;
@@ -57,7 +64,7 @@ final class RateEstimator {
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[SURGE_LENGTH + 1];
+  private final float[] emptyHistory = new float[SURGE_EXCESS_COUNT + 1];
   private final int maxSegmentCount;
   private boolean hasNewProbes;
   private boolean hasChangedSinceSave;
@@ -187,16 +194,24 @@ final class RateEstimator {
   }
 
   private static void advanceHistory(float[] history, float seconds, float[] decays) {
+    float expectedCount = getRate(history) * seconds;
+    boolean isSurge = history[NEW_COUNT] > CONTRADICTION_FACTOR * expectedCount;
+    history[SURGE_LENGTH] = isSurge ? history[SURGE_LENGTH] + 1 : 0;
+    // A campaign on a cold segment must be noticed in its second interval, whatever its size.
+    float excessCount =
+        getRate(history) < MIN_WARM_RATE
+            ? Float.POSITIVE_INFINITY
+            : history[NEW_COUNT] - expectedCount;
+    history[SURGE_EXCESS_COUNT] = isSurge ? history[SURGE_EXCESS_COUNT] + excessCount : 0;
     // A count above twice the rate needs a recent precedent, or one batch would move replicas.
-    float precedentCount = Math.max(2 * getRate(history) * seconds, history[PEAK_COUNT]);
+    float precedentCount =
+        Math.max(2 * expectedCount, mayBeSplitBatch(history) ? 0 : history[PEAK_COUNT]);
     float maxCount =
         Math.min(
             MAX_GROWTH_PER_INTERVAL * history[WINDOW_LENGTH + COUNT],
             Math.max(MAX_COUNT_WITHOUT_PRECEDENT, precedentCount));
     float count = Math.min(history[NEW_COUNT], MAX_BURST_COUNT + maxCount);
     history[PEAK_COUNT] = Math.max(history[NEW_COUNT], decayCount(history[PEAK_COUNT], decays[1]));
-    boolean isSurge = history[NEW_COUNT] > CONTRADICTION_FACTOR * getRate(history) * seconds;
-    history[SURGE_LENGTH] = isSurge ? history[SURGE_LENGTH] + 1 : 0;
     float spreadCount = count == 0 ? 0 : history[NEW_SPREAD_COUNT] * count / history[NEW_COUNT];
     for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
       float decay = decays[window / WINDOW_LENGTH];
@@ -209,6 +224,15 @@ final class RateEstimator {
     history[NEW_SPREAD_COUNT] = 0;
   }
 
+  private static boolean mayBeSplitBatch(float[] history) {
+    return history[SURGE_LENGTH] == MAX_INTERVALS_PER_BATCH
+        && history[SURGE_EXCESS_COUNT] <= MAX_BATCH_EXCESS_COUNT;
+  }
+
+  private static boolean mayBeOneBatch(float[] history) {
+    return history[SURGE_LENGTH] < MAX_INTERVALS_PER_BATCH || mayBeSplitBatch(history);
+  }
+
   /** Rounds a negligible count to zero, because arithmetic on subnormal numbers is slow. */
   private static float decayCount(float count, float decay) {
     return count < 1e-3f ? 0 : count * decay;
@@ -219,8 +243,7 @@ final class RateEstimator {
       float expectedCount = getRate(history) * history[window + EXPOSURE];
       float lower = Math.min(expectedCount, history[window + COUNT]);
       float higher = Math.max(expectedCount, history[window + COUNT]);
-      boolean isBurst =
-          window == 0 && higher > expectedCount && history[SURGE_LENGTH] < MIN_SURGE_LENGTH;
+      boolean isBurst = window == 0 && higher > expectedCount && mayBeOneBatch(history);
       if (!isBurst && higher > CONTRADICTION_FACTOR * lower + MAX_BURST_COUNT + 1) {
         for (int longer = window + WINDOW_LENGTH; longer <= LONGEST; longer += WINDOW_LENGTH) {
           System.arraycopy(history, window, history, longer, WINDOW_LENGTH);

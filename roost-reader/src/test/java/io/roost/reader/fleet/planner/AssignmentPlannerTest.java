@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -76,6 +77,19 @@ final class AssignmentPlannerTest {
   }
 
   @Test
+  void oneLargeBatchThatIsReportedInTwoIntervalsMovesNoReplica() {
+    assertThat(listCopiedSegmentsAfter(5400, 5400, 400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(7400, 3400, 400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 5400, 5400, 400))
+        .containsExactly("copied");
+  }
+
+  @Test
+  void aSurgeOfHalfABatchPerIntervalGetsTheReplicaInItsThirdInterval() {
+    assertThat(listCopiedSegmentsAfter(5400, 5400, 5400)).containsExactly("uncopied");
+  }
+
+  @Test
   void aLastingSurgeGetsTheReplicaInItsSecondInterval() {
     assertThat(listCopiedSegmentsAfter(10_400, 10_400)).containsExactly("uncopied");
   }
@@ -84,6 +98,14 @@ final class AssignmentPlannerTest {
   void twoLargeBatchesSecondsApartMoveNoReplica() {
     assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 400, 10_400)).containsExactly("copied");
     assertThat(listCopiedSegmentsAfter(10_400, 400, 10_400, 400, 400)).containsExactly("copied");
+  }
+
+  /** A known issue: these counts equal the start of a lasting surge. */
+  @Test
+  void expectedFailureLargeBatchesInConsecutiveSecondsMoveNoReplica() {
+    List<String> segments = listCopiedSegmentsAfter(10_400, 10_400, 400);
+    assertThatThrownBy(() -> assertThat(segments).containsExactly("copied"))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
