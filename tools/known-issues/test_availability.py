@@ -12,7 +12,7 @@ def sum_store_bytes(readers: list[Service]) -> float:
 
 
 @known_issue
-def test_a_large_cached_segment_is_not_read_again_when_it_becomes_hot(cluster: Cluster) -> None:
+def test_a_segment_that_becomes_hot_while_it_loads_is_read_once(cluster: Cluster) -> None:
     ids = cluster.publish_bitmaps("hot", 9216)
     readers = cluster.start_readers(4)
     for _ in range(5):

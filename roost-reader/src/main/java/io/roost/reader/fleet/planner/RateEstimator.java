@@ -49,8 +49,8 @@ final class RateEstimator {
   /** Readers report in different phases, so two intervals can share the probes of one batch. */
   private static final int MAX_INTERVALS_PER_BATCH = 2;
 
-  /** The 10,000 ids of the largest batch, and a margin for the other traffic. */
-  private static final float MAX_BATCH_EXCESS_COUNT = 15_000;
+  /** The largest batch has 10,000 ids, but readers have reported 18,400 probes for one. */
+  private static final float MAX_BATCH_EXCESS_COUNT = 19_000;
 
   /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
   private static final float MAX_BURST_COUNT = 5;

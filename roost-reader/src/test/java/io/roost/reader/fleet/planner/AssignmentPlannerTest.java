@@ -79,6 +79,7 @@ final class AssignmentPlannerTest {
   @Test
   void oneLargeBatchThatIsReportedInTwoIntervalsMovesNoReplica() {
     assertThat(listCopiedSegmentsAfter(5400, 5400, 400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(9600, 9600, 400)).containsExactly("copied");
     assertThat(listCopiedSegmentsAfter(7400, 3400, 400)).containsExactly("copied");
     assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 5400, 5400, 400))
         .containsExactly("copied");
