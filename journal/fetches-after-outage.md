@@ -13,14 +13,21 @@ An outage contributes only the retries after it, up to four times the usual prob
 **Fix.** An interval counts at most the largest of 100 probes, twice the rate, and the segment's recent peak, which decays over 15 s.
 In the replay, rates doubled within an interval 10 times instead of 27, and no isolated batch moved the replica.
 
-**Still open.** Two bursts within seconds look like the start of a campaign. In the replay, 3,151 and then 10,004 probes moved the replica,
-and it moved again when the rate fell. The scenario can therefore still fail.
+**Second fix.** Two bursts within seconds still moved the replica. The second had a precedent, filled the 2 s window, and that window's rate
+replaced the long-term one. It now does so only after two consecutive intervals above three times the rate.
+
+**Third fix.** An independent model tester saw one batch move the replica in 3 of 13 real fleets. Readers report in different phases, so two intervals can
+share a batch. On a warm segment, two intervals now count as a surge only with over 19,000 extra probes. With a threshold of 15,000 the replica still
+moved in 1 of 12 fleets. A trace showed 14,000-18,400 probes for one batch of 10,000 ids, probably because it is hedged.
+
+**Still open.** Large batches in consecutive seconds have the same counts as the start of a campaign, so the scenario can still fail. Loading the moved
+replica from a peer is no fix: it already does, and the scenario counts fills too.
 
 **Failed attempts.** I first guessed that partly empty intervals around an outage reorder the rates. Ignoring drops that all segments share
 left all three moves, so I discarded that change. A cap without the floor of 100 slowed the start of a campaign on a cold segment.
 
-**Tests.** In `AssignmentPlannerTest`, the two `oneLargeBatch...` tests fail without the fix.
-`expectedFailureTwoLargeBatchesSecondsApartMoveNoReplica` shows the remainder.
+**Tests.** In `AssignmentPlannerTest`, the `oneLargeBatch...` tests and `twoLargeBatchesSecondsApartMoveNoReplica` fail without the fixes.
+`expectedFailureLargeBatchesInConsecutiveSecondsMoveNoReplica` shows the remainder.
 
-**Cost.** A surge on a warm segment is noticed one second later. Large batches that are over about 15 s apart add less to a segment's rate;
-the effect on hit ratios was not measured. The planner reserves 8 more bytes for each rated segment.
+**Cost.** A surge on a warm segment is noticed one second later, or two if it is below 9,500 probes a second. Large batches that are over about 15 s apart add less to a segment's rate;
+the effect on hit ratios was not measured. The planner reserves 16 more bytes for each rated segment.

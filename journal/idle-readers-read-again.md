@@ -1,4 +1,4 @@
-# Idle readers read a cached segment again
+# Idle readers read a cached segment again (partly fixed)
 
 **Found by** an independent model tester, on b050df6. Seconds after checks had made an 8 MiB segment hot, four idle readers read
 parts of it from the store again, in 4 of 10 runs.
@@ -14,9 +14,13 @@ rule cannot name the former replica, since it changes after a second. The same r
 
 **Tests.** `PeerPageSourceTest.aMovedSegmentIsNotReadFromTheStoreAgain` and `MovedSegmentsTest`, which use no real clock.
 
-**Cost.** The former replicas send up to 64 MiB, and a miss in those 10 s can take one more round trip.
+**Large segments.** At first a move whose copies totalled over 64 MiB still read the store, to spare the former replica's link. That limit is
+gone: a draining reader already sends its whole cache, and a fill that times out still falls back to the store. On four readers, a cached
+72 MiB segment was read 1.50 times with the limit and 1.03 times without it, and one of 312 MiB 1.02 times.
 
-**Remainder.** A move whose new copies total over 64 MiB still reads the store once. A partition of 128 MiB with three replicas
-would occupy its reader's link for 6 s at the 59 MB/s of [peer-fills.md](peer-fills.md), just when its checks peak. That is a
-calculation; I did not try it. `test_a_large_cached_segment_is_not_read_again_when_it_becomes_hot` in `tools/known-issues` shows
-the remainder: 72 MiB were read 1.59 times.
+**Cost.** The former replicas send every copy, and a miss in those 10 s can take one more round trip. All runs used loopback, so the
+effect on a slow link is not measured.
+
+**Remainder.** A segment that becomes hot during its first load was read 1.06-1.75 times by four readers that had just started on three cores.
+The extra reads came with failed fills, probably timeouts, after which a reader uses the store by design.
+`test_a_segment_that_becomes_hot_while_it_loads_is_read_once` in `tools/known-issues` shows it.

@@ -11,7 +11,7 @@ All runs used 2 or 6 cores of a shared 32-core VM, with transparent huge pages o
 | The cache may use the limit, less 24 MiB, less the resident memory outside the cache | Shrink when the total is too high | A cache that is still filling could use the margin between two samples. |
 | Evict the pages of the last regions, whatever their rank | Evict by rank and compact | Garbage is spread over all regions. By estimate, freeing one 8 MiB region would copy 500 MiB. Not built. |
 | `MADV_NOHUGEPAGE` and `MADV_DONTNEED` | `MADV_DONTNEED` alone | A fault restored the huge page on the boundary: 10 MiB were resident instead of 9. |
-| The sampler sets a limit, which the cache thread applies before its next task | The sampler takes the cache's lock | That lock is unfair, and sampling would stop during the wait. |
+| The sampler releases memory, and the cache thread evicts its pages before its next task | The sampler takes the cache's lock | That lock is unfair, and sampling would stop during the wait. |
 | An open `/proc/self/statm` | Parsing `/proc/self/status` | A sample needs no heap and no new descriptor. |
 | Only `roost reader` starts the monitor | Every `ReaderServer` does | The warm-up and the tests run several readers in one process. |
 
@@ -77,12 +77,11 @@ a 512 MiB reader's cache had been filled, on 3 cores. The cause was the sampling
 
 `MemoryMonitorTest.keepsTheLimitThroughAnAllocationOfFourGibPerSecond` simulates the burst. The cost is 500 wake-ups a second instead of 100.
 
-The release still waits for the cache thread (`expectedFailureKeepsTheLimitWhileTheCacheThreadIsStalled`). A release by the sampler was
-designed and not built: a compaction in progress would copy zeros from a released region into a retained one, which is a wrong answer.
+The sampler now also [releases the memory itself](native-burst-exceeds-memory-limit.md).
 No sampler can give a strict bound, since it may get no CPU time while another thread allocates.
 
 ## Not solved
 
-- A burst above the margin can pass the limit if the release is slow.
+- A burst above the margin can pass the limit if the sampler gets no CPU time.
 - Systems other than Linux have no monitor, and the larger cache.
 - The planner sizes copies by the largest cache, not the current one.

@@ -1,8 +1,20 @@
-# A burst of native allocations can exceed the memory limit (open)
+# A burst of native allocations passed the memory limit
 
-The manual recorded it. No overrun has been seen without an injected allocation.
+**Found by** the project's own measurements. No overrun has been seen without an injected allocation.
 
-**Cause.** The [monitor](memory-monitor.md) keeps 24 MiB free and reacts after an allocation, and only on Linux. Native code that allocates more before the cache has shrunk passes the limit.
+**Cause.** The [monitor](memory-monitor.md) only set a limit, which the cache thread applied before its next task. While that thread was stalled,
+native code could use up the margin of 24 MiB.
 
-No fix has been attempted. `test_a_reader_keeps_its_limit_through_a_native_allocation` in `tools/known-issues` sends such a burst, but has not shown the bug yet: the limit held for 160 and 200 MiB,
-in one run each. It also needs a slow release, whose cause is not traced.
+**Fix.** The sampler calls `PageArena.releaseMemory` itself. Every change of the arena holds its monitor, so no compaction copies from a
+released region. The released pages lose their locations at once, and the cache thread evicts them later. A cached page can therefore vanish within
+a task. `CacheController` and `BatchLoad` would have answered "not a member" for it, and now read it again.
+
+An agent held the cache's lock in a full 512 MiB reader and allocated 120 MiB in about 0.4 s, while four clients verified batches. The peak was 591 MiB
+before, and 488 MiB afterwards, as without the stall. No answer was wrong.
+
+**Tests.** `MemoryMonitorTest.keepsTheLimitWhileTheCacheThreadIsStalled`, `SegmentCacheTest.aPageThatIsReleasedDuringATaskIsReadAgain` and
+`PageArenaTest.aReleaseDuringWritesAndCompactionsCorruptsNoPage`.
+
+**Cost.** One uncontended lock for each added or removed page. Probes take none.
+
+**Remainder.** No sampler gives a strict bound, since it may get no CPU time while another thread allocates. Only Linux has a monitor.
