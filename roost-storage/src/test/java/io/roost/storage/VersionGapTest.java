@@ -108,6 +108,26 @@ class VersionGapTest extends DamageFixture {
     assertThat(addId(publisher, 3).version()).isEqualTo(floor + 1);
     assertContent("vip", 1, 3);
     assertVerifies();
+
+    var expectedGaps = readPointer().gaps();
+    store.delete(POINTER_KEY);
+    store.delete("settings/vip");
+    assertThat(repairer.repairPointer("vip", null).pointer().gaps()).isEqualTo(expectedGaps);
+    assertVerifies();
+  }
+
+  @Test
+  void repairWithoutAnyObjectSkipsEveryVersion() {
+    publishVersions(2);
+    Map<String, byte[]> backup = createBackup();
+    backup.keySet().removeIf(key -> key.startsWith(ObjectKey.PREFIX));
+    long floor = restoreAndConfirm(backup);
+
+    repairer.repairPointer("vip", PointerRepairer.TOMBSTONE_KEY);
+
+    assertThat(readPointer().gaps().getSuccessor(0)).isEqualTo(floor);
+    publisher.publishSegment("vip", IdSet.of(1));
+    assertVerifies();
   }
 
   @Test

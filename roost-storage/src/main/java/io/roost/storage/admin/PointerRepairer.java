@@ -78,6 +78,9 @@ public final class PointerRepairer {
   /** The object key that selects a tombstone. */
   public static final String TOMBSTONE_KEY = "none";
 
+  /** The version after which the gap before a repair's version starts, although records follow. */
+  private static final String GAP_NOTE = "gap_after";
+
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
@@ -309,7 +312,7 @@ public final class PointerRepairer {
       usedVersions.add(announced.isUnknown() ? 0 : announced.version());
       listing.objects().forEach(key -> usedVersions.add(key.version()));
       damaged.history().forEach(record -> usedVersions.add(record.version()));
-      VersionGaps gaps = knownGaps.withInferredGaps(usedVersions);
+      VersionGaps gaps = extendInferredGaps(knownGaps.withInferredGaps(usedVersions));
       versions.removeIf(gaps::containsVersion);
       long archivedVersion = versions.isEmpty() ? 0 : versions.getLast();
       Map<Long, VersionRecord> archived = new TreeMap<>();
@@ -355,18 +358,35 @@ public final class PointerRepairer {
       // A copy can have the records of versions after content without their objects. Their ids are
       // as lost as those of later versions, so their numbers must not satisfy a constraint either.
       long floor = store.checkOrigin();
-      VersionGaps nextGaps =
-          lastVersion < floor
-              ? gaps.withFloor(
-                  content != null && listing.lacksObject(plan.getKnownData())
-                      ? content.version()
-                      : lastVersion,
-                  floor)
-              : gaps;
+      VersionGaps nextGaps = gaps;
+      Map<String, String> notes = new HashMap<>();
+      if (lastVersion < floor && listing.lacksObject(plan.getKnownData())) {
+        long keptVersion = content == null ? 0 : content.version();
+        nextGaps = gaps.withFloor(keptVersion, floor);
+        notes.put(GAP_NOTE, Long.toString(keptVersion));
+      }
+      nextGaps = nextGaps.withFloor(lastVersion, floor);
       return new RebuiltHistory(
           Outcome.REPUBLISHED,
           nextGaps,
-          List.of(copyVersion(content, ids, nextGaps.getSuccessor(lastVersion), epoch)));
+          List.of(copyVersion(content, ids, nextGaps.getSuccessor(lastVersion), epoch, notes)));
+    }
+
+    /** Extends inferred gaps over the records that an earlier repair skipped. */
+    private VersionGaps extendInferredGaps(VersionGaps inferred) {
+      VersionGaps gaps = inferred;
+      for (VersionGaps.Range range : inferred.ranges()) {
+        long floor = range.lastVersion() + 1;
+        Optional<String> keptVersion =
+            findIntactRecord(floor)
+                .filter(record -> record.source().equals(VersionRecord.REPAIR_SOURCE))
+                .map(record -> record.notes().getOrDefault(GAP_NOTE, ""))
+                .filter(note -> note.matches("\\d{1,18}"));
+        if (keptVersion.isPresent()) {
+          gaps = gaps.withFloor(Long.parseLong(keptVersion.get()), floor);
+        }
+      }
+      return gaps;
     }
 
     private void archiveRecord(VersionRecord record, @Nullable VersionRecord stored) {
@@ -418,14 +438,18 @@ public final class PointerRepairer {
     }
 
     private VersionRecord copyVersion(
-        @Nullable SegmentVersion source, @Nullable SegmentObject ids, long version, long epoch) {
+        @Nullable SegmentVersion source,
+        @Nullable SegmentObject ids,
+        long version,
+        long epoch,
+        Map<String, String> gapNotes) {
       long nonce = environment.random().nextLong();
       SegmentVersion data = null;
       if (ids != null) {
         ObjectKey key = new ObjectKey(segment, version, epoch, nonce);
         data = ObjectUploader.uploadObject(store, environment.createRetrier(), key, ids);
       }
-      Map<String, String> notes = new HashMap<>();
+      Map<String, String> notes = new HashMap<>(gapNotes);
       if (source != null) {
         notes.put("copy_of", source.getObjectKey());
       }
