@@ -35,8 +35,10 @@ final class PolicyCommand extends AdminCommand {
   protected int executeCommand(ObjectStore store) {
     try (Publisher publisher = new Publisher(store)) {
       Map<String, Object> fields =
-          publisher
-              .updatePolicy(segment, policy -> policy.withChanges(maxRemovedShare, retention))
+          (maxRemovedShare == null && retention == null
+                  ? publisher.readPolicy(segment)
+                  : publisher.updatePolicy(
+                      segment, policy -> policy.withChanges(maxRemovedShare, retention)))
               .getFields(segment);
       printRow(List.copyOf(fields.keySet()), fields.values().toArray());
     }

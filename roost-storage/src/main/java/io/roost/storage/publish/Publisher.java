@@ -10,6 +10,7 @@ import io.roost.storage.ObjectVerifier;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -172,6 +173,11 @@ public final class Publisher implements AutoCloseable {
     return beginLoad(segment, options).publishRollback(version, _ -> {});
   }
 
+  /** Returns a segment's policy. Writes nothing. */
+  public SegmentPolicy readPolicy(String segment) {
+    return getSegment(segment).readPointer().stored().getPublishedPointer().policy();
+  }
+
   /**
    * Changes a segment's policy and returns the result. It also binds loads that are in progress.
    *
@@ -179,22 +185,27 @@ public final class Publisher implements AutoCloseable {
    */
   public SegmentPolicy updatePolicy(String segment, UnaryOperator<SegmentPolicy> change) {
     SegmentNames.checkName(segment);
-    AtomicBoolean hasSentWrite = new AtomicBoolean();
+    AtomicBoolean needsSettingsCopy = new AtomicBoolean();
     Pointer updated =
         Backoff.retryConditionalWrite(
             environment,
             () -> {
-              StoredPointer stored = getSegment(segment).readPointer().stored();
+              VerifiedPointer verified = getSegment(segment).readPointer();
+              StoredPointer stored = verified.stored();
               Pointer current = stored.getPublishedPointer();
               Pointer next = current.withPolicy(change.apply(current.policy()));
               if (next.policy().equals(current.policy())) {
+                // An earlier attempt may have died between its two writes.
+                if (!verified.areSettingsRecorded()) {
+                  needsSettingsCopy.set(true);
+                }
                 return current;
               }
-              hasSentWrite.set(true);
+              needsSettingsCopy.set(true);
               store.put(Pointer.getKey(segment), next.encode(), stored.getWriteCondition());
               return next;
             });
-    if (hasSentWrite.get()) {
+    if (needsSettingsCopy.get()) {
       new EvidenceWriter(store, environment).recordSettings(updated);
     }
     return updated.policy();

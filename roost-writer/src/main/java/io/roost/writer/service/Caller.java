@@ -17,6 +17,13 @@ interface Caller {
   /** Waits for the event loop, and throws unless the caller {@link #isConnected}. */
   void checkConnection();
 
+  /**
+   * Probes the caller once a second after the request's last byte, and ends the connection if it is
+   * unreachable for 4 s, because a partition hides its close. Call this on the event loop, before
+   * the body is read. It has no effect without epoll.
+   */
+  void enableKeepAlive();
+
   /** Throws if the caller has ended its TLS session, which moves the request's arrival time. */
   void checkSession();
 

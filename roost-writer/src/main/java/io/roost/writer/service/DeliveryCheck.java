@@ -19,13 +19,17 @@ final class DeliveryCheck {
       new RawUnixChannelOption("roost.TCP_INFO", /* level= */ 6, /* optname= */ 11, 216);
 
   private static final int STATE_OFFSET = 0;
+  private static final int PROBES_OFFSET = 3;
   private static final int BYTES_ACKED_OFFSET = 120;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int BYTES_SENT_OFFSET = 200;
   private static final int BYTES_RETRANS_OFFSET = 208;
   private static final int TCP_CLOSE = 7;
 
-  /** A reset acknowledges nothing, and may replace an acknowledgement that was delayed so long. */
+  /**
+   * A reset acknowledges nothing, and may replace an acknowledgement that was delayed so long. A
+   * closed socket sends one too, so the caller must have answered its keepalive probes.
+   */
   private static final long MAX_ACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Channel channel;
@@ -34,11 +38,15 @@ final class DeliveryCheck {
   /** The connection's bytes up to the end of the response, or 0 if they are unknown. */
   private final long writtenByteCount;
 
+  private final boolean hasUnansweredProbe;
+
   /** Call this when the write of the response has completed. */
   DeliveryCheck(Channel channel) {
     this.channel = channel;
+    Optional<ByteBuffer> tcpInfo = readTcpInfo();
+    this.hasUnansweredProbe = tcpInfo.filter(info -> info.get(PROBES_OFFSET) != 0).isPresent();
     this.writtenByteCount =
-        readTcpInfo()
+        tcpInfo
             .map(info ->
                 info.getLong(BYTES_SENT_OFFSET)
                     - info.getLong(BYTES_RETRANS_OFFSET)
@@ -48,12 +56,13 @@ final class DeliveryCheck {
 
   /** Call this when the caller's input ends. It returns true without epoll. */
   boolean isDelivered() {
-    boolean isPrompt = System.nanoTime() - writeNanos < MAX_ACK_DELAY_NANOS;
+    boolean acceptsReset =
+        !hasUnansweredProbe && System.nanoTime() - writeNanos < MAX_ACK_DELAY_NANOS;
     return readTcpInfo()
         .map(info ->
             info.getLong(BYTES_ACKED_OFFSET) >= writtenByteCount
-                || (isPrompt && info.get(STATE_OFFSET) == TCP_CLOSE))
-        .orElse(isPrompt || writtenByteCount == 0);
+                || (acceptsReset && info.get(STATE_OFFSET) == TCP_CLOSE))
+        .orElse(acceptsReset || writtenByteCount == 0);
   }
 
   private Optional<ByteBuffer> readTcpInfo() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
@@ -159,8 +160,11 @@ final class SegmentEndpoints {
     }
 
     /** Returns whether only {@link UnansweredRequests} can recognize a copy of the request. */
-    private boolean needsMarker() {
-      return parameters.getOptional("load_id") == null && !getFlag("dry_run");
+    boolean needsMarker() {
+      return !request.method().equals(HttpMethod.GET)
+          && route.parameterNames().contains("load_id")
+          && parameters.getOptional("load_id") == null
+          && !getFlag("dry_run");
     }
 
     /** Returns whether the load is an addition that never conflicts. */
@@ -423,6 +427,9 @@ final class SegmentEndpoints {
     Double share = parseShare(call.parameters().getOptional("max_removed_share"));
     Long seconds = call.getCount("retention_seconds");
     Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
+    if (share == null && retention == null) {
+      return publisher.readPolicy(call.segment()).getFields(call.segment());
+    }
     return publisher
         .updatePolicy(
             call.segment(),

@@ -117,6 +117,9 @@ final class WriterApi {
     }
     boolean isSmall = call.isSmall();
     boolean isQueued = call.isQueued();
+    if (call.needsMarker()) {
+      caller.enableKeepAlive();
+    }
     admission.admitLoad(isSmall);
     if (isQueued) {
       body.startReadAhead(call.queueEntry()::enqueue);

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
 final class WriterConnection extends SimpleChannelInboundHandler<Object> implements Caller {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterConnection.class);
 
+  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
+  private static final int KEEP_ALIVE_PROBE_COUNT = 3;
+
   private static final Pattern REQUEST_LINE = Pattern.compile("[A-Z]+ /");
   private static final String SURPLUS_REASON =
       "more bytes follow the end of the body; Content-Length must count bytes, not characters";
@@ -56,6 +60,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private boolean isInputFinished;
   private boolean isResponseSent;
   private boolean hasEndedSession;
+  private boolean needsKeepAlive;
   private boolean hasSurplus;
   private boolean isPipelined;
   private volatile boolean isCallerGone;
@@ -109,6 +114,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
         context.pipeline().get(HttpServerCodec.class).removeInboundHandler();
         arrivalObserver.addRequest(body::completeUpload);
         channel.config().setAutoRead(true); // Detects that the caller closes the connection.
+        startKeepAlive();
       }
       closeIfFinished();
     }
@@ -151,6 +157,22 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   public void checkConnection() {
     dropLoadIf(() -> isCallerGone, "its caller closed the connection");
     dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
+  }
+
+  @Override
+  public void enableKeepAlive() {
+    needsKeepAlive = true;
+  }
+
+  private void startKeepAlive() {
+    if (needsKeepAlive && channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+      socket
+          .config()
+          .setTcpKeepIdle(KEEP_ALIVE_INTERVAL_SECONDS)
+          .setTcpKeepIntvl(KEEP_ALIVE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(KEEP_ALIVE_PROBE_COUNT)
+          .setKeepAlive(true);
+    }
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
@@ -19,6 +21,8 @@ import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -443,6 +448,37 @@ class RequestIntegrityTest {
     }
 
     assertThat(sendRequest(addition)).contains("200 OK");
+  }
+
+  /** A partition cannot be simulated here, so this reads the socket's timer from the kernel. */
+  @ParameterizedTest
+  @CsvSource({"?mode=add, true", "?mode=remove, true", "'', true", "?mode=add&load_id=x, false"})
+  void probesTheCallerOfARequestWithoutALoadId(String target, boolean expectsProbes)
+      throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    stalledPrefix.set("pointers/");
+    try (Socket socket = writeRequest(formatRequest("PUT", target, "7\n"))) {
+      waitUntilStalled();
+      Pattern socketLine =
+          Pattern.compile(":%04X \\w+:%04X 01 ".formatted(socket.getPort(), socket.getLocalPort()));
+      String line = "";
+      // A read of the kernel's table can skip a socket while others are opened or closed.
+      while (line.isEmpty()) {
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+          if (line.isEmpty() && Files.exists(table)) {
+            line =
+                Files.readAllLines(table).stream()
+                    .filter(socketLine.asPredicate())
+                    .findAny()
+                    .orElse("");
+          }
+        }
+      }
+
+      assertThat(line.contains(" 02:0")).as(line).isEqualTo(expectsProbes);
+    } finally {
+      resumePermit.release();
+    }
   }
 
   @Test
