@@ -14,4 +14,6 @@ one of its ids. Dropping every such addition would break callers that half-close
 
 **Cost.** Such an addition reads the records since its arrival.
 
-**Not covered.** A partition that also hides the close from the writer.
+**A partition hid the close,** as the review showed. The writer now sends TCP keepalive probes to a caller without a load id, and ends its connection after 4 s
+without an answer (`probesTheCallerOfARequestWithoutALoadId`). Checking every old addition instead would refuse "add, remove, add" in a slow queue.
+The cost is that such a caller gets a reset after a partition that it might have outlasted. A shorter partition can still hide the close.

@@ -168,6 +168,8 @@ final class RequestMarkers {
           if (marker.equals(ownMarker) || !(isExpired(stored) || hasTombstone(marker))) {
             return marker;
           }
+          // A DELETE of the replaced marker may be in flight, and would remove the new one.
+          writeSecondary(loadId);
         }
         condition =
             stored == null ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(stored.etag());

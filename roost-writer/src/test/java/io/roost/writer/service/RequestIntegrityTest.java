@@ -482,6 +482,25 @@ class RequestIntegrityTest {
   }
 
   @Test
+  void deletionOfAVoidedMarkerKeepsTheEvidenceOfItsSuccessor() throws Exception {
+    String removal = formatRequest("PUT", "?mode=remove", "7\n");
+    var latePut = new CompletableFuture<Supplier<?>>();
+    failedPut.set(latePut);
+    assertThat(sendRequest(removal)).contains("200 OK");
+    markerDeletions.acquire();
+    var _ = latePut.get().get();
+    while (backend.list("requests/").size() < 2) {
+      Thread.sleep(1);
+    }
+    String primaryKey = backend.list("requests/").getFirst().key();
+    assertThat(abandonRequest(removal, "pointers/")).contains("\"version\":3");
+    backend.delete(primaryKey); // As a slow DELETE of the voided marker does.
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(removal)).contains("outcome_unknown");
+  }
+
+  @Test
   void secondaryMarkerExpires() throws Exception {
     String addition = formatRequest("PUT", "?mode=add", "8\n");
     abandonRequest(addition, "pointers/");
@@ -489,11 +508,13 @@ class RequestIntegrityTest {
     assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
     markerDeletions.acquire();
     assertThat(backend.list("requests/")).hasSize(2);
+    String secondaryKey = backend.list("requests/").getLast().key();
+    assertThat(secondaryKey).contains("secondary");
     storeClockOffset = Duration.ofMinutes(16);
 
     assertThat(sendRequest(addition)).contains("200 OK");
     new RequestMarkers(backend).deleteExpiredMarkers();
-    assertThat(backend.list("requests/")).noneMatch(marker -> marker.key().contains("secondary"));
+    assertThat(backend.get(secondaryKey)).isEmpty();
   }
 
   @Test
