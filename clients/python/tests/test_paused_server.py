@@ -1,5 +1,6 @@
 """Requests with a long timeout, to a server that accepts connections but sends nothing."""
 
+import errno
 import socket
 from collections.abc import Iterator
 from contextlib import closing
@@ -10,10 +11,13 @@ import pytest
 from mock_servers import BlockingAdapter, MockServers
 
 import roost
+from roost._blocking_pool import BlockingPool
 from roost._exchange import Attempt, Servers
 
 TIMEOUT = httpx.ReadTimeout("")
 READY = httpx.Response(200)
+NO_ROUTE = httpx.ConnectError("")
+NO_ROUTE.__cause__ = OSError(errno.EHOSTUNREACH, "No route to host")
 
 
 @pytest.fixture
@@ -40,6 +44,7 @@ def test_a_count_leaves_a_paused_reader(
     ("url_count", "outcomes", "expected_probes", "expected_result"),
     [
         (3, [TIMEOUT, TIMEOUT, READY], ["0/healthz", "1/readyz", "2/readyz"], "abandons"),
+        (2, [NO_ROUTE, READY], ["0/healthz", "1/readyz"], "abandons"),
         (2, [READY, READY], ["0/healthz", "0/healthz"], "continues"),
         (2, [httpx.ConnectError(""), READY], ["0/healthz", "0/healthz"], "continues"),
         (2, [TIMEOUT, httpx.Response(503)], ["0/healthz", "1/readyz"], "continues"),
@@ -68,3 +73,17 @@ def test_a_request_is_abandoned_only_for_another_server_that_is_ready(
         result = "abandons" if stop.value else "ends"
 
     assert (probes, result) == (expected_probes, expected_result)
+
+
+def test_close_leaves_a_request_in_flight_to_close_its_own_connection() -> None:
+    def close_pool(_: httpx.Request) -> httpx.Response:
+        pool.close()
+        return httpx.Response(200, json=http.is_closed)
+
+    http = httpx.Client(transport=httpx.MockTransport(close_pool))
+    pool = BlockingPool(lambda: http)
+    selector = Servers("reader", "http://reader", None).create_selector(0)
+    response = pool.send_attempt(Attempt({"method": "GET", "url": selector.url}, None, selector))
+
+    assert isinstance(response, httpx.Response)
+    assert (response.json(), http.is_closed) == (False, True)

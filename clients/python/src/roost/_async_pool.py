@@ -31,7 +31,7 @@ class AsyncPool:
                 await asyncio.wait([request])
 
     async def aclose(self) -> None:
-        for http in self._clients.mark_closed():
+        for http in self._clients.mark_closed(includes_active=True):
             await http.aclose()
 
     async def _run_watchdog(

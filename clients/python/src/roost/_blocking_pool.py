@@ -35,7 +35,8 @@ class BlockingPool:
         return self._run_watchdog(attempt.watchdog, request) or request.result()
 
     def close(self) -> None:
-        for http in self._clients.mark_closed():
+        # A TLS read in another thread would continue on whichever file gets the descriptor next.
+        for http in self._clients.mark_closed(includes_active=False):
             http.close()
 
     def _run_watchdog(

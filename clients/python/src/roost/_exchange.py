@@ -1,5 +1,6 @@
 """Server selection, retries and response validation, which both clients share. No network I/O."""
 
+import errno
 import random
 import time
 from collections.abc import Generator, Sequence
@@ -31,6 +32,7 @@ _UNSENT_ERRORS = (
 _REFUSAL_CODES = {*ERROR_TYPES, "invalid_argument", "unauthenticated", "version_not_found"}
 # The codes that another server may not return. They are not retried, but later calls leave it.
 _SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "corrupt_data"}
+_NO_ROUTE_ERRNOS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
 _INITIAL_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_EXPONENT = 5
 _LARGE_BATCH_TIMEOUT_FACTOR = 12
@@ -128,7 +130,7 @@ class Servers:
             if server_count == 1:
                 return None
             # A draining server refuses connections, but still answers its requests in flight.
-            if isinstance(outcome, httpx.TimeoutException):
+            if isinstance(outcome, httpx.TimeoutException) or _has_no_route(outcome):
                 for next_index in range(index + 1, index + server_count):
                     outcome = yield self._create_probe(next_index, "/readyz")
                     if isinstance(outcome, httpx.Response) and outcome.is_success:
@@ -340,3 +342,11 @@ def _is_refusal(error: Exception) -> bool:
     if isinstance(error, RoostError):
         return error.code in _REFUSAL_CODES
     return isinstance(error, _UNSENT_ERRORS)
+
+
+def _has_no_route(outcome: object) -> bool:
+    while isinstance(outcome, BaseException):
+        if isinstance(outcome, OSError) and outcome.errno in _NO_ROUTE_ERRNOS:
+            return True
+        outcome = outcome.__cause__ or outcome.__context__
+    return False

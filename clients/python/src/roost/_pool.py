@@ -50,11 +50,11 @@ class HttpPool(Generic[Http]):
             self._idle.append((address_index, http))
             return self._idle.pop(0)[1] if len(self._idle) > _MAX_IDLE_CLIENTS else None
 
-    def mark_closed(self) -> list[Http]:
-        """Return the clients to close."""
+    def mark_closed(self, *, includes_active: bool) -> list[Http]:
+        """Return the clients to close. `release_client` returns an active one in either case."""
         with self._lock:
             self._is_closed = True
-            return [*(http for _, http in self._idle), *self._active]
+            return [*(http for _, http in self._idle), *(self._active if includes_active else ())]
 
 
 def _is_server_failure(outcome: httpx.Response | Exception) -> bool:
