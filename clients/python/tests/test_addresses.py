@@ -142,3 +142,21 @@ def test_stale_addresses_do_not_use_up_the_retry_timeout(
             steps.send(answer)
 
     assert stop.value.value.value == [True]
+
+
+def test_calls_without_retries_reach_a_healthy_server_behind_two_failing_ones(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("random.SystemRandom.shuffle", lambda *_: None)
+    request = httpx.Request("GET", "http://cut")
+    outage = httpx.Response(503, json={"code": "store_unavailable", "message": ""}, request=request)
+    with roost.Client(["http://cut", "http://down", "http://healthy"], retry_timeout=0) as client:
+        for failure in (outage, httpx.ConnectError("")):
+            steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+            next(steps)
+            with pytest.raises(roost.RoostError):
+                steps.send(failure)
+        step = next(client._begin_exchange(contains_each("a", [1])).run_attempts())
+
+    assert isinstance(step, Attempt)
+    assert step.selector.url == "http://healthy"

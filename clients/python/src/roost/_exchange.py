@@ -213,6 +213,8 @@ class Exchange(Generic[T]):
                 continue
             if isinstance(outcome, httpx.Response):
                 self._servers.reachable_index = self._index
+                if self._resume_index is not None:
+                    self._servers.index = self._index
                 try:
                     self._store.check_response(url, outcome)
                     return self._parse_response(outcome)
@@ -242,11 +244,13 @@ class Exchange(Generic[T]):
         """Revisit a reachable server in between, so that stale addresses cannot hide it."""
         next_index = self._index + 1 if self._resume_index is None else self._resume_index
         self._resume_index = None
+        # Other calls continue the search, even if this one ends before its revisit.
+        self._servers.index = next_index
         reachable_index = self._servers.reachable_index
         is_due = is_connect_failure and time.monotonic() >= self._revisit_time
         if is_due and reachable_index is not None:
             self._resume_index, next_index = next_index, reachable_index
-        self._index = self._servers.index = next_index
+        self._index = next_index
 
     def _has_untried_address(self) -> bool:
         """Count a failed connection, and return whether the round over all addresses continues."""
