@@ -186,12 +186,10 @@ final class CatalogState {
     Timestamp deferredSince = null;
     boolean isProvenByPolls = true;
     for (int i = 0; i < versions.length; i++) {
-      VersionConstraint lower = requested.findLowerMinimum(expression, i);
-      if (lower != null && resolveSegment(lower, now) == null) {
-        return null;
-      }
       SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
-      if (version == null) {
+      // The lower minimum comes second, because an outdated tombstone would satisfy it.
+      VersionConstraint lower = requested.findLowerMinimum(expression, i);
+      if (version == null || (lower != null && resolveSegment(lower, now) == null)) {
         return null;
       }
       versions[i] = version;

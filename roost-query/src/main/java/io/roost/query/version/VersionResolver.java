@@ -179,8 +179,9 @@ public final class VersionResolver implements AutoCloseable {
         versions.add(
             lower == null
                 ? resolveConstraint(constraint, arrival)
-                : resolveConstraint(lower, arrival)
-                    .thenCompose(_ -> resolveConstraint(constraint, arrival)));
+                : resolveConstraint(constraint, arrival)
+                    .thenCompose(
+                        version -> resolveConstraint(lower, arrival).thenApply(_ -> version)));
       }
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);

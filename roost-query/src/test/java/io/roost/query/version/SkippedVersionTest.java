@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.StoreRetrier;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,19 @@ class SkippedVersionTest {
                 .getVersion(0)
                 .version())
         .isEqualTo(floor);
+  }
+
+  @Test
+  void lowerMinimumIsNotResolvedAgainstATombstoneBeforeTheHigherOne() {
+    fixture.pollAndResolve("vip@>=2");
+    fixture.publisher.deleteSegment("vip", LoadOptions.DEFAULT);
+    fixture.resolver.pollCatalog();
+    fixture.publishIds("vip", 4);
+
+    ResolvedVersions resolved =
+        fixture.resolveExpression("vip@>=2", RequestedVersions.atLeast(floor + 2));
+
+    assertThat(resolved.getVersion(0).version()).isEqualTo(floor + 2);
   }
 
   @Test
