@@ -23,6 +23,7 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 
 /** A publisher and a resolver on one in-memory store. The test drives the clock and every read. */
 public final class ResolverFixture implements TimeSource {
@@ -60,11 +62,16 @@ public final class ResolverFixture implements TimeSource {
   }
 
   ResolverFixture(long maxCatalogBytes) {
-    this(new InMemoryObjectStore(), maxCatalogBytes);
+    this(null, maxCatalogBytes);
   }
 
-  ResolverFixture(ObjectStore store, long maxCatalogBytes) {
-    this.store = store;
+  /** A null {@code sharedStore} selects a new store on this fixture's clock. */
+  ResolverFixture(@Nullable ObjectStore sharedStore, long maxCatalogBytes) {
+    // On another clock, the publisher would measure each difference by sleeping on this one.
+    store =
+        sharedStore != null
+            ? sharedStore
+            : new InMemoryObjectStore(() -> Instant.ofEpochMilli(millis));
     var environment =
         new StorageEnvironment(this, new Random(1), Runnable::run, Duration.ofSeconds(1));
     publisher = new Publisher(store, environment);
