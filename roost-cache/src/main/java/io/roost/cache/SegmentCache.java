@@ -232,6 +232,11 @@ public final class SegmentCache {
         && index.findCovering(version, id >>> 16, id >>> 16) == null;
   }
 
+  /** Returns whether the cache has a record of {@code version}, and so may answer for it. */
+  public boolean hasVersion(SegmentVersion version) {
+    return index.findVersion(version) != null;
+  }
+
   /** Returns whether the page whose first chunk key is {@code firstKey} is cached. */
   public boolean hasPage(SegmentVersion version, int firstKey) {
     CachedVersion cached = index.findVersion(version);

@@ -33,6 +33,7 @@ import io.roost.reader.service.ReaderMonitor;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
+import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.store.ObjectStore;
@@ -150,7 +151,13 @@ public final class ReaderServer implements AutoCloseable {
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
             disk.wrapSource(fills.getPageSource()));
-    scheduleMaintenance(cache, fills);
+    scheduleTask(
+        "roost-maintenance",
+        Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS),
+        () -> {
+          cache.runMaintenance();
+          fills.runMaintenance();
+        });
     var memoryMonitor = new MemoryMonitor(memory, cache);
     closeActions.push(memoryMonitor::close);
     ExecutorService deriverThread =
@@ -217,6 +224,10 @@ public final class ReaderServer implements AutoCloseable {
                     scans.getStatistics(),
                     listener.getConnectionCount()));
     resolver.start();
+    scheduleTask(
+        "roost-retention",
+        RetentionMonitor.INTERVAL,
+        new RetentionMonitor(resolver, cache, pointerStore)::probeVersions);
     disk.startFill(
         fills.getPageSource(),
         new FillEnvironment(
@@ -244,23 +255,22 @@ public final class ReaderServer implements AutoCloseable {
     return store;
   }
 
-  private void scheduleMaintenance(SegmentCache cache, PeerFills fills) {
+  private void scheduleTask(String threadName, Duration interval, Runnable task) {
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("roost-maintenance").daemon().factory());
+            Thread.ofPlatform().name(threadName).daemon().factory());
     closeActions.push(timer::shutdownNow);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> {
               try {
-                cache.runMaintenance();
-                fills.runMaintenance();
+                task.run();
               } catch (RuntimeException failure) {
-                LOGGER.error("Cache maintenance failed", failure);
+                LOGGER.error("The periodic task of {} failed", threadName, failure);
               }
             },
-            MAINTENANCE_INTERVAL_MILLIS,
-            MAINTENANCE_INTERVAL_MILLIS,
+            interval.toMillis(),
+            interval.toMillis(),
             TimeUnit.MILLISECONDS);
   }
 

@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -7,8 +8,11 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics;
+import io.roost.query.version.RequestedVersions;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -68,7 +72,34 @@ class ScanRetentionTest {
     }
   }
 
-  /** A known issue, which aborts this test unless the cache has already freed the version. */
+  @Test
+  void cachedCheckOfACollectedVersionIsRefusedAfterABackgroundRead() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      ReaderServer reader = fleet.startReader();
+      var api = new DocumentedApi(reader, "");
+      fleet.publish("opted-out", 1);
+      // Without a cached successor, the cache does not retire the version.
+      waitUntil(
+          () -> reader.getServices().resolver().findLatestVersion("opted-out").version() == 2);
+      api.getJson("/v1/contains?q=opted-out@1&id=6", 200);
+      fleet.collectGarbageAfter(Duration.ZERO);
+      assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(16))).isPositive();
+
+      SegmentVersion collected = reader.getServices().resolver().listEarlierVersions().getFirst();
+      waitUntil(() ->
+          reader
+              .getServices()
+              .resolver()
+              .resolve(Expression.parse("opted-out@1"), RequestedVersions.NONE)
+              .isCompletedExceptionally());
+
+      assertThat(reader.getServices().cache().hasVersion(collected)).isTrue();
+      api.getJson("/v1/contains?q=opted-out@1&id=6", 410);
+      api.getJson("/v1/contains?q=opted-out&id=1", 200);
+    }
+  }
+
+  /** A known issue, which aborts this test unless the reader has already noticed the collection. */
   @Test
   void expectedFailureCachedCheckOfACollectedVersionIsRefused() throws Exception {
     String check = "*3\r\n$6\r\nGETBIT\r\n$11\r\nopted-out@1\r\n$1\r\n6\r\n";

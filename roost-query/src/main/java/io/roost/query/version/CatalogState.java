@@ -66,6 +66,7 @@ final class CatalogState {
   private final KnownVersions known;
   private final Map<String, Queue<Deferral>> deferrals = new HashMap<>();
   private long reloadCount;
+  private Set<SegmentVersion> collectedVersions = Set.of();
 
   // Written under the monitor.
   private volatile Timestamp confirmedAt = Timestamp.NEVER;
@@ -157,6 +158,17 @@ final class CatalogState {
     }
   }
 
+  synchronized List<SegmentVersion> listEarlierVersions() {
+    return known.listEarlierVersions();
+  }
+
+  synchronized void setCollectedVersions(Set<SegmentVersion> versions) {
+    if (!collectedVersions.containsAll(versions)) {
+      invalidateResolutions();
+    }
+    collectedVersions = versions;
+  }
+
   /** Returns whether an earlier resolution also answers this request. Lock-free. */
   boolean isReusable(
       ResolvedVersions resolved, RequestedVersions requested, long nowNanos, long nowMillis) {
@@ -232,7 +244,7 @@ final class CatalogState {
     if (constraint.isExact()) {
       CatalogEntry entry =
           latest.version() == constraint.version() ? latest : known.findEarlierVersion(constraint);
-      return entry == null ? null : requireData(entry);
+      return entry == null ? null : requireRetained(requireData(entry));
     }
     if (latest.version() < constraint.version()
         || (VersionGaps.mayBeSkipped(constraint.version(), latest.version())
@@ -359,6 +371,16 @@ final class CatalogState {
       }
     }
     return previousData != null;
+  }
+
+  private SegmentVersion requireRetained(SegmentVersion version) {
+    if (collectedVersions.contains(version)) {
+      throw new RoostException(
+          ErrorCode.VERSION_EXPIRED,
+          "%s@%d has expired: the store no longer has its object %s"
+              .formatted(version.segment(), version.version(), version.getObjectKey()));
+    }
+    return version;
   }
 
   private void invalidateSegment(String segment) {

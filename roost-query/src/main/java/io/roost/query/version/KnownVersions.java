@@ -52,6 +52,13 @@ final class KnownVersions {
     return earlierVersions.get(constraint);
   }
 
+  List<SegmentVersion> listEarlierVersions() {
+    return earlierVersions.values().stream()
+        .map(CatalogEntry::data)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   void addEarlierVersion(CatalogEntry entry) {
     putRecent(
         earlierVersions, new VersionConstraint(entry.segment(), entry.version(), true), entry);

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -232,6 +233,16 @@ public final class VersionResolver implements AutoCloseable {
   /** As {@link #listSegments}, for warming only. A short list keeps the catalog's lock free. */
   public List<SegmentVersion> listLatestVersions(String startAfter) {
     return state.listLatestVersions("", startAfter, /* limit= */ 256);
+  }
+
+  /** Returns the replaced versions that this resolver remembers. */
+  public List<SegmentVersion> listEarlierVersions() {
+    return state.listEarlierVersions();
+  }
+
+  /** Refuses pins of {@code versions} with {@code version_expired}, until the next call. */
+  public void setCollectedVersions(Set<SegmentVersion> versions) {
+    state.setCollectedVersions(Set.copyOf(versions));
   }
 
   public VersionStatistics getStatistics() {
