@@ -19,6 +19,7 @@ replaced the long-term one. It now does so only after two consecutive intervals 
 **Third fix.** An independent model tester saw one batch move the replica in 3 of 13 real fleets. Readers report in different phases, so two intervals can
 share a batch. On a warm segment, two intervals now count as a surge only with over 19,000 extra probes. With a threshold of 15,000 the replica still
 moved in 1 of 12 fleets. A trace showed 14,000-18,400 probes for one batch of 10,000 ids, probably because it is hedged.
+With 19,000 it moved in 1 of 4 fleets, while a build shared their three cores. That move was not traced, so one batch can still do it.
 
 **Still open.** Large batches in consecutive seconds have the same counts as the start of a campaign, so the scenario can still fail. Loading the moved
 replica from a peer is no fix: it already does, and the scenario counts fills too.
