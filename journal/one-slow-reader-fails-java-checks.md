@@ -14,4 +14,7 @@ I rejected leaving a slow peer out of the routing. Its cache still answers most 
 **Tests.** `PeerCallTest.checksAnIdLocallyOnceItsOnlyPeerIsFoundSlow` and `SlowPeerDetectorTest.reportsOnlyTheForwardedChecksThatWaitForASlowPeer`.
 
 **Cost and limits.** A queue entry for each forwarded check. A wrong verdict costs a duplicate read, within the retry budget. A check that the client sends to the slow
-reader still takes over 3 s. Larger parts are not hedged, because they are slow on healthy peers too; they were not measured.
+reader still takes over 3 s.
+
+**Still open.** Larger parts are not hedged, because they are slow on healthy peers too. An independent model tester saw 15-33% of cold batches of
+65 or more ids fail, as on 11b557a. No fix has been attempted. `PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows the cause.

@@ -1,6 +1,7 @@
 package io.roost.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -123,6 +124,20 @@ class PeerCallTest {
       assertThat(isAnswered).isTrue();
       assertThat(answers.join()).containsExactly(true);
     }
+  }
+
+  /** A known issue: a part of over 64 ids is never hedged past a slow peer. */
+  @Test
+  void expectedFailureTracksALargePartForASlowPeer() {
+    List<Future<?>> trackedReplies = new ArrayList<>();
+    new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
+        .createCheckRouter()
+        .findPeer(VERSION, 0)
+        .checkIds(VERSION, IntStream.range(0, 65).toArray(), _ -> new CompletableFuture<>())
+        .cancel(false);
+
+    assertThatThrownBy(() -> assertThat(trackedReplies).hasSize(1))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
