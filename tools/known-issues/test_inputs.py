@@ -56,3 +56,23 @@ def test_a_damaged_object_without_a_usable_checksum_is_refused(
         output = str(cluster.run_command("publish", "vip", f"s3:/{path}", "--dry-run"))
 
     check_promise("7654320" not in output, f"the load has a damaged id: {output}")
+
+
+@known_issue
+def test_a_sum_in_a_file_of_one_column_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    content = "user_id\n1001\n1002\n1003\n3006\n"
+    is_published = try_publish(cluster, tmp_path / "vip.csv", content)
+
+    check_promise(not is_published, f"{is_published=} for a column with its sum")
+
+
+@known_issue
+def test_an_unnamed_id_partition_above_a_date_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    part = tmp_path / "export/101/2027-01-08/part-0.csv"
+    part.parent.mkdir(parents=True)
+    part.write_text("age\n42\n")
+    output = b""
+    with suppress(subprocess.CalledProcessError):
+        output = cluster.run_command("publish", "vip", str(tmp_path / "export"))
+
+    check_promise(not output, f"the ages of user 101 were published: {output!r}")

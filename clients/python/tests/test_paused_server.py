@@ -1,9 +1,10 @@
 """Requests with a long timeout, to a server that accepts connections but sends nothing."""
 
+import asyncio
 import errno
 import socket
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 import httpx
@@ -11,6 +12,7 @@ import pytest
 from mock_servers import BlockingAdapter, MockServers
 
 import roost
+from roost._async_pool import AsyncPool
 from roost._blocking_pool import BlockingPool
 from roost._exchange import Attempt, Servers
 
@@ -87,3 +89,32 @@ def test_close_leaves_a_request_in_flight_to_close_its_own_connection() -> None:
 
     assert isinstance(response, httpx.Response)
     assert (response.json(), http.is_closed) == (False, True)
+
+
+def test_a_cancellation_that_the_transport_absorbs_is_repeated() -> None:
+    async def cancel_request() -> int:
+        cancellation_count = 0
+        has_started = asyncio.Event()
+
+        async def absorb_one_cancellation(_: httpx.Request) -> httpx.Response:
+            nonlocal cancellation_count
+            has_started.set()
+            for _attempt in range(2):
+                with suppress(asyncio.CancelledError):
+                    await asyncio.sleep(10)
+                    break
+                cancellation_count += 1
+            return httpx.Response(200)
+
+        transport = httpx.MockTransport(absorb_one_cancellation)
+        pool = AsyncPool(lambda: httpx.AsyncClient(transport=transport))
+        selector = Servers("reader", "http://reader", None).create_selector(0)
+        attempt = Attempt({"method": "GET", "url": selector.url}, None, selector)
+        call = asyncio.ensure_future(pool.send_attempt(attempt))
+        await has_started.wait()
+        call.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await call
+        return cancellation_count
+
+    assert asyncio.run(cancel_request()) == 2

@@ -11,6 +11,7 @@ from ._pool import HttpPool
 
 # An addition holds its connection until it is published. Many systems allow 1,024 descriptors.
 MAX_CONCURRENT_CALLS = 400
+_CANCELLATION_INTERVAL_SECONDS = 0.5
 
 
 class AsyncPool:
@@ -21,14 +22,15 @@ class AsyncPool:
         self._clients = HttpPool(create_http)
 
     async def send_attempt(self, attempt: Attempt) -> httpx.Response | Exception:
-        if attempt.watchdog is None:
-            return await self._send_request(attempt)
         request = asyncio.ensure_future(self._send_request(attempt))
         try:
-            return await self._run_watchdog(attempt.watchdog, request) or await request
+            if attempt.watchdog is not None and (
+                failure := await self._run_watchdog(attempt.watchdog, request)
+            ):
+                return failure
+            return await asyncio.shield(request)
         finally:
-            if request.cancel():
-                await asyncio.wait([request])
+            await _cancel_request(request)
 
     async def aclose(self) -> None:
         for http in self._clients.mark_closed(includes_active=True):
@@ -70,3 +72,12 @@ class AsyncPool:
             ):
                 await unused.aclose()
         return outcome
+
+
+async def _cancel_request(request: asyncio.Future[httpx.Response | Exception]) -> None:
+    """Repeat the cancellation, which anyio absorbs if it arrives just as a connection opens."""
+    if request.cancel():
+        try:
+            await asyncio.wait([request], timeout=_CANCELLATION_INTERVAL_SECONDS)
+        finally:
+            await _cancel_request(request)

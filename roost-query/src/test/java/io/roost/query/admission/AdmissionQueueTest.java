@@ -1,6 +1,7 @@
 package io.roost.query.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.query.admission.Budget.Reservation;
 import java.time.Duration;
@@ -93,6 +94,27 @@ class AdmissionQueueTest {
     recent.resultNow().close();
     old.resultNow().close();
     assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureSmallerRequestsDoNotStarveAnAdmittedScan() {
+    running.close();
+    Reservation previous = requestBytes(700).resultNow();
+    var resumed =
+        queue.requestAdmission(
+            "export", new Price(1000, 1, 1000, true).withMaxDelay(AdmissionQueue.UNLIMITED_DELAY));
+    for (int round = 0; round < 30; round++) {
+      advanceClock(AdmissionQueue.MAX_DELAY);
+      var next = queue.requestAdmission("count " + round, new Price(700, 1, 700, false));
+      previous.close();
+      if (!next.isDone()) {
+        break;
+      }
+      previous = next.resultNow();
+    }
+
+    assertThatThrownBy(() -> assertThat(resumed).isCompleted()).isInstanceOf(AssertionError.class);
   }
 
   @Test
