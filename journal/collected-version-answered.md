@@ -20,3 +20,6 @@ With all data reads lost, they answered every check. An exact answer remains pos
 **Tests.** `collectedVersionIsNotAnsweredFromItsRecordOrTheCache` and `cachedCheckOfACollectedVersionIsRefusedAfterABackgroundRead` in `ScanRetentionTest`.
 
 **Cost.** One store round trip per reader and replaced version every 2 s while it is scanned, and one while it is cached, up to 8 a second.
+
+**Remainder.** A model tester's review saw exact answers for 55 s with 320 cached replaced versions, since each round reads 16. An idle reader with 20 such versions
+kept sending 5-6 GETs a second.

@@ -18,3 +18,6 @@ reader still takes over 3 s.
 
 **Still open.** Larger parts are not hedged, because they are slow on healthy peers too. An independent model tester saw 15-33% of cold batches of
 65 or more ids fail, as on 11b557a. No fix has been attempted. `PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows the cause.
+
+With two slow readers of four, 10-23% of cold single checks fail (33-50% on 11b557a). By reading, a check is hedged only once, and the hedge or the
+client's retry can reach the second one. No fix has been attempted.
