@@ -1,4 +1,4 @@
-# A last-seen version hides a lost `@>=N` (open for Python)
+# A last-seen version hides a lost `@>=N`
 
 Found by an independent model tester, in the review of [skipped version numbers](whole-bucket-restore.md).
 
@@ -8,7 +8,9 @@ Found by an independent model tester, in the review of [skipped version numbers]
 
 A freeze and `publish --from-query` did the same with the operand's current version, and published a wrong audience.
 
-**Fix.** A reader checks both the expression's minimum and the last-seen version, and a query load checks its minimum. The Python client
-still writes only the higher one into the expression. It needs a way to send both, which was not attempted.
+**Fix.** A reader checks both the expression's minimum and the last-seen version, and a query load checks its minimum. An HTTP operand
+has room for one, so the Python client first sends a check with the lower one, if a gap may lie between them. That includes a version passed to `record_versions`.
 
-**Tests.** `SkippedVersionTest.lastSeenVersionDoesNotHideASkippedMinimum` and `SkippedOperandTest`. The Python client's `test_skipped_versions.py` shows the remainder.
+**Tests.** `SkippedVersionTest.lastSeenVersionDoesNotHideASkippedMinimum` and `SkippedOperandTest`. For Python, `test_skipped_versions.py`.
+
+**Cost.** One more request for such a Python query. A store that was never restored has none.

@@ -194,6 +194,32 @@ class Exchange(Generic[T]):
 
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
+        yield from self._check_hidden_minimums()
+        return (yield from self._repeat_attempt(content))
+
+    def _check_hidden_minimums(self) -> Operation[None]:
+        """An operand carries only its highest minimum, so a reader checks the others first."""
+        for name, version in self._last_seen.list_hidden_minimums(self._call.expression or ""):
+            call = Call(
+                "reader",
+                "GET",
+                "/v1/contains",
+                lambda _: None,
+                {"id": 0, "q": f"{name}@>={version}"},
+                uses_check_timeout=self._call.uses_check_timeout,
+            )
+            yield from Exchange(
+                call,
+                self._servers,
+                self._store,
+                self._last_seen,
+                self._timeout,
+                self._retry_timeout,
+            ).run_attempts()
+            self._last_seen.mark_checked(name, version)
+            self._index = self._servers.index
+
+    def _repeat_attempt(self, content: Upload | None) -> Operation[T]:
         while True:
             url = self._servers.urls[self._index % len(self._servers.urls)]
             attempt = self._create_attempt(url, content)
