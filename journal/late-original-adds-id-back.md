@@ -16,4 +16,4 @@ one of its ids. Dropping every such addition would break callers that half-close
 
 **A partition hid the close,** as the review showed. The writer now sends TCP keepalive probes to a caller without a load id, and ends its connection after 4 s
 without an answer (`probesTheCallerOfARequestWithoutALoadId`). Checking every old addition instead would refuse "add, remove, add" in a slow queue.
-The cost is that such a caller gets a reset after a partition that it might have outlasted. A shorter partition can still hide the close.
+The cost is that such a caller [loses its connection](keepalive-abort-outlasts-marker.md) in a partition that it might have outlasted. A shorter partition can still hide the close.

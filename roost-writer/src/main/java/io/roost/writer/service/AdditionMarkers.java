@@ -48,6 +48,7 @@ final class AdditionMarkers {
 
     boolean hasFinalResponse;
     boolean hasUnansweredRequest;
+    boolean hasUnreachableCaller;
 
     Group(GroupKey key) {
       this.key = key;
@@ -213,12 +214,13 @@ final class AdditionMarkers {
       Group group, Addition addition, boolean isFinal, boolean isAnswered) {
     group.hasFinalResponse |= isFinal;
     group.hasUnansweredRequest |= !isAnswered;
+    group.hasUnreachableCaller |= addition.caller.isUnreachable();
     group.members.remove(addition);
     if (group.members.isEmpty()) {
       groups.remove(group.key);
       group.claim.release(
           group.hasFinalResponse
-              ? Deletion.afterResponse(!group.hasUnansweredRequest)
+              ? Deletion.afterResponse(!group.hasUnansweredRequest, group.hasUnreachableCaller)
               : Deletion.AT_EXPIRY);
     }
   }

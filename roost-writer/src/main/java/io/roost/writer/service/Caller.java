@@ -14,6 +14,9 @@ interface Caller {
    */
   boolean isConnected();
 
+  /** Returns whether the kernel gave the connection up, of which the caller may not know. */
+  boolean isUnreachable();
+
   /** Waits for the event loop, and throws unless the caller {@link #isConnected}. */
   void checkConnection();
 

@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -63,6 +64,13 @@ final class DeliveryCheck {
             info.getLong(BYTES_ACKED_OFFSET) >= writtenByteCount
                 || (acceptsReset && info.get(STATE_OFFSET) == TCP_CLOSE))
         .orElse(acceptsReset || writtenByteCount == 0);
+  }
+
+  /** Returns whether {@code failure} is a socket error that no reset of the caller caused. */
+  static boolean showsUnreachableCaller(Throwable failure) {
+    return failure instanceof Errors.NativeIoException error
+        && error.expectedErr() != Errors.ERRNO_ECONNRESET_NEGATIVE
+        && error.expectedErr() != Errors.ERRNO_EPIPE_NEGATIVE;
   }
 
   private Optional<ByteBuffer> readTcpInfo() {

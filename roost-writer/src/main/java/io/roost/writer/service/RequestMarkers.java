@@ -83,8 +83,9 @@ final class RequestMarkers {
     AFTER_COPY_TIMEOUT,
     AT_EXPIRY;
 
-    static Deletion afterResponse(boolean isDelivered) {
-      return isDelivered ? IMMEDIATE : AFTER_COPY_TIMEOUT;
+    /** An unreachable caller resends only after its own timeout, as after a crash. */
+    static Deletion afterResponse(boolean isDelivered, boolean isUnreachable) {
+      return isDelivered ? IMMEDIATE : isUnreachable ? AT_EXPIRY : AFTER_COPY_TIMEOUT;
     }
   }
 

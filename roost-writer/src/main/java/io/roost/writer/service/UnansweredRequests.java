@@ -84,7 +84,8 @@ final class UnansweredRequests {
                 request
                     .caller()
                     .watchDelivery()
-                    .thenApply(Deletion::afterResponse)
+                    .thenApply(isDelivered ->
+                        Deletion.afterResponse(isDelivered, request.caller().isUnreachable()))
                     .thenAccept(claim::release);
           };
       // The caller is checked only in an attempt, which shows that the load id had not won by then.

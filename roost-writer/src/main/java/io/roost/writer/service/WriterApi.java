@@ -117,7 +117,8 @@ final class WriterApi {
     }
     boolean isSmall = call.isSmall();
     boolean isQueued = call.isQueued();
-    if (call.needsMarker()) {
+    // A policy change has no start version either, so only its caller's close makes it obsolete.
+    if (call.needsMarker() || request.method().equals(HttpMethod.PATCH)) {
       caller.enableKeepAlive();
     }
     admission.admitLoad(isSmall);

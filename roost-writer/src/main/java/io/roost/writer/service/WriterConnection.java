@@ -64,6 +64,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private boolean hasSurplus;
   private boolean isPipelined;
   private volatile boolean isCallerGone;
+  private volatile boolean isUnreachable;
   private volatile long arrivalNanos;
   private volatile boolean isDeliveryWatched;
 
@@ -139,6 +140,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     // The message of a TLS failure can contain the request's bytes, and so its token.
     LOGGER.debug("Closing {} after {}", channel.remoteAddress(), failure.getClass().getName());
+    isUnreachable = isUnreachable || DeliveryCheck.showsUnreachableCaller(failure);
     recordDelivery();
     var _ = context.close();
   }
@@ -151,6 +153,11 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   @Override
   public boolean isConnected() {
     return !isCallerGone;
+  }
+
+  @Override
+  public boolean isUnreachable() {
+    return isUnreachable;
   }
 
   @Override

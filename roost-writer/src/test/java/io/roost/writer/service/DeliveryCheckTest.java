@@ -12,19 +12,33 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.unix.Errors;
 import io.roost.client.connection.Transports;
+import io.roost.writer.service.RequestMarkers.Deletion;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DeliveryCheckTest {
   /** More than the caller's receive window, and less than the writer's send buffer. */
   private static final int RESPONSE_LENGTH = 16 << 10;
+
+  /** The values are ETIMEDOUT, EHOSTUNREACH and ECONNRESET. */
+  @ParameterizedTest
+  @CsvSource({"110, AT_EXPIRY", "113, AT_EXPIRY", "104, AFTER_COPY_TIMEOUT"})
+  void markerOutlastsTheTimeoutOfACallerThatMayStillWait(int errno, Deletion expected) {
+    assumeTrue(Epoll.isAvailable());
+    var failure = new Errors.NativeIoException("read", -errno);
+
+    assertThat(Deletion.afterResponse(false, DeliveryCheck.showsUnreachableCaller(failure)))
+        .isEqualTo(expected);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

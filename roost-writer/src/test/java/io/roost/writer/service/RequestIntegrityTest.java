@@ -452,12 +452,19 @@ class RequestIntegrityTest {
 
   /** A partition cannot be simulated here, so this reads the socket's timer from the kernel. */
   @ParameterizedTest
-  @CsvSource({"?mode=add, true", "?mode=remove, true", "'', true", "?mode=add&load_id=x, false"})
-  void probesTheCallerOfARequestWithoutALoadId(String target, boolean expectsProbes)
+  @CsvSource({
+    "PUT, ?mode=add, true",
+    "PUT, ?mode=remove, true",
+    "PUT, '', true",
+    "PUT, ?mode=add&load_id=x, false",
+    "PATCH, /policy?max_removed_share=0, true"
+  })
+  void probesTheCallerOfARequestWithoutALoadId(String method, String target, boolean expectsProbes)
       throws Exception {
     assumeTrue(Epoll.isAvailable());
     stalledPrefix.set("pointers/");
-    try (Socket socket = writeRequest(formatRequest("PUT", target, "7\n"))) {
+    String body = method.equals("PUT") ? "7\n" : "";
+    try (Socket socket = writeRequest(formatRequest(method, target, body))) {
       waitUntilStalled();
       Pattern socketLine =
           Pattern.compile(":%04X \\w+:%04X 01 ".formatted(socket.getPort(), socket.getLocalPort()));

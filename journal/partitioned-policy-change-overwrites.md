@@ -1,0 +1,14 @@
+# A partitioned policy change overwrote a later one
+
+Found by an independent model tester, on 11b557a too.
+
+**Symptom.** A caller timed out at a partitioned writer and changed the policy on another. The first writer then restored the older value.
+
+**Cause.** The partition hid the close that [drops a policy change](abandoned-policy-change.md).
+
+**Fix.** The writer sends [keepalive probes](late-original-adds-id-back.md) during a policy change too. A partition of under 4 s can still hide the close.
+By reading, the close of a rollback or deletion with a load id stays hidden, since probes would make every such client wait for its timeout.
+
+**Test.** `RequestIntegrityTest.probesTheCallerOfARequestWithoutALoadId`.
+
+**Cost.** As [for loads](keepalive-abort-outlasts-marker.md).
