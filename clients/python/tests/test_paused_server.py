@@ -5,6 +5,7 @@ import errno
 import socket
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from dataclasses import replace
 from typing import Any
 
 import httpx
@@ -14,7 +15,7 @@ from mock_servers import BlockingAdapter, MockServers
 import roost
 from roost._async_pool import AsyncPool
 from roost._blocking_pool import BlockingPool
-from roost._exchange import Attempt, Servers
+from roost._exchange import Attempt, Servers, Watchdog
 
 TIMEOUT = httpx.ReadTimeout("")
 READY = httpx.Response(200)
@@ -91,14 +92,15 @@ def test_close_leaves_a_request_in_flight_to_close_its_own_connection() -> None:
     assert (response.json(), http.is_closed) == (False, True)
 
 
-def test_a_cancellation_that_the_transport_absorbs_is_repeated() -> None:
+@pytest.mark.parametrize("request_count", [1, 2], ids=["request", "request and probe"])
+def test_a_cancellation_that_the_transport_absorbs_is_repeated(request_count: int) -> None:
     async def cancel_request() -> int:
         cancellation_count = 0
-        has_started = asyncio.Event()
+        started = asyncio.Semaphore(0)
 
         async def absorb_one_cancellation(_: httpx.Request) -> httpx.Response:
             nonlocal cancellation_count
-            has_started.set()
+            started.release()
             for _attempt in range(2):
                 with suppress(asyncio.CancelledError):
                     await asyncio.sleep(10)
@@ -110,11 +112,18 @@ def test_a_cancellation_that_the_transport_absorbs_is_repeated() -> None:
         pool = AsyncPool(lambda: httpx.AsyncClient(transport=transport))
         selector = Servers("reader", "http://reader", None).create_selector(0)
         attempt = Attempt({"method": "GET", "url": selector.url}, None, selector)
-        call = asyncio.ensure_future(pool.send_attempt(attempt))
-        await has_started.wait()
+
+        def send_probe() -> Watchdog:
+            yield attempt
+            return None
+
+        watchdog = send_probe() if request_count == 2 else None
+        call = asyncio.ensure_future(pool.send_attempt(replace(attempt, watchdog=watchdog)))
+        for _ in range(request_count):
+            await started.acquire()
         call.cancel()
         with pytest.raises(asyncio.CancelledError):
             await call
         return cancellation_count
 
-    assert asyncio.run(cancel_request()) == 2
+    assert asyncio.run(cancel_request()) == 2 * request_count

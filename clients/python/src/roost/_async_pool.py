@@ -48,7 +48,7 @@ class AsyncPool:
                 return cast(Exception | None, stop.value)
             outcome = None
             if isinstance(step, Attempt):
-                outcome = await self._send_request(step)
+                outcome = await self.send_attempt(step)
             else:
                 await asyncio.wait([request], timeout=step)
         return None
