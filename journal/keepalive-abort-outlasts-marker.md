@@ -9,5 +9,6 @@ Found by an independent model tester, in the review of the unreleased [keepalive
 **Fix.** If a socket error other than a reset ends the connection, the marker stays for 15 minutes, as after a crash.
 
 **Test.** `DeliveryCheckTest.markerOutlastsTheTimeoutOfACallerThatMayStillWait` covers the decision. The whole case needs a network namespace, and is not part of the build.
+A review showed that the tests also pass with a probe interval of two hours.
 
 **Cost.** The caller still waits for its own timeout, where 11b557a answered after the partition.

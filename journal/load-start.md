@@ -122,3 +122,6 @@ it was not divided among them. No run lost an update.
 
 The same comparison of ca33540 and 8b1d392 showed no difference beyond noise: p99 of 5.0, 5.1 and 9.4 s against 5.1, 5.3 and 8.3 s.
 The host was contended in both slow runs.
+
+Between 11b557a and c29f305, p99 went from 4.3, 5.2 and 9.0 s to 2.7, 3.1 and 4.0 s, and the slowest removal from 3.0-6.1 s to 2.4-2.5 s. CPU time stayed within noise.
+The gain was not divided among the fixes, which include [combined removals](removal-never-combined.md).

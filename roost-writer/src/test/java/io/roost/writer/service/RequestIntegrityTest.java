@@ -522,6 +522,11 @@ class RequestIntegrityTest {
     assertThat(sendRequest(addition)).contains("200 OK");
     new RequestMarkers(backend).deleteExpiredMarkers();
     assertThat(backend.get(secondaryKey)).isEmpty();
+    // The last request's own marker goes after its response. A leak fails by the test's timeout.
+    while (backend.list("requests/").stream()
+        .anyMatch(marker -> marker.key().contains("secondary"))) {
+      Thread.sleep(1);
+    }
   }
 
   @Test
