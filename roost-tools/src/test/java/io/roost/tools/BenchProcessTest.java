@@ -50,6 +50,10 @@ class BenchProcessTest {
               "bench --rate=500 --zones=2 --duration=24 --scenario=stall@2+3 --scenario=pause@4+3"
                   + " --scenario=republish@11 --scenario=cold-counts@12+3 --scenario=kill:zone@17+2"
                   + " --scenario=rolling-restart:1@30 --output-directory=report");
+      // The directory is deleted after a failure too, and only these show why a reader exited.
+      for (String logName : List.of("reader-0.log", "reader-1.log")) {
+        System.out.print(Files.readString(directory.resolve("report").resolve(logName)));
+      }
 
       assertThat(output)
           .contains("published high-value", "4 concurrent cold counts", "Fault: stall 1 of 2")
