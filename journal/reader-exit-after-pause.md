@@ -8,4 +8,4 @@ No answer was wrong. The test failed because the other reader got all requests.
 **Cause.** Unknown: the test deleted its logs. A reader exits by itself only on an `OutOfMemoryError` or a crash of the JVM. Its sampled resident size stayed at 317 of 512 MiB or less.
 I found no other check that could have signalled it.
 
-**Attempt.** Eight runs of the same command, and further runs of its first 17 s, did not repeat it. `BenchProcessTest` now prints the readers' logs.
+**Attempt.** Eight runs of the same command, and 48 of its first 17 s, did not repeat it. `BenchProcessTest` now prints the readers' logs.
