@@ -21,9 +21,8 @@ interface Caller {
   void checkConnection();
 
   /**
-   * Probes the caller once a second after the request's last byte, and ends the connection if it is
-   * unreachable for 4 s, because a partition hides its close. Call this on the event loop, before
-   * the body is read. It has no effect without epoll.
+   * Continues the {@link KeepAlive} probes after the request's headers, except while the writer
+   * waits for bytes of the body. Call this on the event loop, before the body is read.
    */
   void enableKeepAlive();
 

@@ -156,7 +156,13 @@ final class SegmentEndpoints {
       if (getMode().equals("add") || parameters.getOptional("base") != null) {
         return () -> {};
       }
-      return isQueued() ? caller::checkConnection : caller::checkSession;
+      return isDroppedAfterClose() ? caller::checkConnection : caller::checkSession;
+    }
+
+    /** Returns whether the request must not commit after its caller has closed the connection. */
+    boolean isDroppedAfterClose() {
+      return request.method().equals(HttpMethod.PATCH)
+          || (isQueued() && !getMode().equals("add") && parameters.getOptional("base") == null);
     }
 
     /** Returns whether only {@link UnansweredRequests} can recognize a copy of the request. */

@@ -117,8 +117,7 @@ final class WriterApi {
     }
     boolean isSmall = call.isSmall();
     boolean isQueued = call.isQueued();
-    // A policy change has no start version either, so only its caller's close makes it obsolete.
-    if (call.needsMarker() || request.method().equals(HttpMethod.PATCH)) {
+    if (call.needsMarker() || call.isDroppedAfterClose()) {
       caller.enableKeepAlive();
     }
     admission.admitLoad(isSmall);

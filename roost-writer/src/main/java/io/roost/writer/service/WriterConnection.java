@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -39,9 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class WriterConnection extends SimpleChannelInboundHandler<Object> implements Caller {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterConnection.class);
-
-  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
-  private static final int KEEP_ALIVE_PROBE_COUNT = 3;
 
   private static final Pattern REQUEST_LINE = Pattern.compile("[A-Z]+ /");
   private static final String SURPLUS_REASON =
@@ -102,6 +98,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
       api.startRequest(request, body, this, response -> runIfOpen(() -> sendResponse(response)));
       arrivalObserver.watchUpload(channel, body);
     }
+    // The rest of the request may wait unread in the socket.
+    KeepAlive.setEnabled(channel, needsKeepAlive);
     if (message.decoderResult().isFailure()) {
       finishInput("the HTTP framing is malformed");
     } else if (message instanceof HttpContent content) {
@@ -115,7 +113,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
         context.pipeline().get(HttpServerCodec.class).removeInboundHandler();
         arrivalObserver.addRequest(body::completeUpload);
         channel.config().setAutoRead(true); // Detects that the caller closes the connection.
-        startKeepAlive();
       }
       closeIfFinished();
     }
@@ -171,17 +168,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     needsKeepAlive = true;
   }
 
-  private void startKeepAlive() {
-    if (needsKeepAlive && channel instanceof EpollSocketChannel socket && socket.isOpen()) {
-      socket
-          .config()
-          .setTcpKeepIdle(KEEP_ALIVE_INTERVAL_SECONDS)
-          .setTcpKeepIntvl(KEEP_ALIVE_INTERVAL_SECONDS)
-          .setTcpKeepCnt(KEEP_ALIVE_PROBE_COUNT)
-          .setKeepAlive(true);
-    }
-  }
-
   @Override
   public void checkSession() {
     dropLoadIf(() -> hasEndedSession, "its caller ended the TLS session");
@@ -218,6 +204,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     // A read after the client has shut down its output would close the channel.
     if (!isInputFinished) {
+      // An upload may outlast a partition, since a close would arrive with its remaining bytes.
+      KeepAlive.setEnabled(channel, false);
       channel.read();
     }
   }
@@ -236,6 +224,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
         .addListener(write -> {
           isResponseSent = true;
           if (!write.isSuccess()) {
+            isUnreachable = isUnreachable || DeliveryCheck.showsUnreachableCaller(write.cause());
             isDelivered.complete(false);
           } else if (isAwaitingDelivery()) {
             deliveryCheck = new DeliveryCheck(channel);

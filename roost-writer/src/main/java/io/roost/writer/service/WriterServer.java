@@ -87,7 +87,7 @@ public final class WriterServer implements AutoCloseable {
     eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
     arrivalSorter = new ArrivalSorter(eventLoops.next());
     ChannelFuture binding =
-        new ServerBootstrap()
+        KeepAlive.configureListener(new ServerBootstrap())
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)

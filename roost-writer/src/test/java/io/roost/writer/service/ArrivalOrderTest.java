@@ -228,6 +228,18 @@ class ArrivalOrderTest {
     assertThat(List.of(readVersion(addition), readVersion(rollback))).containsExactly(2L, 3L);
   }
 
+  /** A missing abort fails by the timeout. */
+  @Test
+  void partitionEndsAConnectionThatTheStalledWriterHasNotAccepted() throws Exception {
+    stallEventLoop();
+
+    try (var caller = new PartitionedCaller(server.getAddress().port(), "x")) {
+      caller.startPartition();
+      caller.waitUntilAborted();
+      assertThat(caller.finishRequest("x")).isEqualTo("closed without a response");
+    }
+  }
+
   private void stallEventLoop() throws Exception {
     acceptPermit.acquire();
     var _ = openSocket(SocketFactory.getDefault());
