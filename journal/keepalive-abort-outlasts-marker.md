@@ -8,7 +8,9 @@ Found by an independent model tester, in the review of the unreleased [keepalive
 
 **Fix.** If a socket error other than a reset ends the connection, the marker stays for 15 minutes, as after a crash.
 
-**Test.** `DeliveryCheckTest.markerOutlastsTheTimeoutOfACallerThatMayStillWait` covers the decision. The whole case needs a network namespace, and is not part of the build.
-A review showed that the tests also pass with a probe interval of two hours.
+**Test.** `DeliveryCheckTest.markerOutlastsTheTimeoutOfACallerThatMayStillWait` covers the decision.
+
+**The response's write could consume the error,** as a review suspected. The kernel reports it once, and only a failed read counted. A failed write now does too.
+`KeepAliveTest.failedWriteOfTheResponseShowsAnUnreachableCaller` showed it on a real socket. It needs a stall of the event loop just before the write, and was not run on separate processes.
 
 **Cost.** The caller still waits for its own timeout, where 11b557a answered after the partition.

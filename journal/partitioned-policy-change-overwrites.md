@@ -7,7 +7,7 @@ Found by an independent model tester, on 11b557a too.
 **Cause.** The partition hid the close that [drops a policy change](abandoned-policy-change.md).
 
 **Fix.** The writer sends [keepalive probes](late-original-adds-id-back.md) during a policy change too. A partition of under 4 s can still hide the close.
-By reading, the close of a rollback or deletion with a load id stays hidden, since probes would make every such client wait for its timeout.
+Requests with a load id were [fixed later](partitioned-rollback-commits.md).
 
 **Test.** `RequestIntegrityTest.probesTheCallerOfARequestWithoutALoadId`.
 

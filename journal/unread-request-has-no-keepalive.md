@@ -1,10 +1,18 @@
-# A partition hides the close of a request that is not fully read (open)
+# A partition hid the close of a request that was not fully read
 
 Found by an independent model tester, on 11b557a too.
 
 **Symptom.** An addition without a load id waited unread at a paused writer, or had over 1 MiB. After a partition of 17.5 s it added an id back that had been removed since its resend.
 
-**Cause.** The [keepalive probes](late-original-adds-id-back.md) start with the request's last byte.
+**Cause.** The [keepalive probes](late-original-adds-id-back.md) started with the request's last byte.
 
-**Not attempted.** Probes from the headers on would cover a large body, but end a long upload at any 4 s loss of its link. A paused writer needs them on the listening socket.
-No test in the build shows it, because it needs a network namespace.
+**Fix.** The listening socket has the options, so a connection is probed from its handshake. The headers decide whether that continues.
+Probes stop while the writer waits for more of the body, because they would end a long upload at any 4 s loss of its link.
+
+**Tests.** `KeepAliveTest` and `ArrivalOrderTest.partitionEndsAConnectionThatTheStalledWriterHasNotAccepted`. The caller sets `IP_MINTTL`, so that its kernel drops
+all packets, which needs no network namespace. On real processes the paused case failed on 9157ec8 and passes now. The large one passed twice, but also in one run of 9157ec8.
+Uploads of 24 MB outlasted a partition of 8 s.
+
+**Cost.** Two system calls for each read of a body. Any caller loses its connection in a partition of 4 s before the writer has read its headers.
+
+**Still open.** A writer that is paused while it waits for the rest of a body sends no probes.
