@@ -10,6 +10,7 @@ import io.roost.storage.evidence.PointerDamageException;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.LoadKeyAudit;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
@@ -226,6 +227,45 @@ class VersionGapTest extends DamageFixture {
   }
 
   @Test
+  void recordInAGapDoesNotOverwriteTheKeyOfAReplayedAddition() {
+    restoreWithRecordInGap(() -> addId(publisher, 2));
+    long replayedVersion = addId(publisher, 2).version();
+    LoadOptions removing = LoadOptions.DEFAULT.withAllowRemovals(true);
+    // Only a complete index block of 4,096 versions expires.
+    long blockEndVersion = (replayedVersion / 4096 + 1) * 4096;
+    while (readPointer().getVersion() < blockEndVersion + Pointer.MAX_HISTORY_LENGTH) {
+      publisher.publishSegment("vip", IdSet.of(1), removing);
+    }
+
+    runCollections(20);
+
+    assertThat(addId(new Publisher(store, environment), 2).version()).isEqualTo(replayedVersion);
+    assertContent("vip", 1);
+    assertVerifies();
+  }
+
+  @Test
+  void loadKeyThatNamesARecordInAGapIsReportedAndRepaired() {
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("replayed");
+    String loadKey = VersionRecord.getLoadKey("vip", "replayed");
+    restoreWithRecordInGap(() -> publisher.addIds("vip", IdSet.of(2), options));
+    long replayedVersion = publisher.addIds("vip", IdSet.of(2), options).version();
+    publishVersions(Pointer.MAX_HISTORY_LENGTH);
+    // A backup during the replay can copy the load key before its publisher overwrites it.
+    store.put(
+        loadKey, metadata.findArchivedRecord("vip", 2).orElseThrow().encode(), WriteCondition.NONE);
+
+    assertThat(inspector.verifySegments(List.of()).errors())
+        .singleElement()
+        .asString()
+        .contains(loadKey);
+    repairer.repairPointer("vip", null);
+
+    assertThat(publisher.addIds("vip", IdSet.of(2), options).version()).isEqualTo(replayedVersion);
+    assertVerifies();
+  }
+
+  @Test
   void copyAtAnotherAddressSkipsNumbersOnlyBeforeItsFirstPublish() {
     publishVersions(1);
     Map<String, byte[]> backup = createBackup();
@@ -322,6 +362,17 @@ class VersionGapTest extends DamageFixture {
     assertThat(batch.tryAdd(additions.getLast())).isTrue();
     batch.publishUpdates(() -> {});
     return additions.getFirst().awaitResult();
+  }
+
+  /** Restores a backup that has the record of {@code load} as version 2, but not its object. */
+  private void restoreWithRecordInGap(Runnable load) {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    load.run();
+    Map<String, byte[]> backup = createBackup();
+    backup.keySet().removeIf(key -> key.startsWith(ObjectKey.PREFIX) && !key.equals(objectKey));
+    restoreAndConfirm(backup);
+    repairer.repairPointer("vip", objectKey);
   }
 
   private Map<String, byte[]> createBackup() {

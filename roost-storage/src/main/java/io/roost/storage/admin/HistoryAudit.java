@@ -7,6 +7,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerDamageException;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
@@ -127,7 +128,7 @@ final class HistoryAudit {
             record = VersionRecord.createLost(segment, version);
             faultListener.accept(new Fault(key, read.damage(), record));
           } else if (!record.isReconstructed()) {
-            findLoadKeyFault(record).ifPresent(faultListener);
+            findLoadKeyFault(record, pointer.gaps()).ifPresent(faultListener);
           }
           recordListener.accept(record);
         });
@@ -230,7 +231,7 @@ final class HistoryAudit {
     return true;
   }
 
-  private Optional<Fault> findLoadKeyFault(VersionRecord record) {
+  private Optional<Fault> findLoadKeyFault(VersionRecord record, VersionGaps gaps) {
     String key = VersionRecord.getLoadKey(segment, record.loadId());
     RecordRead read = readRecord(key);
     VersionRecord copy = read.record();
@@ -242,6 +243,7 @@ final class HistoryAudit {
         copy.version() == record.version()
             ? copy.equals(record)
             : Optional.ofNullable(readRecord(copy.getKey()).record())
+                .filter(other -> !gaps.containsVersion(other.version()))
                 .filter(other -> other.containsLoad(record.loadId()))
                 .isPresent();
     return isValid

@@ -83,7 +83,7 @@ final class LoadKeyWriter {
             pointer.gaps(),
             deadlineNanos,
             (firstVersion, extended) -> {
-              writeStep(segment, firstVersion, false);
+              writeStep(segment, pointer.gaps(), firstVersion, false);
               putObject(key, extended.encode(key));
             });
     Instant storeTime = retrier.call(store::getStoreTime);
@@ -106,7 +106,7 @@ final class LoadKeyWriter {
               pointer.gaps(),
               environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos(),
               (firstVersion, extended) -> {
-                writeStep(segment, firstVersion, true);
+                writeStep(segment, pointer.gaps(), firstVersion, true);
                 writeAudit(
                     segment, new LoadKeyAudit(extended, audit.pending(), audit.pendingTime()));
               });
@@ -145,10 +145,15 @@ final class LoadKeyWriter {
     putObject(key, audit.encode(key));
   }
 
-  /** One step runs at a time, which bounds the requests in flight. */
-  private synchronized void writeStep(String segment, long firstVersion, boolean isAudit) {
+  /**
+   * One step runs at a time, which bounds the requests in flight. A version in {@code gaps} may
+   * have a record, whose load ids a replay has used for later versions.
+   */
+  private synchronized void writeStep(
+      String segment, VersionGaps gaps, long firstVersion, boolean isAudit) {
     environment.forEachInParallel(
         LongStream.range(Math.max(1, firstVersion), firstVersion + VERSIONS_PER_STEP)
+            .filter(version -> !gaps.containsVersion(version))
             .boxed()
             .toList(),
         PARALLELISM,
