@@ -50,14 +50,18 @@ record LoadLookup(
       return;
     }
     if (update == null || update.hasRemoval()) {
-      throw new RoostException(
-          ErrorCode.CONFLICT,
-          "load id %s published %s@%d, which a rollback has undone; use a new load id to publish it again"
-              .formatted(loadId, undone.segment(), undone.version()));
+      throw createUndoneError(undone);
     }
     if (!update.matchesLoad(undone, loadId)) {
       throw createReuseError(undone);
     }
+  }
+
+  RoostException createUndoneError(VersionRecord record) {
+    return new RoostException(
+        ErrorCode.CONFLICT,
+        "load id %s published %s@%d, which a rollback has undone; use a new load id to publish it again"
+            .formatted(loadId, record.segment(), record.version()));
   }
 
   RoostException createReuseError(VersionRecord record) {

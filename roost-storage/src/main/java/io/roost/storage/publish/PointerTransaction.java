@@ -481,6 +481,9 @@ final class PointerTransaction {
       LOGGER.warn(
           "Left the announcement of {} to the collector: {}", segment, failure.getMessage());
     }
+    if (lookup.undone() != null && successor.containsLoad(lookup.loadId())) {
+      return lookup.createUndoneError(successor);
+    }
     return new RoostException(
         ErrorCode.CONFLICT,
         "base version %d of %s was replaced by %s; the segment is now at version %d. A load replaces only versions that provably precede its first attempt, so use a new load id to publish it anyway"

@@ -229,6 +229,16 @@ class UpdateRulesTest extends StorageFixture {
     assertContent("a", 1, 2);
   }
 
+  @Test
+  void conflictOfAnUndoneReplacementNamesTheRollback() {
+    LoadOptions options = DEFAULT.withLoadId("replace");
+    publisher.publishSegment("a", IdSet.of(5, 6), options);
+    publisher.rollBackSegment("a", 1, DEFAULT);
+
+    assertThatThrownBy(() -> publisher.publishSegment("a", IdSet.of(5, 6), options))
+        .hasMessageContaining("load id replace published a@2, which a rollback has undone");
+  }
+
   private static VersionRecord removeId(Publisher target, int id, LoadOptions options) {
     return finishUpdate(target, target.beginUpdate("a", options), IdUpdate.of(null, IdSet.of(id)));
   }
