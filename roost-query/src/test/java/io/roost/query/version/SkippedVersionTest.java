@@ -2,6 +2,7 @@ package io.roost.query.version;
 
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.RestoreGuard;
@@ -46,6 +47,28 @@ class SkippedVersionTest {
     fixture.publishIds("new", 1);
 
     assertThat(fixture.pollAndResolve("new@>=1").version()).isEqualTo(floor);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureMinimumOfOneIsRefusedIfTheRestoreLostTheWholeSegment() {
+    var restored = new ResolverFixture();
+    restored.publishIds("vip", 1);
+    Runnable restore = restored.createBackup("");
+    restored.publishIds("lost", 7);
+    restore.run();
+    long restoredFloor =
+        new RestoreGuard(restored.store, StoreRetrier.NONE)
+            .finishRestore(true, StorageEnvironment.SYSTEM)
+            .orElseThrow();
+    var restarted = new ResolverFixture(restored.store, Long.MAX_VALUE);
+    restarted.millis = restored.millis;
+    restarted.publishIds("lost", 8);
+    assertThat(restarted.pollAndResolve("lost").version()).isEqualTo(restoredFloor);
+
+    assertThatThrownBy(() ->
+            assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> restarted.pollAndResolve("lost@>=1")))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

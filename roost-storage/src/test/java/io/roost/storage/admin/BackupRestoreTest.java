@@ -1,20 +1,31 @@
 package io.roost.storage.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.DamageFixture;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.VersionKind;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -22,6 +33,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,7 +66,7 @@ class BackupRestoreTest extends DamageFixture {
 
     catalogWriter.rebuildCatalog();
     if (!inspector.verifySegments(List.of()).errors().isEmpty()) {
-      repairSegment();
+      var _ = repairSegment();
     }
     assertVerifies();
     assertThat(inspector.readHistory("vip", 1000)).hasSize((int) readPointer().getVersion());
@@ -63,6 +75,97 @@ class BackupRestoreTest extends DamageFixture {
     runCollections(3);
     assertContent("vip", IntStream.rangeClosed(0, lastId).toArray());
     assertVerifies();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBackups")
+  void replayWithNewLoadIdsReproducesAdditionsAndRollbacks(KeyOrder order, int seed) {
+    copyDuringAdditions(order, new SplittableRandom(seed));
+    // One rollback to a version that the copy has, and one to a version of the replay.
+    sourcePublisher.rollBackSegment("vip", 20, LoadOptions.DEFAULT);
+    long targetVersion = addId(sourcePublisher, ++lastId);
+    addId(sourcePublisher, ++lastId);
+    long lastVersion =
+        sourcePublisher.rollBackSegment("vip", targetVersion, LoadOptions.DEFAULT).version();
+    var _ = new RestoreGuard(store, environment.createRetrier()).finishRestore(true, environment);
+    catalogWriter.rebuildCatalog();
+    Optional<String> objectKey =
+        inspector.verifySegments(List.of()).errors().isEmpty() ? Optional.empty() : repairSegment();
+    long copiedVersion =
+        objectKey
+            .flatMap(ObjectKey::parse)
+            .map(ObjectKey::version)
+            .orElseGet(this::findLatestCopiedVersion);
+
+    Map<Long, Long> replayedVersions = new HashMap<>();
+    for (long version = copiedVersion + 1; version <= lastVersion; version++) {
+      replayedVersions.put(version, replayLoad(version, replayedVersions));
+      assertThat(readPointer().getData().object())
+          .isEqualTo(readSourceRecord(version).data().object());
+    }
+
+    assertThat(replayedVersions).containsKey(targetVersion);
+    assertVerifies();
+  }
+
+  @Test
+  void copyWithinTheRetentionHasTheListedObject() {
+    assertThat(copyObjectsSlowly(CollectorOptions.DEFAULT.retention().dividedBy(2))).isNotEmpty();
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureCopyThatOutlastsTheRetentionHasAnObject() {
+    List<String> keys = copyObjectsSlowly(CollectorOptions.DEFAULT.retention().multipliedBy(2));
+
+    assertThatThrownBy(() -> assertThat(keys).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the listed objects that still exist after {@code delay} of additions. */
+  private List<String> copyObjectsSlowly(Duration delay) {
+    publishVersions(1);
+    List<String> listedKeys = listKeys(ObjectKey.PREFIX);
+    for (int minute = 0; minute < delay.toMinutes(); minute++) {
+      addId(publisher, ++lastId);
+      assertThat(collector.collectGarbage().problems()).isEmpty();
+      time.sleep(Duration.ofMinutes(1));
+    }
+    return listedKeys.stream().filter(key -> store.get(key).isPresent()).toList();
+  }
+
+  private long findLatestCopiedVersion() {
+    return inspector.readHistory("vip", 1000).stream()
+        .map(StoreInspector.HistoryEntry::record)
+        .filter(record -> !record.isLost() && !record.source().equals(VersionRecord.REPAIR_SOURCE))
+        .findFirst()
+        .orElseThrow()
+        .version();
+  }
+
+  private VersionRecord readSourceRecord(long version) {
+    return new MetadataReader(source).findArchivedRecord("vip", version).orElseThrow();
+  }
+
+  /** Repeats the load of the source's {@code version} under a generated load id. */
+  private long replayLoad(long version, Map<Long, Long> replayedVersions) {
+    VersionRecord original = readSourceRecord(version);
+    OptionalLong target = VersionKind.findRollbackTarget(original);
+    if (target.isPresent()) {
+      return replayRollback(target.getAsLong(), replayedVersions);
+    }
+    int id = Integer.parseInt(original.loadId().substring("event-".length()));
+    return publisher.addIds("vip", IdSet.of(id), LoadOptions.DEFAULT).version();
+  }
+
+  private long replayRollback(long targetVersion, Map<Long, Long> replayedVersions) {
+    try {
+      long version = replayedVersions.getOrDefault(targetVersion, targetVersion);
+      return publisher.rollBackSegment("vip", version, LoadOptions.DEFAULT).version();
+    } catch (RoostException failure) {
+      assertThat(failure.getCode()).isEqualTo(ErrorCode.VERSION_EXPIRED);
+      replayRollback(targetVersion - 1, replayedVersions);
+      return replayLoad(targetVersion, replayedVersions);
+    }
   }
 
   /** A key that appears behind the copy's position is missed. */
@@ -98,14 +201,17 @@ class BackupRestoreTest extends DamageFixture {
     }
   }
 
-  private void repairSegment() {
+  /** Returns the key that the repair needed as {@code --object}. */
+  private Optional<String> repairSegment() {
     PointerRepairer repairer = new PointerRepairer(store, environment);
     try {
       repairer.repairPointer("vip", null);
+      return Optional.empty();
     } catch (RoostException failure) {
       Matcher candidate = FIRST_CANDIDATE.matcher(failure.getMessage());
       assertThat(candidate.find()).as(failure.getMessage()).isTrue();
       repairer.repairPointer("vip", candidate.group(1));
+      return Optional.of(candidate.group(1));
     }
   }
 

@@ -335,6 +335,24 @@ class PointerRepairerTest extends DamageFixture {
   @Test
   void lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog() {
     String key = publishUnrecordedSuccessor();
+
+    for (int index = 0; index < 4; index++) {
+      time.sleep(Duration.ofHours(2));
+      assertThat(collector.collectGarbage().problems()).hasSize(1);
+    }
+
+    assertThat(inspector.verifySegments(List.of()).errors())
+        .singleElement()
+        .asString()
+        .contains("roost repair vip");
+    repairer.repairPointer("vip", key);
+    assertContent("vip", 2);
+    assertVerifies();
+  }
+
+  @Test
+  void lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndThatReleasesRebuild() {
+    String key = publishUnrecordedSuccessor();
     rebuildCatalogAsEarlierRelease(key);
 
     runCollections(4);

@@ -3,7 +3,9 @@ package io.roost.storage.admin;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.DamageFixture;
 import io.roost.storage.ObjectKey;
@@ -11,12 +13,15 @@ import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectChecksum;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -35,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransitDamageTest extends DamageFixture {
   static final List<String> PREFIXES =
       List.of("data/", "pointers/", "settings/", "history/vip/versions/2", "history/");
+
+  private static final LoadOptions REMOVING = LoadOptions.DEFAULT.withAllowRemovals(true);
 
   private String firstKey;
 
@@ -144,6 +151,52 @@ class TransitDamageTest extends DamageFixture {
 
     assertFails(
         ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
+  }
+
+  @Test
+  void replacementDuringDamageOfOneKeyInTransitUndoesNoAddition() {
+    LoadOptions addition = LoadOptions.DEFAULT.withLoadId("addition");
+    long version = publisher.addIds("vip", IdSet.of(50), addition).version();
+    var damaged =
+        new Publisher(damageReads(readPointer().getData().getObjectKey(), _ -> 1), environment);
+
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE, () -> damaged.publishSegment("vip", IdSet.of(1), REMOVING));
+
+    publisher.publishSegment("vip", IdSet.of(1), REMOVING);
+    assertThat(publisher.addIds("vip", IdSet.of(50), addition).version()).isEqualTo(version);
+    assertContent("vip", 1);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureObjectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced() {
+    publisher.addIds("vip", IdSet.of(50), LoadOptions.DEFAULT);
+    String key = readPointer().getData().getObjectKey();
+    store.put("original", store.get(key).orElseThrow().content(), WriteCondition.NONE);
+    flipByte(key, 10);
+    ObjectStore staleChecksumStore =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String name, Supplier<T> request) {
+            return request.get();
+          }
+
+          @Override
+          public Optional<ObjectChecksum> readChecksum(String name, StoreRetrier retrier) {
+            return super.readChecksum(name.equals(key) ? "original" : name, retrier);
+          }
+        };
+    var replacer = new Publisher(staleChecksumStore, environment);
+
+    Throwable failure = catchThrowable(() -> replacer.publishSegment("vip", IdSet.of(1), REMOVING));
+
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("damaged in transit");
+    store.delete(key);
+    replacer.publishSegment("vip", IdSet.of(1), REMOVING);
+    assertContent("vip", 1);
   }
 
   @ParameterizedTest
