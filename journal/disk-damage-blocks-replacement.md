@@ -9,4 +9,11 @@ Found by an independent model tester, as a cost of [comparing the store's checks
 **Why it stays.** Taking the object for corrupt lets a redelivered addition put a removed id back, if it is intact. Taking it for intact drops that addition, if it is not.
 A rollback works, and so does deleting the key, as the error says.
 
-**Test.** `TransitDamageTest.permanentDamageInTransitDoesNotMarkABaseAsDamaged` requires this refusal for those responses.
+**Failed attempt.** After a mismatch, the check read another key of the same directory, and blamed the disk if that one arrived intact. The tester's script passed.
+But behind a proxy that damaged only the current object, as a cache can, the replacement marked an intact base as lost, and a redelivered addition put a removed id back.
+That proxy and the damaged disk give the same response to every request that Roost sends, so no rule can separate them.
+
+A third kind of version, after which repeats of earlier additions are refused, was not tried: it needs a new format, and a passing network fault would block those repeats for good.
+
+**Tests.** `TransitDamageTest.expectedFailureObjectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced` shows the bug. `replacementDuringDamageOfOneKeyInTransitUndoesNoAddition`
+fails with the attempt.

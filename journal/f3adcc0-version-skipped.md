@@ -27,8 +27,8 @@ No rule covers a publisher of f3adcc0 that follows one of b050df6 or later, whic
 
 ## Tests
 
-`PointerRepairerTest.unrecordedSuccessorOfARecordedVersionIsNotSkipped`, `lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog`, `restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog` and
-`lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog`.
+`PointerRepairerTest.unrecordedSuccessorOfARecordedVersionIsNotSkipped`, `lastVersionOfAnEarlierReleaseIsNotSkippedWithoutPointerAndCatalog`, `restoredPointerOfAnEarlierReleaseIsNotServedAfterALossOfTheCatalog`,
+`lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndALostCatalog` and `lastVersionOfAnEarlierReleaseSurvivesARestoredPointerAndThatReleasesRebuild`.
 
 ## Cost
 

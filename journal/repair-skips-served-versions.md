@@ -7,5 +7,6 @@ Found by an independent model tester, in the review of [skipped version numbers]
 **Cause.** The segment had no version since the restore, so the repair started its gap after the selected object, as it must for a copy that lacks objects.
 
 **Fix.** It does that only if the latest object is missing. An object that is deleted after the restore still has this effect, because nothing records which objects the copy had.
+The other guess would answer `@>=N` without the ids of N after an ordinary restore, so a fix needs a new record from the confirmation. That was not attempted.
 
 **Test.** `VersionGapTest.repairOfAnObjectThatIsCorruptedAfterTheRestoreSkipsNoServedVersion`, and `expectedFailureRepairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion`.
