@@ -232,7 +232,7 @@ and time.
 
 In a 7-minute run a paused writer drained and exited, as in the first 30-minute run. The harness was a background job, and the
 drain began in the second in which the shell that had started it exited. Two `sleep` processes in such a job reproduced it:
-the stopped one was terminated, and the other survived. Run the harness in the foreground.
+the stopped one was terminated, and the other survived. Services now [ignore that SIGHUP](reader-exit-after-pause.md).
 
 ### Runs after the fixes
 

@@ -44,6 +44,8 @@ public final class ManagedProcess {
     this.name = name;
     this.port = port;
     this.readinessPath = readinessPath;
+    // A paused service gets SIGHUP if the shell that started this JVM's process group exits.
+    command.command().addFirst("nohup");
     this.command =
         command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile.toFile()));
     this.logFile = logFile;
