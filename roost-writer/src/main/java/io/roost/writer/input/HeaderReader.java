@@ -229,7 +229,10 @@ final class HeaderReader {
    * that split it differently. Throws if one of those has another id in the id column.
    */
   private void checkEscapedDelimiters(Row row, char delimiter, int columnIndex) throws IOException {
-    for (Quoting quoting : options.listQuotings()) {
+    // Earlier releases also applied BACKSLASH to unquoted fields, so its ids must not shift.
+    boolean isBackslashDeclared = options.quoting() == Quoting.BACKSLASH;
+    for (Quoting quoting :
+        isBackslashDeclared ? List.of(Quoting.QUOTED_OR_ESCAPED) : options.listQuotings()) {
       Row other =
           quoting.hasEscapes() && rows.hasBackslash(row.end())
               ? rows.peekRow(0, delimiter, quoting, columnIndex + 1)
@@ -239,7 +242,9 @@ final class HeaderReader {
         // Equal ids in shifted columns would differ in a later row.
         if (fields.size() > columnIndex
             && Fields.isId(fields.get(columnIndex))
-            && !fields.equals(row.fields().subList(0, columnIndex + 1))) {
+            && (isBackslashDeclared
+                ? !fields.get(columnIndex).equals(row.fields().get(columnIndex))
+                : !fields.equals(row.fields().subList(0, columnIndex + 1)))) {
           throw rows.createError(
               0,
               "the id could be %s or %s; %s"

@@ -6,24 +6,33 @@ import io.roost.protocol.Arguments;
 public enum Quoting {
   /** RFC 4180: the field is in double quotes, and a quote within it is doubled. */
   STANDARD,
-  /** The field may be in double quotes, and a backslash escapes the next character. */
-  BACKSLASH,
+  /** Reads MySQL's rows with or without {@code ENCLOSED BY}. No option selects it. */
+  QUOTED_OR_ESCAPED,
   /** Quotes and backslashes are ordinary characters. */
   NONE,
   /** Quotes are ordinary characters, and a backslash escapes the next character. */
-  ESCAPED;
+  ESCAPED,
+  /**
+   * The field is in double quotes, and a backslash within them escapes the next character. Spark
+   * does not escape a backslash in an unquoted field.
+   */
+  BACKSLASH;
 
   boolean hasQuotes() {
-    return this == STANDARD || this == BACKSLASH;
+    return this != NONE && this != ESCAPED;
   }
 
   boolean hasEscapes() {
-    return this == BACKSLASH || this == ESCAPED;
+    return this == BACKSLASH || hasUnquotedEscapes();
+  }
+
+  boolean hasUnquotedEscapes() {
+    return this == QUOTED_OR_ESCAPED || this == ESCAPED;
   }
 
   static Quoting parse(String text) {
     for (Quoting quoting : values()) {
-      if (quoting.name().equalsIgnoreCase(text)) {
+      if (quoting != QUOTED_OR_ESCAPED && quoting.name().equalsIgnoreCase(text)) {
         return quoting;
       }
     }

@@ -244,7 +244,7 @@ final class RowBuffer {
     int offset = skipSpaces(start, delimiter);
     if (!quoting.hasQuotes() || peekByte(offset) != '"') {
       int end = findByte(offset, delimiter, '\n', '\r');
-      while (quoting.hasEscapes()
+      while (quoting.hasUnquotedEscapes()
           && hasByte(end)
           && (isEscaped(offset, end) || isLiteralReturn(end))) {
         end = findByte(end + 1, delimiter, '\n', '\r');

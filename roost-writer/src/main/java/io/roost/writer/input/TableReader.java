@@ -5,7 +5,9 @@ import io.roost.protocol.RoostException;
 import io.roost.writer.input.RowBuffer.Row;
 import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +53,10 @@ final class TableReader {
   private @Nullable SuspectedTotal suspectedFooter;
 
   /**
-   * Without a header, MySQL's convention may give every row another field count than the layout's.
-   * This is that count while all rows so far have it, or else 0.
+   * Without a header, MySQL's or Spark's convention may give every row another field count than the
+   * layout's. This has that count while all rows so far have it.
    */
-  private int escapedColumnCount;
+  private final Map<Quoting, Integer> otherColumnCounts = new EnumMap<>(Quoting.class);
 
   TableReader(TableLayout layout, TextOptions options, IdCollector collector) {
     this.layout = layout;
@@ -69,11 +71,15 @@ final class TableReader {
     boolean canScan =
         quotings.contains(Quoting.STANDARD) && layout.otherColumns() != OtherColumns.EMPTY;
     if (layout.header() == null && quotings.size() > 1) {
-      Row first = rows.peekRow(0, layout.delimiter(), Quoting.ESCAPED, Integer.MAX_VALUE);
-      if (first != null
-          && rows.hasBackslash(first.end())
-          && first.fields().size() < layout.columnCount()) {
-        escapedColumnCount = first.fields().size();
+      for (Quoting quoting : List.of(Quoting.ESCAPED, Quoting.BACKSLASH)) {
+        Row first = rows.peekRow(0, layout.delimiter(), quoting, Integer.MAX_VALUE);
+        if (first != null
+            && rows.hasBackslash(first.end())
+            && (quoting.hasQuotes()
+                ? first.fields().size() != layout.columnCount()
+                : first.fields().size() < layout.columnCount())) {
+          otherColumnCounts.put(quoting, first.fields().size());
+        }
       }
     }
     int idCount = 0;
@@ -82,7 +88,10 @@ final class TableReader {
       if (id != Fields.NO_ID) {
         ids[idCount++] = (int) id;
       }
-      if (canScan && suspectedTotal == null && suspectedFooter == null && escapedColumnCount == 0) {
+      if (canScan
+          && suspectedTotal == null
+          && suspectedFooter == null
+          && otherColumnCounts.isEmpty()) {
         idCount += rows.consumePlainRows(scanner, ids, idCount);
       }
       if (idCount == ids.length) {
@@ -118,8 +127,10 @@ final class TableReader {
       // Without a backslash, another valid reading can differ only by ending at a line break.
       layout.checkSpannedLines(rows, row.end(), id);
     }
-    if (escapedColumnCount > 0) {
-      checkEscapedRow(rows, row.end(), id);
+    if (!otherColumnCounts.isEmpty()) {
+      for (Quoting quoting : List.copyOf(otherColumnCounts.keySet())) {
+        checkEscapedRow(rows, quoting, row.end(), id);
+      }
     }
     checkOtherColumns(rows, row);
     if (id == headerId && layout.isRepeatedHeader(row.fields())) {
@@ -141,16 +152,19 @@ final class TableReader {
     return id;
   }
 
-  /** Throws if the reading with {@link #escapedColumnCount} fields has another id or more rows. */
-  private void checkEscapedRow(RowBuffer rows, int end, long id) throws IOException {
-    Row row = peekEscapedRow(rows, 0);
-    if (row != null
-        && row.end() < end
-        && peekEscapedRow(rows, rows.findNextLine(row.end())) != null) {
-      throw rows.createError(0, "a field includes lines that could be rows; " + QUOTING_HINT);
+  /** Throws if the reading in {@link #otherColumnCounts} has another id or other rows. */
+  private void checkEscapedRow(RowBuffer rows, Quoting quoting, int end, long id)
+      throws IOException {
+    Row row = peekEscapedRow(rows, quoting, 0);
+    if (row != null && (row.end() < end || (row.end() > end && quoting.hasQuotes()))) {
+      int nextOffset = rows.findNextLine(row.end());
+      if (peekEscapedRow(rows, quoting, nextOffset) != null
+          || (row.end() > end && !rows.hasByte(nextOffset))) {
+        throw rows.createError(0, "a field includes lines that could be rows; " + QUOTING_HINT);
+      }
     }
     if (row == null || row.end() < end) {
-      escapedColumnCount = 0;
+      otherColumnCounts.remove(quoting);
       return;
     }
     long otherId = Fields.findId(row.fields().get(layout.columnIndex()));
@@ -160,12 +174,13 @@ final class TableReader {
     }
   }
 
-  /** Returns null unless the row has {@link #escapedColumnCount} fields and an id. */
-  private @Nullable Row peekEscapedRow(RowBuffer rows, int offset) throws IOException {
-    Row row = rows.peekRow(offset, layout.delimiter(), Quoting.ESCAPED, Integer.MAX_VALUE);
+  /** Returns null unless the row has an id and the field count in {@link #otherColumnCounts}. */
+  private @Nullable Row peekEscapedRow(RowBuffer rows, Quoting quoting, int offset)
+      throws IOException {
+    Row row = rows.peekRow(offset, layout.delimiter(), quoting, Integer.MAX_VALUE);
     return row != null
-            && row.fields().size() == escapedColumnCount
-            && layout.columnIndex() < escapedColumnCount
+            && row.fields().size() == otherColumnCounts.getOrDefault(quoting, 0)
+            && layout.columnIndex() < row.fields().size()
             && Fields.isId(row.fields().get(layout.columnIndex()))
         ? row
         : null;

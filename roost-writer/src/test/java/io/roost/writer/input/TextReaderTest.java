@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TextReaderTest {
   private static final TextOptions ESCAPED_OPTIONS =
       new TextOptions(null, null, Quoting.ESCAPED, 0);
+  private static final TextOptions BACKSLASH_OPTIONS =
+      new TextOptions(null, null, Quoting.BACKSLASH, 0);
 
   @ParameterizedTest
   @ValueSource(
@@ -274,6 +276,30 @@ class TextReaderTest {
     assertInvalid(() -> readIds(table, "tsv", "1"), "pass --quoting");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "11,,\"\\\"\"\n22,\",b\",c\n",
+        "11,\"5\\\" disk\",C:\\\n22,\"Doe, J\",d\n",
+        "11,\"\\\",8\"\n22,\\\n",
+        "11,\"a\\\",\"\n22,\",b\"\n"
+      })
+  void anEscapedQuoteInTheFirstRowHidesNoRow(String table) throws IOException {
+    assertInvalid(() -> TestInputs.readTable(table, "1", TextOptions.DEFAULT), "--quoting");
+    assertThat(TestInputs.readTable(table, "1", BACKSLASH_OPTIONS)).containsExactly(11, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "11,C:\\\n22,b\n",
+        "11,C:\\,\"5\\\" disk\"\n22,a,b\n",
+        "id,n,m\n11,\\,\\\n22,\\,\"\"\n"
+      })
+  void aBackslashInAnUnquotedSparkFieldIsNoEscape(String table) throws IOException {
+    assertThat(TestInputs.readTable(table, "1", BACKSLASH_OPTIONS)).containsExactly(11, 22);
+  }
+
   /** MySQL writes the same bytes for one row with the fields 11, "a\r22", "b\r33" and "c". */
   @ParameterizedTest
   @ValueSource(strings = {"11,a\r22,b\r33,c\n", "\n11,a\r22,b\r33,c\r\n"})
@@ -380,6 +406,13 @@ class TextReaderTest {
     assertInvalid(
         () -> TestInputs.readTable(table, "3", TextOptions.DEFAULT), "line 1: the id could be");
     assertThat(TestInputs.readTable(table, "3", ESCAPED_OPTIONS)).containsExactly(1, 2);
+  }
+
+  @Test
+  void anUnquotedBackslashBeforeTheIdColumnShiftsNoId() {
+    assertInvalid(
+        () -> TestInputs.readTable("C:\\,11,7\n", "2", BACKSLASH_OPTIONS),
+        "the id could be '11' or '7'");
   }
 
   @ParameterizedTest
