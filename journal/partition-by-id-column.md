@@ -28,7 +28,19 @@ Test: `aNumericPartitionMayBeTheIdColumn`. A single `kunde=7/` above `age` has t
 ids is still refused if any id is no such date. Test: `anOrdinaryPartitionNeedsNoOption`.
 
 **Found in review.** The first version loaded `101/20270108/part-0.parquet`, and refused `is_member=1` and `mm=01`. Now all numeric directories directly above the part must form
-the date, a person's name takes no prefix, and small values are exempt. `101/2027-01-08/` still loads, as in every release.
+the date, a person's name takes no prefix, and small values are exempt.
+
+**A number above an ISO date.** Every release loaded the wrong column of `101/2027-01-08/part-0.parquet`. That number now follows the rule for an unknown key. Of 220 pyarrow exports with 11
+partitionings and 5 column names, two are newly refused: the stores 101 and 102 above dates, with the column `number`. They have the form of the wrong export, and need `--column`.
+Tests: `aNumericPartitionMayBeTheIdColumn` and `anOrdinaryPartitionNeedsNoOption`.
+
+**Still open.** `tools/known-issues/test_inputs.py` shows each of these. Each has the form of an ordinary export that loads today.
+
+| Ids in the path | Ordinary export |
+| --- | --- |
+| Only `101/2027-01-08/`, or only `kunde=7/` | One job's or campaign's directory |
+| `kunde=7/` and `kunde=8/`. The first version refused these, and its test now uses `kunde=801`. | `mm=01/` and `mm=02/`, or a flag |
+| `101/DE/` and `102/DE/` | `jobs/101/output/` and `jobs/102/output/` |
 
 **Measured.** pandas, pyarrow and DuckDB wrote 360 exports with 12 partitionings and 5 column names. Without `--column`, b050df6 loaded all, 11b557a refused 96, and now 48 are
 refused, none of them partitioned by date or by a region's name. They have unnamed numeric keys (32) or the key `region_id` (16).

@@ -17,10 +17,10 @@ final class ColumnTotal {
   private static final Pattern MEAN_LABEL = Pattern.compile("(?i)(average|avg|mean)( of .*|\\W*)");
 
   /** A sum below this may be an id of a small table, such as 1, 2, 4, 7. */
-  private static final int MIN_UNLABELLED_SUM = 1000;
+  static final int MIN_UNLABELLED_SUM = 1000;
 
   /** Fewer ids may add up by their pattern, such as 1000, 2000, 3000. */
-  private static final int MIN_UNLABELLED_ID_COUNT = 3;
+  static final int MIN_UNLABELLED_ID_COUNT = 3;
 
   private static final int MAX_STATISTIC_ROW_COUNT = 16;
 

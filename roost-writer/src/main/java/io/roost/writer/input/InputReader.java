@@ -43,7 +43,7 @@ public final class InputReader {
    * The names that Spark and Hadoop, Hive, Athena, Snowflake, Redshift, BigQuery and Dask give
    * their parts.
    */
-  private static final Pattern GENERATED_PART_PATH =
+  static final Pattern GENERATED_PART_PATH =
       Pattern.compile(
           "(?<directory>(?:.*/)?)(part-([mr]-)?\\d{5}|0\\d{5}_\\d|\\d{8}_\\d{6}_\\d{5}_|data(_\\d+){3}"
               + "|[^/]*(\\d{4}_part_\\d\\d|0{6}\\d{6})|part\\.\\d+\\.parquet)[^/]*");

@@ -7,6 +7,7 @@ import io.roost.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.List;
 
 /** Parses blocks of whole lines with one id each. Not thread-safe. */
@@ -47,6 +48,11 @@ final class LineParser {
     while (offset < length) {
       offset = parsePlainLines(block, parseAnyLine(block, offset), length);
     }
+  }
+
+  /** Returns a view of the ids of the last block. */
+  IntBuffer getIds() {
+    return IntBuffer.wrap(ids, 0, idCount);
   }
 
   /** Passes the ids of the last block to the collector. */

@@ -1,8 +1,11 @@
 package io.roost.writer.input;
 
+import io.roost.protocol.Arguments;
+import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,27 +29,65 @@ final class LineReader {
     int length;
     int lineCount;
     @Nullable RoostException error;
+
+    // Only set if the part may have a total. The id 0 is left out.
+    long idSum;
+    int idCount;
+    long lastId;
+
+    /** Stops once {@link #idSum} is too large to consist of an id and the ids that add up to it. */
+    void sumIds(IntBuffer ids) {
+      while (ids.hasRemaining() && idSum <= 2 * Ids.MAX_ID) {
+        long id = Integer.toUnsignedLong(ids.get());
+        idSum += id;
+        idCount += id == 0 ? 0 : 1;
+        lastId = id == 0 ? lastId : id;
+      }
+    }
   }
 
   private final InputStream input;
+  private final boolean canHaveTotal;
   private final List<Block> blocks = new ArrayList<>();
   private byte[] partialLine = new byte[0];
   private boolean isAtEnd;
 
-  private LineReader(InputStream input) {
+  private LineReader(InputStream input, boolean canHaveTotal) {
     this.input = input;
+    this.canHaveTotal = canHaveTotal;
   }
 
   /** Reads the remainder of {@code rows}, whose {@code layout} has one column. */
-  static void readIds(RowBuffer rows, TableLayout layout, IdCollector collector) {
+  static void readIds(
+      RowBuffer rows, TableLayout layout, boolean canHaveTotal, IdCollector collector) {
     long lineNumber = rows.getLineNumber(0);
-    var reader = new LineReader(rows.getRemainingInput());
+    var reader = new LineReader(rows.getRemainingInput(), canHaveTotal);
     BlockWorkers.processAll(() -> reader.new LineWorker(new LineParser(layout, collector)));
     for (Block block : reader.blocks) {
       lineNumber += block.lineCount;
       if (block.error != null) {
         throw InputErrors.createLineError(rows.getName(), lineNumber, block.error.getMessage());
       }
+    }
+    reader.checkSum(rows.getName());
+  }
+
+  /** Throws if the last id is the sum of the earlier ids, and is unlikely to be by chance. */
+  private void checkSum(String name) {
+    long idSum = 0;
+    long idCount = 0;
+    long lastId = 0;
+    for (Block block : blocks) {
+      idSum += block.idSum;
+      idCount += block.idCount;
+      lastId = block.idCount == 0 ? lastId : block.lastId;
+    }
+    if (idSum == 2 * lastId
+        && lastId >= ColumnTotal.MIN_UNLABELLED_SUM
+        && idCount > ColumnTotal.MIN_UNLABELLED_ID_COUNT) {
+      throw Arguments.createError(
+          "%s: the last row may be a total, since %d is the sum of the ids above it; remove the row or, if it is data, pass --no-totals"
+              .formatted(name, lastId));
     }
   }
 
@@ -113,6 +154,9 @@ final class LineReader {
         return false;
       } finally {
         block.lineCount = parser.getLineCount();
+      }
+      if (canHaveTotal) {
+        block.sumIds(parser.getIds());
       }
       parser.flushIds();
       return true;

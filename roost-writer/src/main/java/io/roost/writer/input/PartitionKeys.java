@@ -46,10 +46,25 @@ final class PartitionKeys {
       Pattern.compile(
           "(?:.*?/)??((?:(?:\\d+|\\d{4}-\\d\\d-\\d\\d)/)*\\d+)/+part-\\d{1,4}\\.(?:parquet|csv)");
 
+  /** pyarrow's default partitioning by a number, which is group 1, and then by a date. */
+  private static final Pattern NUMBER_ABOVE_DATE =
+      Pattern.compile("(?:.*/)?(\\d+)/+\\d{4}-\\d\\d-\\d\\d/+part-\\d{1,4}\\.(?:parquet|csv)");
+
   /** The keys that have several values among the parts of one read, as after a wildcard. */
   private final Set<String> varyingKeys = new HashSet<>();
 
+  /** Whether the parts of one read differ in the number of {@link #NUMBER_ABOVE_DATE}. */
+  private final boolean hasVaryingNumberAboveDate;
+
   PartitionKeys(List<InputPart> parts) {
+    hasVaryingNumberAboveDate =
+        parts.stream()
+                .map(part -> NUMBER_ABOVE_DATE.matcher(part.getName()))
+                .filter(Matcher::matches)
+                .map(path -> path.group(1))
+                .distinct()
+                .count()
+            > 1;
     Map<String, String> firstValues = new HashMap<>();
     for (InputPart part : parts) {
       for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
@@ -66,7 +81,13 @@ final class PartitionKeys {
    * row}.
    */
   void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
-    Matcher unnamed = UNNAMED_PARTITION.matcher(part.getName());
+    Matcher aboveDate = NUMBER_ABOVE_DATE.matcher(part.getName());
+    Matcher unnamed =
+        hasVaryingNumberAboveDate
+                && aboveDate.matches()
+                && canUnknownKeyHoldIds(aboveDate.group(1), row.value())
+            ? aboveDate
+            : UNNAMED_PARTITION.matcher(part.getName());
     if (column == null
         && unnamed.matches()
         && !DATE.matcher(unnamed.group(1)).matches()
@@ -110,10 +131,14 @@ final class PartitionKeys {
       return true;
     }
     return varyingKeys.contains(key)
-        && Fields.findId(value) >= MIN_UNKNOWN_KEY_ID
+        && !DIMENSION_NAME.matcher(key).matches()
+        && canUnknownKeyHoldIds(value, columnName);
+  }
+
+  private static boolean canUnknownKeyHoldIds(String value, String columnName) {
+    return Fields.findId(value) >= MIN_UNKNOWN_KEY_ID
         && !Fields.isIdName(columnName)
         && !PERSON_NAME.matcher(columnName).matches()
-        && !DIMENSION_NAME.matcher(key).matches()
         && !DATE.matcher(value).matches();
   }
 }

@@ -42,7 +42,12 @@ final class TextReader {
       return null;
     }
     if (layout.columnCount() == 1) {
-      LineReader.readIds(rows, layout, collector);
+      // Totals come from spreadsheets, not from plain lists or the parts of a job's export.
+      boolean canHaveTotal =
+          !options.text().hasNoTotals()
+              && options.getFormat(part) != InputFormat.TEXT
+              && !InputReader.GENERATED_PART_PATH.matcher(part.getName()).matches();
+      LineReader.readIds(rows, layout, canHaveTotal, collector);
     } else {
       new TableReader(layout, options.text(), collector).readRows(rows);
     }

@@ -196,6 +196,7 @@ class InputReaderTest {
     "kunde=7, kunde=801, age",
     "101/20270108, 102/20270109, age",
     "101/2027, 102/2027, age",
+    "101/2027-01-08, 102/2027-01-08, age",
     "20270109, 20270199, age"
   })
   void aNumericPartitionMayBeTheIdColumn(String first, String second, String column)
@@ -213,6 +214,10 @@ class InputReaderTest {
     "is_member=0, is_member=1, customer_id",
     "yyyy=2026/mm=12/dd=31, yyyy=2027/mm=01/dd=01, customerid",
     "2027-01-09/13, 2027-01-09/14, number",
+    "2026/2026-12-31, 2027/2027-01-01, number",
+    "2026/12/2026-12-31, 2027/01/2027-01-01, number",
+    "101/2027-01-08, 101/2027-01-09, number",
+    "101/2027-01-08, 102/2027-01-08, customer_id",
     "store=7, store=8, customer_id",
     "campaign=7/a, campaign=7/b, number"
   })
@@ -220,6 +225,12 @@ class InputReaderTest {
       throws IOException {
     writePartitions(column, first, second);
     assertThat(readDirectory()).containsExactly(42);
+  }
+
+  @Test
+  void aGeneratedPartHasNoTotal() throws IOException {
+    Files.writeString(directory.resolve("part-00000.csv"), "1001\n1002\n1003\n3006\n");
+    assertThat(readDirectory()).containsExactly(1001, 1002, 1003, 3006);
   }
 
   private void writePartitions(String column, String... paths) throws IOException {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -281,8 +282,8 @@ class TextReaderTest {
       strings = {
         "11,,\"\\\"\"\n22,\",b\",c\n",
         "11,\"5\\\" disk\",C:\\\n22,\"Doe, J\",d\n",
-        "11,\"\\\",8\"\n22,\\\n",
-        "11,\"a\\\",\"\n22,\",b\"\n"
+        "11,\"\\\",8\"\n11,\\\n22,\"7\"\n",
+        "11,\"7\\\",\"\n22,\",,a\"\n"
       })
   void anEscapedQuoteInTheFirstRowHidesNoRow(String table) throws IOException {
     assertInvalid(() -> TestInputs.readTable(table, "1", TextOptions.DEFAULT), "--quoting");
@@ -376,6 +377,36 @@ class TextReaderTest {
   void aCoincidenceIsNoSummaryRow(String rows) throws IOException {
     assertThat(readIds(("n,id\n" + rows).getBytes(UTF_8), "csv", "id"))
         .hasSize((int) rows.lines().count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 50_000})
+  void theSumOfASingleColumnIsNoId(int idCount) throws IOException {
+    long[] ids = LongStream.range(1001, 1001 + idCount).toArray();
+    String rows =
+        Arrays.stream(ids).mapToObj(id -> id + "\r\n").collect(Collectors.joining())
+            + Arrays.stream(ids).sum()
+            + "\r\n\r\n";
+    for (String table : List.of(rows, "user_id\r\n" + rows)) {
+      assertInvalid(() -> readIds(table.getBytes(UTF_8), "csv", null), "pass --no-totals");
+      assertThat(TestInputs.readTable(table, "1", TextOptions.DEFAULT.withNoTotals(true)))
+          .hasSize(idCount + 1);
+    }
+    assertThat(readIds(rows.getBytes(UTF_8), "text", null)).hasSize(idCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1\n2\n3\n",
+        "1\n2\n4\n7\n",
+        "id\n0\n1000\n2000\n3000\n",
+        "100\n200\n700\n1000\n5\n"
+      })
+  void aCoincidenceInASingleColumnIsNoSum(String rows) throws IOException {
+    assertThat(readIds(rows.getBytes(UTF_8), "csv", null))
+        .containsExactlyInAnyOrder(
+            rows.lines().filter(Fields::isId).mapToLong(Long::parseLong).toArray());
   }
 
   @Test
