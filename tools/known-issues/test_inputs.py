@@ -2,36 +2,77 @@
 
 import re
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
-from cluster import Cluster, check_promise, known_issue
+import pytest
+
+from cluster import LAUNCHER, BrokenPromiseError, Cluster, check_promise
+
+# These results do not depend on timing, so a pass means that the README is outdated.
+known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 
 
-def try_publish(cluster: Cluster, file: Path, content: str, *options: str) -> bool:
-    file.parent.mkdir(exist_ok=True)
-    file.write_text(content)
-    with suppress(subprocess.CalledProcessError):
-        cluster.run_command("publish", "vip", str(file), *options)
-        return True
-    return False
+def check_refusal(cluster: Cluster, arguments: list[str], wrong_id: int, message: str) -> None:
+    """Passes only for an error with message, and is an expected failure only for wrong_id."""
+    result = subprocess.run(
+        [LAUNCHER, "publish", "vip", *arguments],
+        env=cluster.environment,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    if result.returncode == 0:
+        (reader,) = cluster.start_readers(1)
+        body = reader.http.get("/v1/contains", params={"q": "vip", "id": wrong_id}).json()
+        assert body["member"] is True
+    check_promise(result.returncode != 0, f"{arguments} published the id {wrong_id}")
+    assert message in result.stderr
 
 
-@known_issue
-def test_a_total_with_an_unknown_label_is_refused(cluster: Cluster, tmp_path: Path) -> None:
-    content = "name,user_id\nAnn,1\nBob,2\nGesamt,3\n"
-    is_published = try_publish(cluster, tmp_path / "vip.csv", content, "--column=user_id")
-
-    check_promise(not is_published, f"{is_published=} for a table with a total")
-
-
-@known_issue
-def test_a_partition_of_an_id_column_with_any_name_is_refused(
-    cluster: Cluster, tmp_path: Path
+@pytest.mark.parametrize(
+    ("name", "content", "wrong_id"),
+    [
+        ("vip.csv", "name,user_id\nAnn,1001\nBob,1002\nEve,1003\nGesamt,3006\n", 3006),
+        ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n", 3006),
+        pytest.param("vip.csv", "name,user_id\nAnn,1\nBob,2\nGesamt,3\n", 3, marks=known_issue),
+        pytest.param("vip.txt", "1001\n1002\n1003\n3006\n", 3006, marks=known_issue),
+    ],
+)
+def test_a_total_with_an_unknown_label_is_refused(
+    cluster: Cluster, tmp_path: Path, name: str, content: str, wrong_id: int
 ) -> None:
-    is_published = try_publish(cluster, tmp_path / "kunde=7/part-0.csv", "age\n42\n")
+    (tmp_path / name).write_text(content)
 
-    check_promise(not is_published, f"{is_published=} for the ages of kunde=7")
+    check_refusal(cluster, [str(tmp_path / name), "--column=user_id"], wrong_id, "--no-totals")
+
+
+@pytest.mark.parametrize(
+    "partitions",
+    [
+        "101/2027-01-08 102/2027-01-08",
+        pytest.param("kunde=7", marks=known_issue),
+        pytest.param("kunde=7 kunde=8", marks=known_issue),
+        pytest.param("101/2027-01-08", marks=known_issue),
+        pytest.param("101/DE 102/DE", marks=known_issue),
+    ],
+)
+def test_a_partition_of_an_id_column_with_any_name_is_refused(
+    cluster: Cluster, tmp_path: Path, partitions: str
+) -> None:
+    for partition in partitions.split():
+        part = tmp_path / "export" / partition / "part-0.csv"
+        part.parent.mkdir(parents=True)
+        part.write_text("age\n42\n")
+
+    check_refusal(cluster, [str(tmp_path / "export")], 42, "the ids could be the part's column")
+
+
+@known_issue
+def test_literal_quotes_around_a_delimiter_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    # MySQL writes this for four fields, of which the first two are a quote and the third is 7.
+    (tmp_path / "vip.csv").write_text('",",7,8\n')
+
+    check_refusal(cluster, [str(tmp_path / "vip.csv"), "--column=3"], 8, "--quoting")
 
 
 @known_issue
@@ -51,28 +92,5 @@ def test_a_damaged_object_without_a_usable_checksum_is_refused(
     for file in (tmp_path / "store").rglob("*"):
         if file.is_file() and b"7654321\n" in (stored := file.read_bytes()):
             file.write_bytes(stored.replace(b"7654321\n", b"7654320\n"))
-    output = ""
-    with suppress(subprocess.CalledProcessError):
-        output = str(cluster.run_command("publish", "vip", f"s3:/{path}", "--dry-run"))
 
-    check_promise("7654320" not in output, f"the load has a damaged id: {output}")
-
-
-@known_issue
-def test_a_sum_in_a_file_of_one_column_is_refused(cluster: Cluster, tmp_path: Path) -> None:
-    content = "user_id\n1001\n1002\n1003\n3006\n"
-    is_published = try_publish(cluster, tmp_path / "vip.csv", content)
-
-    check_promise(not is_published, f"{is_published=} for a column with its sum")
-
-
-@known_issue
-def test_an_unnamed_id_partition_above_a_date_is_refused(cluster: Cluster, tmp_path: Path) -> None:
-    part = tmp_path / "export/101/2027-01-08/part-0.csv"
-    part.parent.mkdir(parents=True)
-    part.write_text("age\n42\n")
-    output = b""
-    with suppress(subprocess.CalledProcessError):
-        output = cluster.run_command("publish", "vip", str(tmp_path / "export"))
-
-    check_promise(not output, f"the ages of user 101 were published: {output!r}")
+    check_refusal(cluster, [f"s3:/{path}"], 7654320, "checksum")

@@ -13,9 +13,13 @@ import pytest
 from cluster import Cluster, Service, check_promise, known_issue, wait_until
 
 
-def check_opted_out(reader: Service, expression: str) -> None:
+def check_opted_out(reader: Service, expression: str, error_code: str | None = None) -> None:
     body = reader.http.get("/v1/contains", params={"q": expression, "id": 7}).json()
     check_promise(body.get("member") is not False, f"the check of id 7 returned {body}")
+    if error_code is None:
+        assert body["member"] is True
+    else:
+        assert body["code"] == error_code
 
 
 def list_keys(store: Service) -> list[str]:
@@ -59,7 +63,7 @@ def test_a_saved_version_detects_a_restore(
         cluster.run_command(*confirmation)
     cluster.publish_ids("opted-out", [8], "--add")
 
-    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
+    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}", "version_expired")
 
 
 @pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=known_issue)])
@@ -77,7 +81,7 @@ def test_a_saved_version_detects_a_restore_of_disks(
         cluster.run_command("rebuild-catalog", "--restored")
     cluster.publish_ids("opted-out", [8], "--add")
 
-    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}")
+    check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}", "version_expired")
 
 
 @known_issue
