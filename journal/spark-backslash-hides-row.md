@@ -32,5 +32,6 @@ refuses a headerless first row such as `C:\,11,7`. A row with a backslash is spl
 - In one of the six tables, the fast scanner reads MySQL's `\,8,123,","` as a standard row with the id 8. Stopping it at a backslash before a delimiter finds that, but also refuses
   the standard row `C:\dir\,112,7,"Doe, J"`. That affected 2 of the 400,000 ordinary tables, and corrected none of them.
 
-**Still open.** In all six, an export that does not quote has a field that starts with a literal quote, which a standard reading takes to enclose a delimiter.
-`"79,101,",77` is also a standard row, and [refusing it would refuse ordinary files](mysql-outfile-carriage-return.md). `tools/known-issues/test_inputs.py` shows it.
+**Still open.** In all six, an export that does not quote has a field that starts with a literal quote. In five, a standard reading takes it to enclose a delimiter:
+`"79,101,",77` is also a standard row, and [refusing it would refuse ordinary files](mysql-outfile-carriage-return.md). In the sixth, `8\,"8,101,88`, the quote follows a field that ends in a backslash,
+which is also MySQL's escaped delimiter. No rule was tried for it, since MySQL's `{"a": 1\, "b": 2},5,101` has that form. `tools/known-issues/test_inputs.py` shows both.

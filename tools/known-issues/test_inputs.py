@@ -68,9 +68,12 @@ def test_a_partition_of_an_id_column_with_any_name_is_refused(
 
 
 @known_issue
-def test_literal_quotes_around_a_delimiter_are_refused(cluster: Cluster, tmp_path: Path) -> None:
-    # MySQL writes this for four fields, of which the first two are a quote and the third is 7.
-    (tmp_path / "vip.csv").write_text('",",7,8\n')
+@pytest.mark.parametrize("content", ['",",7,8\n', 'a\\,"b,7,8\n'])
+def test_ambiguous_literal_quotes_are_refused(
+    cluster: Cluster, tmp_path: Path, content: str
+) -> None:
+    # psql -A writes this for four fields, of which the third is 7.
+    (tmp_path / "vip.csv").write_text(content)
 
     check_refusal(cluster, [str(tmp_path / "vip.csv"), "--column=3"], 8, "--quoting")
 
