@@ -36,3 +36,38 @@ def test_a_version_from_before_a_gap_is_checked_once(servers: MockServers) -> No
         client.count(expression)
 
     assert get_expressions(servers) == ["vip@>=3", *[f"vip@>={FLOOR + 1}"] * 3]
+
+
+def test_a_lost_history_entry_is_no_minimum(servers: MockServers) -> None:
+    fields = {"cardinality": 0, "published_at": "", "load_id": "", "source": "", "notes": {}}
+    history = [
+        {"version": version, "state": state, "combined_load_ids": [], **fields}
+        for version, state in [(3, "lost"), (2, "retained")]
+    ]
+    client = servers.create_client(httpx.Response(200, json={"history": history}), COUNT)
+
+    client.get_history("vip", max_version=3)
+    client.count("vip")
+
+    assert servers.requests[-1].parameters["q"] == "vip@>=2"
+
+
+def test_a_tombstone_below_the_higher_minimum_is_no_answer(servers: MockServers) -> None:
+    client = servers.create_client(create_error(404, "segment_not_found"), COUNT)
+    client.last_seen.record_versions({"vip": 2})
+    client.last_seen.record_versions({"vip": FLOOR})
+
+    assert client.count("vip").value == 1
+    assert get_expressions(servers) == ["vip@>=2", f"vip@>={FLOOR}"]
+
+
+def test_only_the_first_page_checks_a_hidden_minimum(servers: MockServers) -> None:
+    first_page, last_page = (
+        httpx.Response(200, json={"ids": [1], "next_cursor": cursor, "versions": {"vip": FLOOR}})
+        for cursor in ("next", None)
+    )
+    servers.outcomes += [first_page, last_page]
+    with roost.Client(servers.urls) as client:
+        assert len(list(client.iterate_pages("vip@>=2"))) == 2
+
+    assert get_expressions(servers) == ["vip@>=2"] * 2

@@ -4,6 +4,7 @@ import errno
 import random
 import time
 from collections.abc import Generator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
@@ -13,7 +14,7 @@ from ._addresses import AddressSelector
 from ._call import Call, Service, parse_value
 from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, require_versions
-from .errors import ERROR_TYPES, RoostError
+from .errors import ERROR_TYPES, RoostError, SegmentNotFoundError
 
 T = TypeVar("T")
 
@@ -194,7 +195,8 @@ class Exchange(Generic[T]):
 
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
-        yield from self._check_hidden_minimums()
+        if "cursor" not in self._parameters:  # A cursor's first page has checked its minimums.
+            yield from self._check_hidden_minimums()
         return (yield from self._repeat_attempt(content))
 
     def _check_hidden_minimums(self) -> Operation[None]:
@@ -208,15 +210,17 @@ class Exchange(Generic[T]):
                 {"id": 0, "q": f"{name}@>={version}"},
                 uses_check_timeout=self._call.uses_check_timeout,
             )
-            yield from Exchange(
-                call,
-                self._servers,
-                self._store,
-                self._last_seen,
-                self._timeout,
-                self._retry_timeout,
-            ).run_attempts()
-            self._last_seen.mark_checked(name, version)
+            # A reader reports a lost minimum before a tombstone, which may precede the higher one.
+            with suppress(SegmentNotFoundError):
+                yield from Exchange(
+                    call,
+                    self._servers,
+                    self._store,
+                    self._last_seen,
+                    self._timeout,
+                    self._retry_timeout,
+                ).run_attempts()
+                self._last_seen.mark_checked(name, version)
             self._index = self._servers.index
 
     def _repeat_attempt(self, content: Upload | None) -> Operation[T]:

@@ -86,7 +86,9 @@ def get_history(
         _format_path(segment, "/history"),
         lambda body: [parse_value(HistoryEntry, entry) for entry in body["history"]],
         {"limit": limit, "cursor": max_version},
-        get_result_versions=lambda history: {segment: history[0].version} if history else {},
+        get_result_versions=lambda history: {
+            segment: max((entry.version for entry in history if entry.state != "lost"), default=0)
+        },
     )
 
 
