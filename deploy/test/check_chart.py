@@ -91,9 +91,7 @@ def check_unusual_values() -> None:
     (container,) = reader["spec"]["template"]["spec"]["containers"]
     assert "--zone=EU_West" in container["args"]
     assert container["resources"]["requests"]["ephemeral-storage"] == "281Mi"
-    _, extra, *_, merged = container["env"]
-    assert extra == {"name": "EXTRA_JAVA_OPTS", "value": "-Da=b"}
-    assert merged["name"] == "ROOST_JAVA_OPTS" and merged["value"].endswith(" $(EXTRA_JAVA_OPTS)")
+    assert container["env"][1:] == [{"name": "ROOST_JAVA_OPTS", "value": "-Da=b"}]
     constraints = writer["spec"]["template"]["spec"]["topologySpreadConstraints"]
     assert "topology.kubernetes.io/zone" in [rule["topologyKey"] for rule in constraints]
     for setting in ("reader.replica=5", "reader.disk.limt=1Gi", "reader.memoryLimit=399Mi"):

@@ -63,7 +63,7 @@ class Pod:
                 environment["TMPDIR"] = str(volumes[mount["name"]])
             else:
                 replacements[mount["mountPath"]] = str(volumes[mount["name"]])
-        environment["ROOST_JAVA_OPTS"] += f" {java_options}"
+        environment["ROOST_JAVA_OPTS"] = java_options
         command = [str(launcher)]
         for argument in self.container["args"]:
             for placeholder, value in replacements.items():

@@ -73,17 +73,9 @@ spec:
         {{- end }}
       env:
         - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-        {{- $javaOptions := "-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1" }}
         {{- range $values.env }}
-        {{- if eq .name "ROOST_JAVA_OPTS" }}
-        {{- $javaOptions = printf "%s $(EXTRA_JAVA_OPTS)" $javaOptions }}
-        - {{ merge (dict "name" "EXTRA_JAVA_OPTS") . | toJson }}
-        {{- else }}
         - {{ toJson . }}
         {{- end }}
-        {{- end }}
-        # A restarted peer keeps its host name but not its address. The JVM would cache that for 30 s.
-        - {name: ROOST_JAVA_OPTS, value: {{ quote $javaOptions }}}
       envFrom: {{ toJson $values.envFrom }}
       ports:
         - {name: roost, containerPort: {{ $settings.port }}}

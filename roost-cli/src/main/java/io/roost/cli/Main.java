@@ -86,7 +86,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    applyNegativeDnsTtl();
+    applyDnsTtls();
     System.setOut(new PrintStream(StandardOutput.STREAM, true, System.out.charset()));
     int exitCode = createCommandLine(arguments).execute(arguments);
     IOException outputFailure = StandardOutput.STREAM.getFailure();
@@ -99,12 +99,18 @@ public final class Main {
     System.exit(exitCode);
   }
 
-  /** The JDK's security file sets this TTL, which would override the system property. */
-  static void applyNegativeDnsTtl() {
-    String seconds = System.getProperty("sun.net.inetaddr.negative.ttl");
-    if (seconds != null) {
-      Security.setProperty("networkaddress.cache.negative.ttl", seconds);
-    }
+  /**
+   * A store or peer can restart at a new address. The JDK's defaults would cache the old one for 30
+   * s, and a failed look-up for 10 s.
+   */
+  static void applyDnsTtls() {
+    System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
+    // While look-ups fail, the last address stays in use for this many seconds.
+    System.getProperties().putIfAbsent("sun.net.inetaddr.stale.ttl", "3600");
+    // The JDK's security file sets this TTL, which would override the system property.
+    Security.setProperty(
+        "networkaddress.cache.negative.ttl",
+        System.getProperty("sun.net.inetaddr.negative.ttl", "1"));
   }
 
   /** Returns a command line that can execute {@code arguments} and maps errors to exit codes. */

@@ -8,31 +8,54 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class NegativeDnsTtlTest {
-  @Test
-  void theSystemPropertyOverridesTheSecurityFile(@TempDir Path directory) throws Exception {
+class DnsTtlTest {
+  private static final String NEGATIVE_TTL = "sun.net.inetaddr.negative.ttl";
+  private static final Duration OVER_DEFAULT_TTL = Duration.ofMillis(1100);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Dunrelated", "-D" + NEGATIVE_TTL + "=0"})
+  void resolvesANewOrChangedAddressAfterTheTtl(String option, @TempDir Path directory)
+      throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djdk.net.hosts.file=" + Files.createFile(directory.resolve("hosts")),
-                "-Dsun.net.inetaddr.negative.ttl=0",
+                option,
                 "--class-path=" + System.getProperty("java.class.path"),
-                NegativeDnsTtlTest.class.getName())
+                DnsTtlTest.class.getName())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
 
     assertThat(process.waitFor()).isZero();
   }
 
-  /** Resolves a name that has just been created. The JVM reads the TTL only once. */
-  static void main() throws IOException {
-    Main.applyNegativeDnsTtl();
-    assertThatThrownBy(() -> InetAddress.getAllByName("peer.test"))
-        .isInstanceOf(UnknownHostException.class);
-    Files.writeString(Path.of(System.getProperty("jdk.net.hosts.file")), "127.0.0.1 peer.test\n");
-    assertThat(InetAddress.getAllByName("peer.test")).hasSize(1);
+  /** Runs in its own JVM, which reads the TTLs only once. */
+  static void main() throws IOException, InterruptedException {
+    Path hostsFile = Path.of(System.getProperty("jdk.net.hosts.file"));
+    Duration negativeTtl =
+        System.getProperty(NEGATIVE_TTL) == null ? OVER_DEFAULT_TTL : Duration.ZERO;
+    Main.applyDnsTtls();
+    assertThatThrownBy(DnsTtlTest::resolveStore).isInstanceOf(UnknownHostException.class);
+
+    Files.writeString(hostsFile, "127.0.0.1 store.test\n");
+    Thread.sleep(negativeTtl);
+    assertThat(resolveStore()).isEqualTo("127.0.0.1");
+
+    Files.writeString(hostsFile, "127.0.0.2 store.test\n");
+    Thread.sleep(OVER_DEFAULT_TTL);
+    assertThat(resolveStore()).isEqualTo("127.0.0.2");
+
+    Files.writeString(hostsFile, "");
+    Thread.sleep(OVER_DEFAULT_TTL);
+    assertThat(resolveStore()).as("the address after a failed look-up").isEqualTo("127.0.0.2");
+  }
+
+  private static String resolveStore() throws UnknownHostException {
+    return InetAddress.getAllByName("store.test")[0].getHostAddress();
   }
 }
