@@ -343,15 +343,23 @@ final class RequestMarkers {
     }
   }
 
+  /**
+   * A failed DELETE may still run. A retry would free the primary key for a marker that it then
+   * removes, whereas the successor of a voided marker writes a secondary one too.
+   */
   private void deleteMarker(Marker marker) {
     try {
-      retrier.run(() -> {
-        if (isStored(marker)) {
-          store.delete(marker.key());
-        }
-      });
+      if (!isStored(marker)) {
+        return;
+      }
+      if (marker.key().contains(SECONDARY_INFIX)) {
+        retrier.run(() -> store.delete(marker.key()));
+      } else {
+        store.delete(marker.key());
+      }
     } catch (RuntimeException failure) {
       LOGGER.warn("Cannot delete {}: {}", marker.key(), failure.getMessage());
+      writeTombstone(marker);
     }
   }
 }

@@ -82,6 +82,7 @@ final class SegmentEndpoints {
       InputStream body,
       MessageDigest digest,
       Caller caller,
+      PolicyChangeCheck policyChangeCheck,
       SegmentQueues.Entry queueEntry) {
     /** Returns whether the load keeps its arrival order among the segment's updates. */
     boolean isQueued() {
@@ -153,10 +154,18 @@ final class SegmentEndpoints {
     }
 
     private Runnable getCallerCheck() {
-      if (getMode().equals("add") || parameters.getOptional("base") != null) {
+      if (getMode().equals("add")) {
         return () -> {};
       }
-      return isDroppedAfterClose() ? caller::checkConnection : caller::checkSession;
+      if (isDroppedAfterClose()) {
+        return caller::checkConnection;
+      }
+      return () -> {
+        if (parameters.getOptional("base") == null) {
+          caller.checkSession();
+        }
+        policyChangeCheck.checkCaller(segment, caller);
+      };
     }
 
     /** Returns whether the request must not commit after its caller has closed the connection. */
@@ -252,6 +261,7 @@ final class SegmentEndpoints {
   private final Publisher publisher;
   private final SegmentLoader loader;
   private final UnansweredRequests unansweredRequests;
+  private final PolicyChangeCheck policyChangeCheck;
   private final WriterMetrics metrics;
   private final Duration waitTimeout;
 
@@ -271,6 +281,7 @@ final class SegmentEndpoints {
     this.publisher = publisher;
     this.loader = new SegmentLoader(publisher, metrics.rows::inc, waitTimeout);
     this.unansweredRequests = unansweredRequests;
+    this.policyChangeCheck = new PolicyChangeCheck(store);
     this.metrics = metrics;
     this.waitTimeout = waitTimeout;
     metrics.registerCallback(
@@ -305,6 +316,7 @@ final class SegmentEndpoints {
         BodyDigests.verifyBody(request.headers(), body),
         digest,
         caller,
+        policyChangeCheck,
         loader.createQueueEntry(segment));
   }
 

@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
@@ -21,6 +22,7 @@ import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +55,10 @@ class RequestIntegrityTest {
   /** If set, the next PUT of a marker fails, and this receives the request. */
   private final AtomicReference<CompletableFuture<Supplier<?>>> failedPut = new AtomicReference<>();
 
+  /** If set, the next DELETE of a marker fails, and this receives the request. */
+  private final AtomicReference<CompletableFuture<Supplier<?>>> failedDelete =
+      new AtomicReference<>();
+
   private final Semaphore resumePermit = new Semaphore(0);
   private final Semaphore markerDeletions = new Semaphore(0);
   @AutoClose private WriterServer server;
@@ -67,17 +73,14 @@ class RequestIntegrityTest {
           @Override
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
             if (operation == Operation.DELETE && key.startsWith("requests/")) {
+              failRequest(failedDelete, request);
               TimeSource.SYSTEM.sleep(Duration.ofMillis(50));
               T result = request.get();
               markerDeletions.release();
               return result;
             }
             if (operation == Operation.PUT && key.startsWith("requests/")) {
-              CompletableFuture<Supplier<?>> receiver = failedPut.getAndSet(null);
-              if (receiver != null) {
-                receiver.complete(request);
-                throw new StoreException(StoreException.Kind.UNAVAILABLE, "connection closed");
-              }
+              failRequest(failedPut, request);
             }
             String prefix = stalledPrefix.get();
             if (operation == stalledOperation
@@ -205,6 +208,42 @@ class RequestIntegrityTest {
     }
   }
 
+  /** The store's clock dates the policy change before or after the request's arrival. */
+  @ParameterizedTest
+  @CsvSource({
+    "?load_id=x, 10, dropped, 1",
+    "?load_id=x&base=1, 10, dropped, 1",
+    "?mode=remove&base=1, 10, dropped, 1",
+    "'', 10, dropped, 1",
+    "?load_id=x, -10, 200 OK, 2",
+    "?mode=add&base=1, 10, 200 OK, 2"
+  })
+  void abandonedLoadIsDroppedIfThePolicyChangedAfterItsArrival(
+      String target, int offsetMinutes, String expectedText, int expectedVersion) throws Exception {
+    String response =
+        abandonRequest(
+            formatRequest("PUT", target, "7\n"), "data/", () -> changePolicy(offsetMinutes));
+
+    assertThat(response).contains(expectedText);
+    assertThat(readVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void loadWhoseCallerWaitsOutlastsAPolicyChange() throws Exception {
+    changePolicy(10);
+
+    assertThat(sendRequest(formatRequest("PUT", "?load_id=x", "7\n"))).contains("200 OK");
+  }
+
+  @Test
+  void abandonedFirstLoadOfASegmentCommits() throws Exception {
+    String request = formatRequest("PUT", "?load_id=x", "7\n").replace("segments/a", "segments/b");
+    storeClockOffset = Duration.ofMinutes(10); // Dates its settings after its arrival.
+
+    assertThat(abandonRequest(request, "data/", () -> storeClockOffset = Duration.ZERO))
+        .contains("200 OK");
+  }
+
   @Test
   void requestDoesNotTakeTheStartOfALaterIdenticalOne() throws Exception {
     String removal = formatRequest("PUT", "?mode=remove", "7\n");
@@ -273,6 +312,21 @@ class RequestIntegrityTest {
 
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
       assertThat(stalledPrefix).hasNullValue();
+    } finally {
+      resumePermit.release();
+    }
+  }
+
+  /** A known issue, which fills the queue of additions: the inner assertion is the promise. */
+  @Test
+  void expectedFailureAdditionDoesNotWaitForALostResponseToItsUpload() throws Exception {
+    stalledPrefix.set("data/");
+    try (Socket socket = writeRequest(formatRequest("PUT", "?mode=add&load_id=x", "8\n"))) {
+      waitUntilStalled();
+      socket.setSoTimeout(1000); // A hedged request is sent again after 400 ms.
+
+      assertThatThrownBy(() -> assertThat(socket.getInputStream().read()).isPositive())
+          .isInstanceOf(SocketTimeoutException.class);
     } finally {
       resumePermit.release();
     }
@@ -507,6 +561,48 @@ class RequestIntegrityTest {
     assertThat(sendRequest(removal)).contains("outcome_unknown");
   }
 
+  @ParameterizedTest
+  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
+  void lateDeleteKeepsTheEvidenceOfTheNextRequest(String target, String laterTarget)
+      throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    Supplier<?> lateDelete = sendRequestWithFailedDelete(request);
+    assertThat(abandonRequest(request, "pointers/")).contains("\"version\":3");
+    var _ = lateDelete.get();
+    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(request)).contains("outcome_unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
+  void markerWhoseDeleteFailedRefusesNoRequest(String target, String laterTarget) throws Exception {
+    String request = formatRequest("PUT", target, "7\n");
+    var _ = sendRequestWithFailedDelete(request);
+    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
+
+    assertThat(sendRequest(request)).contains("200 OK", "\"version\":4");
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureLateDeleteKeepsTheEvidenceOfTheRequestAfterNext() throws Exception {
+    String removal = formatRequest("PUT", "?mode=remove", "7\n");
+    Supplier<?> lateDelete = sendRequestWithFailedDelete(removal);
+    assertThat(sendRequest(removal)).contains("\"version\":3");
+    while (!backend.list("requests/").stream()
+        .allMatch(object -> object.key().endsWith(".answered"))) {
+      Thread.sleep(1);
+    }
+    assertThat(abandonRequest(removal, "pointers/")).contains("\"version\":4");
+    var _ = lateDelete.get();
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("200 OK");
+    String response = sendRequest(removal);
+
+    assertThatThrownBy(() -> assertThat(response).contains("outcome_unknown"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void secondaryMarkerExpires() throws Exception {
     String addition = formatRequest("PUT", "?mode=add", "8\n");
@@ -596,6 +692,30 @@ class RequestIntegrityTest {
     assertThat(sendRequest(request + "\r\n")).contains("\"version\":2");
   }
 
+  private static void failRequest(
+      AtomicReference<CompletableFuture<Supplier<?>>> nextReceiver, Supplier<?> request) {
+    CompletableFuture<Supplier<?>> receiver = nextReceiver.getAndSet(null);
+    if (receiver != null) {
+      receiver.complete(request);
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "connection closed");
+    }
+  }
+
+  /** Returns the DELETE of the marker of {@code request}, which has failed and not yet run. */
+  private Supplier<?> sendRequestWithFailedDelete(String request) throws Exception {
+    var lateDelete = new CompletableFuture<Supplier<?>>();
+    failedDelete.set(lateDelete);
+    assertThat(sendRequest(request)).contains("200 OK");
+    // The writer either deletes the marker or adds a tombstone.
+    while (backend.list("requests/").stream()
+        .map(object -> object.key().endsWith(".answered"))
+        .toList()
+        .equals(List.of(false))) {
+      Thread.sleep(1);
+    }
+    return lateDelete.get();
+  }
+
   /** Half-closes the connection during a PUT under {@code keyPrefix}, and returns the response. */
   private String abandonRequest(String request, String keyPrefix) throws Exception {
     return abandonRequest(request, keyPrefix, () -> {});
@@ -613,6 +733,14 @@ class RequestIntegrityTest {
       resumePermit.release();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private void changePolicy(int offsetMinutes) {
+    storeClockOffset = Duration.ofMinutes(offsetMinutes);
+    try (var publisher = new Publisher(backend)) {
+      publisher.updatePolicy("a", policy -> policy.withChanges(0.9, null));
+    }
+    storeClockOffset = Duration.ZERO;
   }
 
   private String sendRequest(String request) throws IOException {
