@@ -15,3 +15,4 @@ through a store outage of 17.5 s get their versions.
 so a partition still hides the close of one that a rollback has undone meanwhile.
 
 **Still open.** A shorter partition. No fix can be complete, because a caller whose close is in transit looks like one that waits.
+`tools/known-issues/test_partitions.py` has the expected failure.

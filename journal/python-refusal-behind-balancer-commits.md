@@ -1,4 +1,4 @@
-# Behind a balancer, a refused load was published later (open)
+# Behind a balancer, a refused load was published later (partly fixed)
 
 Found by an independent model tester.
 
@@ -7,11 +7,19 @@ The policy was then relaxed, and the first writer resumed and published the load
 
 **Cause.** The client cannot see a balancer's resend, and a refusal depends on a policy that can change.
 
-| Option, none built | Objection |
+**Fix.** Before each compare-and-swap, a load whose caller has closed the connection is dropped if `settings/` shows a change since its arrival, on the store's clock (`PolicyChangeCheck`).
+The case failed on 9157ec8 with nginx and passes now. 30 half-closed loads, half of them directly after a policy change, all committed.
+
+**Cost.** Two store requests for each attempt of an abandoned load. A collector's fence or a restored copy of the settings drops such a load too.
+
+**Still open.** The writer misses the close, the policy changes within 2 s of the arrival, or the load commits between the change's two writes.
+So is a refusal with another cause that ends, such as a missing operand or a token that only one writer accepts.
+
+| Other option, not built | Objection |
 | --- | --- |
 | Report every refusal as an unknown outcome | Ordinary refusals would lose their error |
-| Drop a replacement whose connection has closed | A load that outlasts a balancer's timeout would never commit, and a partition delivers no close |
+| Drop every replacement whose connection has closed | A load that outlasts a balancer's timeout would never commit, and a partition delivers no close |
 | Record the refusal under the load id | The documented repeat with `override_policy` has the same load id |
 | Record it under an id of the attempt | It would work, but needs a new parameter, a record for each refusal and one more read before each commit |
 
-**Test.** `tools/known-issues/test_balancer.py` has the expected failure.
+**Tests.** `RequestIntegrityTest.abandonedLoadIsDroppedIfThePolicyChangedAfterItsArrival`. `tools/known-issues/test_balancer.py` has the expected failure for a missed close.
