@@ -17,6 +17,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.UpdateBatch;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks that a restored store uses no version number again, and works across the skipped ones. */
@@ -114,6 +116,42 @@ class VersionGapTest extends DamageFixture {
     store.delete(POINTER_KEY);
     store.delete("settings/vip");
     assertThat(repairer.repairPointer("vip", null).pointer().gaps()).isEqualTo(expectedGaps);
+    assertVerifies();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "1, true"})
+  void repeatOfAnInterruptedRepairSkipsTheVersionsWhoseObjectsTheCopyLacks(
+      int interruptionCount, boolean selectsOwnUpload) {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    addId(publisher, 2);
+    Map<String, byte[]> backup = createBackup();
+    backup.keySet().removeIf(key -> key.startsWith(ObjectKey.PREFIX) && !key.equals(objectKey));
+    long floor = restoreAndConfirm(backup);
+    var interrupted =
+        new PointerRepairer(
+            interceptAll(Operation.PUT, POINTER_KEY, _ -> throwTimeout()), environment);
+    for (int index = 0; index < interruptionCount; index++) {
+      assertFails(ErrorCode.STORE_UNAVAILABLE, () -> interrupted.repairPointer("vip", objectKey));
+    }
+    String uploadKey = listKeys(ObjectKey.getSegmentPrefix("vip") + floor).getFirst();
+
+    repairer.repairPointer("vip", selectsOwnUpload ? uploadKey : objectKey);
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> metadata.readMinimumRecord(readPointer(), 2));
+    // An upload has no record that shows which version it copies.
+    assertThat(readPointer().gaps().containsVersion(1)).isEqualTo(selectsOwnUpload);
+    addId(publisher, 2);
+    assertContent("vip", 1, 2);
+    assertVerifies();
+
+    var expectedGaps = readPointer().gaps();
+    store.delete(POINTER_KEY);
+    store.delete("settings/vip");
+    assertThat(repairer.repairPointer("vip", null).pointer().gaps()).isEqualTo(expectedGaps);
+    runCollections(3);
+    assertContent("vip", 1, 2);
     assertVerifies();
   }
 

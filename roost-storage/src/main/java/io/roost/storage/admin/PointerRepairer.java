@@ -47,6 +47,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -360,8 +361,9 @@ public final class PointerRepairer {
       long floor = store.checkOrigin();
       VersionGaps nextGaps = gaps;
       Map<String, String> notes = new HashMap<>();
-      if (lastVersion < floor && listing.lacksObject(plan.getKnownData())) {
-        long keptVersion = content == null ? 0 : content.version();
+      if (plan.getKnownVersion() < floor && listing.lacksObject(plan.getKnownData())) {
+        // An interrupted repair leaves an upload from the floor on, whose source is unknown.
+        long keptVersion = content == null || content.version() >= floor ? 0 : content.version();
         nextGaps = gaps.withFloor(keptVersion, floor);
         notes.put(GAP_NOTE, Long.toString(keptVersion));
       }
@@ -377,8 +379,13 @@ public final class PointerRepairer {
       VersionGaps gaps = inferred;
       for (VersionGaps.Range range : inferred.ranges()) {
         long floor = range.lastVersion() + 1;
+        // The numbers of an interrupted repair are lost, and precede the record with the note.
         Optional<String> keptVersion =
-            findIntactRecord(floor)
+            Stream.iterate(floor, version -> version + 1)
+                .map(this::findIntactRecord)
+                .filter(record -> record.filter(VersionRecord::isLost).isEmpty())
+                .findFirst()
+                .orElseThrow()
                 .filter(record -> record.source().equals(VersionRecord.REPAIR_SOURCE))
                 .map(record -> record.notes().getOrDefault(GAP_NOTE, ""))
                 .filter(note -> note.matches("\\d{1,18}"));
