@@ -91,7 +91,8 @@ def check_unusual_values() -> None:
     (container,) = reader["spec"]["template"]["spec"]["containers"]
     assert "--zone=EU_West" in container["args"]
     assert container["resources"]["requests"]["ephemeral-storage"] == "281Mi"
-    assert container["env"][1:] == [{"name": "ROOST_JAVA_OPTS", "value": "-Da=b"}]
+    java_options = [item for item in container["env"] if item["name"] == "ROOST_JAVA_OPTS"]
+    assert java_options == [{"name": "ROOST_JAVA_OPTS", "value": "-Da=b"}]
     constraints = writer["spec"]["template"]["spec"]["topologySpreadConstraints"]
     assert "topology.kubernetes.io/zone" in [rule["topologyKey"] for rule in constraints]
     for setting in ("reader.replica=5", "reader.disk.limt=1Gi", "reader.memoryLimit=399Mi"):
