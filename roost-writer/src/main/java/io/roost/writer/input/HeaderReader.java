@@ -461,7 +461,11 @@ final class HeaderReader {
         declaredDelimiter != null
             ? declaredDelimiter.toString()
             : format == InputFormat.CSV ? Fields.DELIMITERS : "\t";
-    boolean isPlainText = format == InputFormat.TEXT && declaredDelimiter == null;
+    // A tab around an id is padding, unless a column index makes it the end of an empty field.
+    boolean isPlainText =
+        format == InputFormat.TEXT
+            && declaredDelimiter == null
+            && (column == null || !Columns.isIndex(column));
     String unquoted = filterUnquoted(isPlainText ? Fields.trimSpaces(line) : line, candidates);
     if (!unquoted.isEmpty()
         || (!Fields.hasOpenQuote(line) && options.listQuotings().getFirst().hasQuotes())) {

@@ -186,6 +186,20 @@ class TextReaderTest {
         "line 4: the row could be data or a repeated header");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"101\t\n\t9001\n", "\t27\n\t63\n"})
+  void anEmptyFieldOfTextDoesNotSelectTheNextColumn(String text) {
+    assertInvalid(() -> readIds(text.getBytes(UTF_8), "text", "1"), "the id is null or empty");
+  }
+
+  @Test
+  void textMayHaveAnEmptyColumn() throws IOException {
+    assertThat(readIds("1\t\n2\t\n".getBytes(UTF_8), "text", "1")).containsExactly(1, 2);
+    assertThat(readIds("\t1\n\t2\n".getBytes(UTF_8), "text", null)).containsExactly(1, 2);
+    assertThat(readIds("1\t\n2\ta\n".getBytes(UTF_8), "text", "1")).containsExactly(1, 2);
+    assertThat(readIds("\t1\na\t2\n".getBytes(UTF_8), "text", "2")).containsExactly(1, 2);
+  }
+
   @Test
   void textHasAHeaderOnlyIfItIsNamed() throws IOException {
     byte[] text = "id\n1\n".getBytes(UTF_8);
