@@ -1,6 +1,6 @@
 # A record in a version gap overwrote the key of a replayed addition
 
-A model's review of [skipped version numbers](whole-bucket-restore.md) suspected it.
+A model's review of [skipped version numbers](whole-bucket-restore.md) suspected it, and an independent model tester found it too.
 
 **Symptom.** A restore needed `repair --object`, and its additions were replayed with their own load ids. Redelivered 39 hours later, all 30 were applied again and put removed ids back.
 
