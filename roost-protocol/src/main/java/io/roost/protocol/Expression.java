@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /**
  * An immutable, parsed set expression.
@@ -39,7 +40,16 @@ public final class Expression {
   public record Operation(Operator operator, List<Node> operands) implements Node {}
 
   /** A segment with all constraints on its name merged. A version of 0 means no constraint. */
-  record Segment(String name, long minimumVersion, long pinnedVersion) {
+  record Segment(String name, long minimumVersion, long pinnedVersion, List<Long> lowerMinimums) {
+    Segment(String name, long minimumVersion, long pinnedVersion) {
+      this(name, minimumVersion, pinnedVersion, List.of());
+    }
+
+    LongStream streamMinimums() {
+      return LongStream.concat(
+          LongStream.of(minimumVersion), lowerMinimums.stream().mapToLong(Long::longValue));
+    }
+
     String formatReference() {
       if (pinnedVersion != 0) {
         return name + "@" + pinnedVersion;
@@ -81,9 +91,14 @@ public final class Expression {
     return segments[segmentIndex].name();
   }
 
-  /** Returns the N of {@code name@>=N}, or 0. */
+  /** Returns the highest N of {@code name@>=N}, or 0. */
   public long getMinimumVersion(int segmentIndex) {
     return segments[segmentIndex].minimumVersion();
+  }
+
+  /** Returns each N of {@code name@>=N}, or 0. After a restore, one may not imply a lower one. */
+  public LongStream streamMinimumVersions(int segmentIndex) {
+    return segments[segmentIndex].streamMinimums();
   }
 
   /** Returns the N of {@code name@N}, or 0. */

@@ -10,6 +10,7 @@ import io.roost.protocol.Expression.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * A recursive-descent parser for one expression.
@@ -164,7 +165,13 @@ final class ExpressionParser {
               + first.name()
               + " to the same version, or none");
     }
-    return first.minimumVersion() >= second.minimumVersion() ? first : second;
+    long highest = Math.max(first.minimumVersion(), second.minimumVersion());
+    List<Long> lowerMinimums =
+        LongStream.concat(first.streamMinimums(), second.streamMinimums())
+            .filter(minimum -> minimum != 0 && minimum != highest)
+            .boxed()
+            .toList();
+    return new Segment(first.name(), highest, first.pinnedVersion(), lowerMinimums);
   }
 
   private boolean acceptOperator(Operator operator) {

@@ -161,12 +161,13 @@ public final class QueryLoad {
     return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
   }
 
-  /** Fails if a restore has lost the minimum version of the operand at {@code index}. */
+  /** Fails if a restore has lost a minimum version of the operand at {@code index}. */
   static Pointer readOperandPointer(MetadataReader metadata, Expression expression, int index) {
     Pointer pointer = readVerifiedPointer(metadata, expression.getSegment(index));
-    long minimumVersion = expression.getMinimumVersion(index);
-    if (VersionGaps.mayBeSkipped(minimumVersion, pointer.getVersion())) {
-      var _ = metadata.readMinimumRecord(pointer, minimumVersion);
+    for (long minimumVersion : expression.streamMinimumVersions(index).toArray()) {
+      if (VersionGaps.mayBeSkipped(minimumVersion, pointer.getVersion())) {
+        var _ = metadata.readMinimumRecord(pointer, minimumVersion);
+      }
     }
     return pointer;
   }

@@ -11,6 +11,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.StoreRetrier;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SkippedOperandTest {
@@ -29,9 +30,11 @@ class SkippedOperandTest {
 
       assertThat(QueryLoad.requireCurrentVersions(metadata, Expression.parse("a@>=2")))
           .isEqualTo("a@>=" + floor);
-      assertThatThrownBy(
-              () -> QueryLoad.requireCurrentVersions(metadata, Expression.parse("a@>=3")))
-          .hasMessageContaining("was lost in a restore");
+      for (String query : List.of("a@>=3", "a@>=3 OR a@>=" + floor)) {
+        assertThatThrownBy(
+                () -> QueryLoad.requireCurrentVersions(metadata, Expression.parse(query)))
+            .hasMessageContaining("was lost in a restore");
+      }
     }
   }
 }

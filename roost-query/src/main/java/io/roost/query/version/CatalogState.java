@@ -199,10 +199,14 @@ final class CatalogState {
     boolean isProvenByPolls = true;
     for (int i = 0; i < versions.length; i++) {
       SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
-      // The lower minimum comes second, because an outdated tombstone would satisfy it.
-      VersionConstraint lower = requested.findLowerMinimum(expression, i);
-      if (version == null || (lower != null && resolveSegment(lower, now) == null)) {
+      if (version == null) {
         return null;
+      }
+      // The lower minimums come second, because an outdated tombstone would satisfy them.
+      for (VersionConstraint lower : requested.listLowerMinimums(expression, i)) {
+        if (resolveSegment(lower, now) == null) {
+          return null;
+        }
       }
       versions[i] = version;
       isProvenByPolls &= known.isProvenByPolls(version.segment());

@@ -4,7 +4,8 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionGaps;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The versions that a request carries beside its expression, by segment index; 0 is no constraint.
@@ -80,15 +81,19 @@ public final class RequestedVersions {
     return new VersionConstraint(segment, requested, true);
   }
 
-  /** Returns the lower of a segment's two minimums, unless {@link #getConstraint} implies it. */
-  @Nullable VersionConstraint findLowerMinimum(Expression expression, int segmentIndex) {
-    long minimum = expression.getMinimumVersion(segmentIndex);
+  /** Returns the minimums of a segment that {@link #getConstraint} does not imply. */
+  List<VersionConstraint> listLowerMinimums(Expression expression, int segmentIndex) {
     long requested = getVersion(segmentIndex);
-    long lower = Math.min(minimum, requested);
-    return !isPinned(expression, segmentIndex)
-            && VersionGaps.mayBeSkipped(lower, Math.max(minimum, requested))
-        ? new VersionConstraint(expression.getSegment(segmentIndex), lower, false)
-        : null;
+    long highest = Math.max(expression.getMinimumVersion(segmentIndex), requested);
+    if (isPinned(expression, segmentIndex) || !VersionGaps.mayBeSkipped(2, highest)) {
+      return List.of();
+    }
+    String segment = expression.getSegment(segmentIndex);
+    return LongStream.concat(
+            expression.streamMinimumVersions(segmentIndex), LongStream.of(requested))
+        .filter(minimum -> VersionGaps.mayBeSkipped(minimum, highest))
+        .mapToObj(minimum -> new VersionConstraint(segment, minimum, false))
+        .toList();
   }
 
   private long getVersion(int segmentIndex) {

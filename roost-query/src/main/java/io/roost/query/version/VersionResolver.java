@@ -175,14 +175,14 @@ public final class VersionResolver implements AutoCloseable {
     try {
       Arrival arrival = recordArrival();
       for (int i = 0; i < expression.getSegmentCount(); i++) {
-        VersionConstraint constraint = requested.getConstraint(expression, i);
-        VersionConstraint lower = requested.findLowerMinimum(expression, i);
-        versions.add(
-            lower == null
-                ? resolveConstraint(constraint, arrival)
-                : resolveConstraint(constraint, arrival)
-                    .thenCompose(
-                        version -> resolveConstraint(lower, arrival).thenApply(_ -> version)));
+        CompletableFuture<SegmentVersion> version =
+            resolveConstraint(requested.getConstraint(expression, i), arrival);
+        for (VersionConstraint lower : requested.listLowerMinimums(expression, i)) {
+          version =
+              version.thenCompose(
+                  resolved -> resolveConstraint(lower, arrival).thenApply(_ -> resolved));
+        }
+        versions.add(version);
       }
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);

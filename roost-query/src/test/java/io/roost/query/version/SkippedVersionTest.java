@@ -88,6 +88,15 @@ class SkippedVersionTest {
   }
 
   @Test
+  void secondMinimumDoesNotHideASkippedOne() {
+    String valid = "vip@>=2 OR vip@>=" + floor;
+    assertThat(fixture.pollAndResolve(valid).version()).isEqualTo(floor);
+
+    assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> fixture.pollAndResolve(valid + " OR vip@>=3"));
+    assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> fixture.pollAndResolve("vip@>=3 OR " + valid));
+  }
+
+  @Test
   void lowerMinimumIsNotResolvedAgainstATombstoneBeforeTheHigherOne() {
     fixture.pollAndResolve("vip@>=2");
     fixture.publisher.deleteSegment("vip", LoadOptions.DEFAULT);
