@@ -2,7 +2,7 @@
 
 import httpx
 import pytest
-from mock_servers import MockServers, create_error
+from mock_servers import PUBLISHED, MockServers, create_error
 
 import roost
 
@@ -71,3 +71,36 @@ def test_only_the_first_page_checks_a_hidden_minimum(servers: MockServers) -> No
         assert len(list(client.iterate_pages("vip@>=2"))) == 2
 
     assert get_expressions(servers) == ["vip@>=2"] * 2
+
+
+def create_history(version: int, state: str, source: str = "") -> httpx.Response:
+    entry = roost.HistoryEntry(version, state, 0, "", "", source, {}, [])
+    return httpx.Response(200, json={"history": [vars(entry)]})
+
+
+@pytest.mark.parametrize(
+    ("history", "code"),
+    [
+        (create_history(2, "lost", "skipped"), "version_expired"),
+        (create_history(1, "current"), "version_not_found"),
+    ],
+)
+def test_a_freeze_refuses_a_recorded_version_that_was_lost(
+    servers: MockServers, history: httpx.Response, code: str
+) -> None:
+    client = servers.create_client(history)
+    client.last_seen.record_versions({"vip": 3})
+
+    with pytest.raises(roost.RoostError) as failure:
+        client.freeze_query("a", "vip")
+    assert failure.value.code == code
+    assert [request.parameters["cursor"] for request in servers.requests] == ["3"]
+
+
+def test_a_freeze_checks_only_recorded_versions_of_unpinned_operands(servers: MockServers) -> None:
+    client = servers.create_client(COUNT, create_history(3, "collected"), PUBLISHED)
+    client.count("vip")
+    client.last_seen.record_versions({"pinned": 4, "recorded": 3})
+
+    assert client.freeze_query("a", "vip OR pinned@2 OR recorded").version == 8
+    assert [request.parameters.get("cursor") for request in servers.requests] == [None, "3", None]

@@ -331,7 +331,8 @@ class Exchange(Generic[T]):
         is_retryable = response.status_code in _RETRYABLE_STATUSES
         try:
             body = parse_value(dict, response.json())
-            self._last_seen.record_versions(parse_value(dict[str, int], body.get("versions", {})))
+            versions = parse_value(dict[str, int], body.get("versions", {}))
+            self._last_seen.record_response_versions(versions)
             if response.status_code != httpx.codes.OK:
                 code = parse_value(str, body["code"])
                 retry_after = body.get("retry_after_ms", 0) / 1000 if is_retryable else None
@@ -341,7 +342,7 @@ class Exchange(Generic[T]):
             message = f"HTTP {response.status_code} with an unexpected body: {failure!r}"
             raise RoostError("invalid_response", message, 0 if is_retryable else None) from failure
         if self._call.get_result_versions:
-            self._last_seen.record_versions(self._call.get_result_versions(result))
+            self._last_seen.record_response_versions(self._call.get_result_versions(result))
         return result
 
     def _prepare_retry(self, error: Exception, is_connect_failure: bool) -> float:

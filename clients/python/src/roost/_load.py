@@ -21,9 +21,9 @@ from ._ids import IdInput
 from ._unsettled import UnsettledLoad, UnsettledLoads
 from ._upload import FileUpload, MemoryUpload, Upload
 from ._versions import LastSeenVersions
-from .errors import ConflictError, OutcomeUnknownError
+from .errors import ConflictError, OutcomeUnknownError, RoostError, VersionExpiredError
 from .options import LoadOptions
-from .results import SegmentVersion
+from .results import HistoryEntry, SegmentVersion
 
 # A generated load id holds its start version, so that a repeat with only that id is safe.
 _GENERATED_LOAD_ID = re.compile(r"[0-9a-f-]{36}\.start-([0-9]+)")
@@ -76,6 +76,9 @@ class Loader:
         if options.base in (None, 0) and options.start_version is None:
             version = yield from self._read_start_version(load, start)
             options = replace(options, start_version=version)
+        if load.json is not None and not options.may_have_published:
+            for name, version in self._last_seen.list_imported_minimums(load.json["q"]):
+                yield from self._check_operand_version(name, version)
 
         with ExitStack() as resources:
             content: Upload | None = None
@@ -85,6 +88,23 @@ class Loader:
                 text, row_count = state.read_ids(load.content, options.expect_rows)
                 content, options = MemoryUpload(text), _bind_row_count(options, row_count)
             return (yield from self._send_load(load, options, content, state))
+
+    def _check_operand_version(self, name: str, version: int) -> Operation[None]:
+        """Raise if a restore has lost `version`. A repeat needs the same expression, without it."""
+        call = Call(
+            "writer",
+            "GET",
+            f"/v1/segments/{name}/history",
+            lambda body: parse_value(HistoryEntry, next(iter(body["history"]), None)),
+            {"limit": 1, "cursor": version},
+        )
+        entry: HistoryEntry = yield from self._begin_exchange(call).run_attempts()
+        if (entry.state, entry.source) == ("lost", "skipped"):
+            message = f"last-seen version {version} of segment {name} was lost in a restore"
+            raise VersionExpiredError("version_expired", message)
+        if entry.version < version:
+            message = f"segment {name} has no version {version}; the latest is {entry.version}"
+            raise RoostError("version_not_found", message)
 
     def _send_load(
         self, load: Load, options: LoadOptions, content: Upload | None, state: UnsettledLoad

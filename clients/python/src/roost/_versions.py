@@ -23,9 +23,16 @@ class LastSeenVersions:
         self._versions: dict[str, int] = {}
         self._unchecked: dict[str, set[int]] = {}
         """Recorded versions that a restore may have lost, so that no higher one implies them."""
+        self._imported_names: set[str] = set()
+        """The segments that have a version from the caller, which this store may not have."""
 
     def record_versions(self, versions: Mapping[str, int]) -> None:
         """Make later queries read at least `versions`, which may come from another process."""
+        with self._lock.get_value():
+            self._imported_names.update(versions)
+        self.record_response_versions(versions)
+
+    def record_response_versions(self, versions: Mapping[str, int]) -> None:
         with self._lock.get_value():
             for name, version in versions.items():
                 lower, self._versions[name] = sorted((version, self._versions.get(name, 0)))
@@ -51,6 +58,17 @@ class LastSeenVersions:
                 if _may_be_skipped(lower, higher):
                     minimums.add((name, lower))
         return sorted(minimums)
+
+    def list_imported_minimums(self, expression: str) -> list[tuple[str, int]]:
+        """Return the last-seen versions of the unpinned operands that the caller has recorded."""
+        names = {match["name"] for match in _OPERAND.finditer(expression) if not match["pin"]}
+        with self._lock.get_value():
+            return sorted(
+                (name, version)
+                for name in names & self._imported_names
+                for version in {self._versions.get(name, 0), *self._unchecked.get(name, ())}
+                if version > 1
+            )
 
     def mark_checked(self, name: str, version: int) -> None:
         with self._lock.get_value():

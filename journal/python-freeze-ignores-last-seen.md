@@ -1,0 +1,13 @@
+# Python's freeze ignored a lost last-seen version
+
+Found by an independent model tester.
+
+**Symptom.** A client had passed a saved version to `record_versions`, and a restore had lost it. Its queries were refused, but `freeze_query` published an audience from an older version.
+
+**Cause.** A freeze sends its expression unchanged, because a repeat of its load id needs the same text, and a writer reads the current versions anyway.
+
+**Fix.** Before a freeze, the client looks up each unpinned operand's recorded version in the history. Versions from responses need no check, since a restore changes the store's id.
+
+**Tests.** `test_a_freeze_refuses_a_recorded_version_that_was_lost` and `test_a_freeze_checks_only_recorded_versions_of_unpinned_operands`.
+
+**Cost.** One history request for each such operand, and none without `record_versions`.
