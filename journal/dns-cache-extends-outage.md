@@ -7,11 +7,15 @@ and for up to 12 s after an outage that included DNS. No answer was wrong.
 
 **Cause.** The JDK caches an address for 30 s and a failure for 10 s. Only the chart shortened both.
 
-**Fix.** `Main` defaults both to 1 s, and keeps the last addresses for an hour while look-ups fail. The chart's options are deleted.
-Readers now resume within 1.3 s in both cases.
+**Fix.** `Main` defaults both to 1 s, and the chart's options are deleted. If a look-up of the store fails or takes over 100 ms,
+`FallbackNameService` returns the last addresses while it continues. Readers resumed within 0.4 s in four runs of the three cases.
 
-**Failed attempt.** With the addresses kept for 30 s, a reader resumed 4.1 s after a partition of 44 s, probably because all its connections waited for one unanswered look-up.
+**Failed attempts** with the JDK's own `stale.ttl`:
 
-**Test.** `DnsTtlTest`.
+- At 30 s, a reader resumed 4.1 s after a partition of 44 s, probably because all its connections waited for one unanswered look-up.
+- At an hour, a reviewer's `roost publish` failed when the first name server was down (`slow-dns-fails-commands`). The JDK refreshes on the caller's thread,
+  and counts the TTL from before the look-up, so every retry waited for another one of 5 s.
 
-**Cost.** Up to one look-up per host and second while connections are being opened.
+**Tests.** `DnsTtlTest` and `FallbackNameServiceTest`.
+
+**Cost.** Up to one look-up per host and second while connections are being opened, and a short-lived thread for each new connection.

@@ -105,8 +105,6 @@ public final class Main {
    */
   static void applyDnsTtls() {
     System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
-    // While look-ups fail, the last address stays in use for this many seconds.
-    System.getProperties().putIfAbsent("sun.net.inetaddr.stale.ttl", "3600");
     // The JDK's security file sets this TTL, which would override the system property.
     Security.setProperty(
         "networkaddress.cache.negative.ttl",

@@ -49,10 +49,6 @@ class DnsTtlTest {
     Files.writeString(hostsFile, "127.0.0.2 store.test\n");
     Thread.sleep(OVER_DEFAULT_TTL);
     assertThat(resolveStore()).isEqualTo("127.0.0.2");
-
-    Files.writeString(hostsFile, "");
-    Thread.sleep(OVER_DEFAULT_TTL);
-    assertThat(resolveStore()).as("the address after a failed look-up").isEqualTo("127.0.0.2");
   }
 
   private static String resolveStore() throws UnknownHostException {

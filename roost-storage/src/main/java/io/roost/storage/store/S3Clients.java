@@ -33,6 +33,9 @@ import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
  * phase.
  */
 final class S3Clients {
+  private static final FallbackNameService NAME_SERVICE =
+      new FallbackNameService(InetAddress::getAllByName, Duration.ofMillis(100));
+
   /** Enforces the timeouts of all clients. By default each client starts five threads. */
   static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
@@ -73,7 +76,7 @@ final class S3Clients {
       Duration timeout) {
     var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
-    var addresses = new AddressRotation(InetAddress::getAllByName, System::nanoTime);
+    var addresses = new AddressRotation(NAME_SERVICE, System::nanoTime);
     Apache5HttpClient.Builder http =
         proxies
             .createClientBuilder()
