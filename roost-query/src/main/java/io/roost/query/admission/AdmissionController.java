@@ -21,6 +21,9 @@ public final class AdmissionController {
   /** The Java client gives a batch of up to this many probes only the timeout of a check. */
   public static final int MAX_SMALL_BATCH_PROBE_COUNT = 1000;
 
+  /** A scan of more stored bytes than this is large. */
+  public static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
+
   /** One batch can occupy all the store connections that batches may use. */
   private static final int MAX_READS_PER_BATCH = 128;
 
@@ -115,7 +118,10 @@ public final class AdmissionController {
             createQueue(allScans.addChild("scan_requests", scanBytes / 4), waitingBytes),
             createQueue(allScans.addChild("exports", scanBytes / 4), waitingBytes),
             createQueue(allScans.addChild("chunk_counts", scanBytes / 8), waitingBytes),
-            createQueue(allScans.addChild("running_scans", scanBytes / 2), waitingBytes),
+            createQueue(
+                allScans.addChild("running_scans", scanBytes / 2),
+                waitingBytes,
+                MAX_SMALL_SCAN_BYTES),
             createQueue(allScans.addChild("scan_windows", limits.scanWindowBytes()), waitingBytes));
   }
 
@@ -186,7 +192,11 @@ public final class AdmissionController {
   }
 
   private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes) {
+    return createQueue(budget, maxWaitingBytes, Long.MAX_VALUE);
+  }
+
+  private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes, long maxShortWork) {
     Executor tickExecutor = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return new AdmissionQueue(budget, maxWaitingBytes, nanoClock, tickExecutor);
+    return new AdmissionQueue(budget, maxWaitingBytes, maxShortWork, nanoClock, tickExecutor);
   }
 }

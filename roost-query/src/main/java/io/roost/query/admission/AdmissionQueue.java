@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * client has the most work waiting. For a while after any request has left the queue unserved,
  * recent arrivals go first: the oldest would start just before their callers time out.
  *
+ * <p>The exception to passing is a waiter without a delay limit that has starved for {@link
+ * #MAX_DELAY}: requests with more than {@code maxShortWork} and a smaller reservation then wait
+ * until it is admitted. Waiters starve one at a time, so that those requests keep a share.
+ *
  * <p>Futures complete outside the lock. See journal/admission.md.
  */
 public final class AdmissionQueue {
@@ -64,6 +68,7 @@ public final class AdmissionQueue {
 
   private final Budget budget;
   private final long maxWaitingBytes;
+  private final long maxShortWork;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -80,14 +85,23 @@ public final class AdmissionQueue {
   /** Whether the next request needs nearly the whole budget, so that no other may pass it. */
   private boolean isDraining;
 
+  private @Nullable Waiter starvedWaiter;
+  private long starvationEndNanos;
+
   /** {@code tickExecutor} runs each task after a delay of a few milliseconds. */
   AdmissionQueue(
-      Budget budget, long maxWaitingBytes, LongSupplier nanoClock, Executor tickExecutor) {
+      Budget budget,
+      long maxWaitingBytes,
+      long maxShortWork,
+      LongSupplier nanoClock,
+      Executor tickExecutor) {
     this.budget = budget;
     this.maxWaitingBytes = maxWaitingBytes;
+    this.maxShortWork = maxShortWork;
     this.nanoClock = nanoClock;
     this.tickExecutor = tickExecutor;
     this.overloadEndNanos = nanoClock.getAsLong();
+    this.starvationEndNanos = overloadEndNanos;
     budget.setReleaseListener(this::dispatchWaiters);
   }
 
@@ -132,6 +146,11 @@ public final class AdmissionQueue {
   }
 
   private @Nullable Reservation tryReserve(Object client, Price price) {
+    if (starvedWaiter != null
+        && price.work() > maxShortWork
+        && price.runningBytes() < starvedWaiter.price.runningBytes()) {
+      return null;
+    }
     return budget.tryReserveBytes(client, Math.min(price.runningBytes(), budget.getLimitBytes()));
   }
 
@@ -162,6 +181,10 @@ public final class AdmissionQueue {
         flowsByClient.remove(waiter.flow.client);
       }
       isDraining &= !waiters.isEmpty();
+      if (waiter.equals(starvedWaiter)) {
+        starvedWaiter = null;
+        starvationEndNanos = nanoClock.getAsLong();
+      }
     }
   }
 
@@ -190,6 +213,11 @@ public final class AdmissionQueue {
         Duration maxDelay = waiter.price.maxDelay();
         if (nowNanos - waiter.arrivalNanos >= maxDelay.toNanos()) {
           refuseWaiter(waiter, "the request was queued for " + maxDelay.toMillis() + " ms");
+        } else if (starvedWaiter == null
+            && maxDelay.equals(UNLIMITED_DELAY)
+            && Math.min(nowNanos - waiter.arrivalNanos, nowNanos - starvationEndNanos)
+                >= MAX_DELAY.toNanos()) {
+          starvedWaiter = waiter;
         }
       }
       isTickScheduled = false;

@@ -14,10 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionQueueTest {
+  private static final int MAX_SHORT_WORK = 10;
+
   private long nowNanos;
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600, 100);
-  private final AdmissionQueue queue = new AdmissionQueue(budget, 3, () -> nowNanos, ticks::add);
+  private final AdmissionQueue queue =
+      new AdmissionQueue(budget, 3, MAX_SHORT_WORK, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first", false).resultNow();
 
   @Test
@@ -96,25 +99,69 @@ class AdmissionQueueTest {
     assertThat(budget.getUsedBytes()).isZero();
   }
 
+  @Test
+  void smallerLongRequestsDoNotStarveAnAdmittedScan() {
+    assertThat(isAdmittedBesideSmallerRequests(700)).isTrue();
+  }
+
   /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureSmallerRequestsDoNotStarveAnAdmittedScan() {
+  void expectedFailureShortRequestsDoNotStarveAnAdmittedScan() {
+    boolean isAdmitted = isAdmittedBesideSmallerRequests(MAX_SHORT_WORK);
+
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Each smaller request arrives before its predecessor ends. */
+  private boolean isAdmittedBesideSmallerRequests(long work) {
     running.close();
     Reservation previous = requestBytes(700).resultNow();
-    var resumed =
-        queue.requestAdmission(
-            "export", new Price(1000, 1, 1000, true).withMaxDelay(AdmissionQueue.UNLIMITED_DELAY));
+    var resumed = requestWithoutDelayLimit();
     for (int round = 0; round < 30; round++) {
       advanceClock(AdmissionQueue.MAX_DELAY);
-      var next = queue.requestAdmission("count " + round, new Price(700, 1, 700, false));
+      var next = queue.requestAdmission("count " + round, new Price(700, 1, work, false));
       previous.close();
       if (!next.isDone()) {
         break;
       }
       previous = next.resultNow();
     }
+    return resumed.isDone();
+  }
 
-    assertThatThrownBy(() -> assertThat(resumed).isCompleted()).isInstanceOf(AssertionError.class);
+  @Test
+  void starvedScanBlocksOnlyLongRequestsUntilItLeaves() {
+    var starved = requestWithoutDelayLimit();
+    advanceClock(AdmissionQueue.MAX_DELAY.minusNanos(1));
+    requestBytes(100).resultNow().close();
+    advanceClock(Duration.ofNanos(1));
+
+    var longRequest = requestBytes(100);
+    assertThat(longRequest).isNotDone();
+    assertThat(queue.requestAdmission("short", new Price(100, 1, MAX_SHORT_WORK, false)))
+        .isCompleted();
+    starved.cancel(false);
+    advanceClock(Duration.ZERO);
+    assertThat(longRequest).isCompleted();
+  }
+
+  @Test
+  void longRequestsPassBetweenTwoStarvedScans() {
+    var first = requestWithoutDelayLimit();
+    assertThat(requestWithoutDelayLimit()).isNotDone();
+    advanceClock(AdmissionQueue.MAX_DELAY);
+    running.close();
+    assertThat(first).isCompleted();
+
+    advanceClock(AdmissionQueue.MAX_DELAY.minusNanos(1));
+    assertThat(requestBytes(100)).isCompleted();
+    advanceClock(Duration.ofNanos(1));
+    assertThat(requestBytes(100)).isNotDone();
+  }
+
+  private CompletableFuture<Reservation> requestWithoutDelayLimit() {
+    return queue.requestAdmission(
+        new Object(), new Price(1000, 1, 1000, true, AdmissionQueue.UNLIMITED_DELAY));
   }
 
   @Test

@@ -35,9 +35,6 @@ public final class ScanExecutor implements AutoCloseable {
   /** Seven large scans, and small ones beside them. */
   private static final int THREAD_COUNT = 12;
 
-  /** A scan of more stored bytes than this is large. */
-  public static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
-
   /**
    * A large scan reserves at least this fraction of a budget, so that seven fit below its headroom.
    */
@@ -93,7 +90,9 @@ public final class ScanExecutor implements AutoCloseable {
   /** Returns the least reservation from {@code queue} of a scan that reads {@code readBytes}. */
   public static long getMinimumReservation(AdmissionQueue queue, long readBytes) {
     return queue.getBudget().getLimitBytes()
-        / (readBytes > MAX_SMALL_SCAN_BYTES ? LARGE_SCAN_DIVISOR : SMALL_SCAN_DIVISOR);
+        / (readBytes > AdmissionController.MAX_SMALL_SCAN_BYTES
+            ? LARGE_SCAN_DIVISOR
+            : SMALL_SCAN_DIVISOR);
   }
 
   /**
