@@ -157,12 +157,24 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
               complete(value);
               cancelAttempts();
             } else {
-              failCall(RoostException.from(failure));
+              handleFallbackFailure(attempt, RoostException.from(failure));
             }
           });
     } catch (RuntimeException failure) {
-      failCall(RoostException.from(failure));
+      handleFallbackFailure(attempt, RoostException.from(failure));
     }
+  }
+
+  /** A responsive peer may still answer. If it does not, the fallback can start again. */
+  private void handleFallbackFailure(Attempt attempt, RoostException failure) {
+    synchronized (this) {
+      attempt.isFinished = true;
+      if (!isSameOnEveryReader(failure.getCode()) && hasResponsiveAttempt()) {
+        attempts.remove(attempt);
+        return;
+      }
+    }
+    failCall(failure);
   }
 
   private synchronized Attempt addAttempt(@Nullable Endpoint endpoint) {

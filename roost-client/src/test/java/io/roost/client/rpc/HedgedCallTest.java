@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HedgedCallTest {
   private static final Deadline DEADLINE = new Deadline(5_000_000_000L);
@@ -275,6 +276,61 @@ class HedgedCallTest {
     assertThat(replica.cancellationCount).isOne();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE", "INTERNAL"})
+  void readerKeepsAResponsivePeersAttemptWhenItsFallbackFails(ErrorCode code) {
+    var call = startPeerCallWithFallbackAsHedge();
+    localResult.completeExceptionally(new RoostException(code, "injected failure"));
+    assertThat(replica.cancellationCount).isZero();
+
+    replica.sendReply();
+    assertThat(call).isCompletedWithValue(replica.toString());
+    assertThat(fallbackCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readerFailsWhenItLosesThePeerAfterItsFallbackFailed(boolean isClosed) {
+    var call = startPeerCallWithFallbackAsHedge();
+    localResult.completeExceptionally(
+        new RoostException(ErrorCode.STORE_UNAVAILABLE, "injected failure"));
+    if (isClosed) {
+      replica.closeConnection();
+    } else {
+      replica.expireReadIdleTimeout();
+    }
+
+    assertFailure(call, ErrorCode.STORE_UNAVAILABLE);
+    assertThat(fallbackCount).isEqualTo(2);
+  }
+
+  @Test
+  void readerDoesNotWaitForAPeerAfterAFinalErrorOfItsFallback() {
+    var call = startPeerCallWithFallbackAsHedge();
+    localResult.completeExceptionally(new RoostException(ErrorCode.VERSION_EXPIRED, "collected"));
+
+    assertFailure(call, ErrorCode.VERSION_EXPIRED);
+    assertThat(replica.cancellationCount).isOne();
+  }
+
+  /** A known issue: two readers acknowledge the check, and each store read would fail after 3 s. */
+  @Test
+  void expectedFailureReachesAHealthyReaderPastTwoWithStalledReads() {
+    var call = startCall(null);
+    nowNanos = 3_000_000_000L;
+    replica.sendError(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(standby.callCount).isOne();
+    nowNanos = DEADLINE.nanos() - 1;
+    runRound(() -> {});
+    if (lastChoice.callCount > 0) {
+      lastChoice.sendReply();
+    }
+    expireDeadline(standby);
+
+    assertThatThrownBy(() -> assertThat(call).isCompletedWithValue(lastChoice.toString()))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void readerPassesOnTheRefusalOfAnOverloadedReplica() {
     var call = startPeerCall();
@@ -309,6 +365,14 @@ class HedgedCallTest {
     assertThatThrownBy(() -> call.getNow(""))
         .cause()
         .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  private HedgedCall<Boolean, String> startPeerCallWithFallbackAsHedge() {
+    standby.detector.setResponsive(false);
+    lastChoice.detector.setResponsive(false);
+    var call = startPeerCall();
+    assertThat(call.startHedge(Scope.ALL)).isTrue();
+    return call;
   }
 
   private HedgedCall<Boolean, String> startPeerCall() {
