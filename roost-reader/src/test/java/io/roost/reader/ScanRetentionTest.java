@@ -3,7 +3,7 @@ package io.roost.reader;
 import static io.roost.devstore.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
@@ -15,6 +15,7 @@ import io.roost.query.version.RequestedVersions;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,7 +100,7 @@ class ScanRetentionTest {
     }
   }
 
-  /** A known issue, which aborts this test unless the reader has already noticed the collection. */
+  /** A known issue, the check is answered until a background read finds the object missing. */
   @Test
   void expectedFailureCachedCheckOfACollectedVersionIsRefused() throws Exception {
     String check = "*3\r\n$6\r\nGETBIT\r\n$11\r\nopted-out@1\r\n$1\r\n6\r\n";
@@ -107,14 +108,23 @@ class ScanRetentionTest {
         var socket = new TextSocket(fleet.startReader().getAddress())) {
       socket.sendText(check);
       assertThat(socket.readLine()).isEqualTo(":1");
+      var backgroundReadDelay = new CompletableFuture<Boolean>();
+      fleet.storeHook =
+          _ -> {
+            if (Thread.currentThread().getName().startsWith("roost-retention")) {
+              backgroundReadDelay.join();
+            }
+          };
       fleet.publish("opted-out", 1);
       fleet.collectGarbageAfter(Duration.ZERO);
       assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(16))).isPositive();
       socket.sendText(check);
       String reply = socket.readLine();
+      backgroundReadDelay.complete(true);
 
       assertThat(reply).matches(":1|-ERR version_expired.*");
-      assumeThat(reply).contains("version_expired");
+      assertThatThrownBy(() -> assertThat(reply).contains("version_expired"))
+          .isInstanceOf(AssertionError.class);
     }
   }
 

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -452,6 +453,22 @@ class CheckEngineTest {
   void smallBatchReportsTheFirstRefusalOfAPart() {
     assignOwner("a", createRefusingPeer(createFailingPeer(ErrorCode.INTERNAL)));
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1000]));
+  }
+
+  @Test
+  void largeBatchSendsAPartAgainUntilFortySeconds() {
+    Peer refusingPeer =
+        createRefusingPeer(
+            (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    var delayMillis = new AtomicInteger(39_999);
+    assignOwner(
+        "a",
+        (version, ids, retry) -> {
+          fixture.advanceMillis(delayMillis.getAndSet(0));
+          fixture.resolver.pollCatalog();
+          return refusingPeer.checkIds(version, ids, retry);
+        });
+    assertThat(checkIds("a", new int[1001])).hasSize(1001);
   }
 
   @Test

@@ -271,6 +271,28 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void splitWaitsForChunkCountsOnceAndForTwoSeconds() throws Exception {
+    ScanQuery query = createQueryOfAllChunks();
+    storage.gate = new CompletableFuture<>();
+    var running =
+        IntStream.range(0, 8)
+            .mapToObj(i -> service.split(query, new IdRange(i, Ids.MAX_ID), 4))
+            .toList();
+    waitUntil(() -> service.getStatistics().activeCount() == 8);
+    var refused = service.split(query, new IdRange(8, Ids.MAX_ID), 4);
+    waitUntil(() -> service.getStatistics().queuedCount() == 1);
+    admissionClockNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+
+    assertThat(refused).failsWithin(Duration.ofSeconds(30));
+    storage.gate.complete(null);
+    assertThat(assertFailure(refused, ErrorCode.OVERLOADED))
+        .hasMessageContainingAll("chunk_counts", "queued for 2000 ms");
+    for (var split : running) {
+      assertThat(split.get()).hasSize(4);
+    }
+  }
+
+  @Test
   void sevenRoaringExportsCountTheirChunksAtOnce() throws Exception {
     ScanQuery query = createQueryOfAllChunks();
     storage.gate = new CompletableFuture<>();
