@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.PageDirectory;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
@@ -36,6 +37,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls to three members that accept connections and never answer, like stopped processes. */
 @Timeout(60)
@@ -126,18 +129,38 @@ class PeerCallTest {
     }
   }
 
-  /** A known issue: a part of over 64 ids is never hedged past a slow peer. */
+  @ParameterizedTest
+  @CsvSource({"64, 64, 10000, 1", "1000, 64, 10000, 1", "1000, 1000, 64, 1", "1001, 1, 1, 0"})
+  void tracksASmallPartThatNeedsFewReads(
+      int idCount, int chunkCount, int pageCount, int expectedCount) {
+    assertThat(countTrackedReplies(idCount, chunkCount, pageCount)).isEqualTo(expectedCount);
+  }
+
+  /** A known issue: a part that may need over 64 reads is never hedged past a slow peer. */
   @Test
   void expectedFailureTracksALargePartForASlowPeer() {
+    int trackedCount = countTrackedReplies(65, 65, 65);
+
+    assertThatThrownBy(() -> assertThat(trackedCount).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private int countTrackedReplies(int idCount, int chunkCount, int pageCount) {
+    int directoryLength = 8 + pageCount * PageDirectory.ENTRY_LENGTH;
+    var version =
+        new SegmentVersion(
+            "a",
+            1,
+            0,
+            0,
+            new ObjectDescriptor(pageCount << 15, 0, directoryLength, 0, 1, 0, 39_999));
+    int[] ids = IntStream.range(0, idCount).map(i -> ((i % chunkCount) << 16) + i).toArray();
     List<Future<?>> trackedReplies = new ArrayList<>();
     new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
         .createCheckRouter()
-        .findPeer(VERSION, 0)
-        .checkIds(VERSION, IntStream.range(0, 65).toArray(), _ -> new CompletableFuture<>())
+        .findPeer(version, 0)
+        .checkIds(version, ids, _ -> new CompletableFuture<>())
         .cancel(false);
-
-    assertThatThrownBy(() -> assertThat(trackedReplies).hasSize(1))
-        .isInstanceOf(AssertionError.class);
+    return trackedReplies.size();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.reader.peer;
 
+import io.roost.bitmap.PageDirectory;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall.Fallback;
 import io.roost.client.rpc.ReplicaSelector;
@@ -7,6 +8,7 @@ import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Requests;
+import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.PeerRouter;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param failedEndpoints the peers that have already failed these ids
  */
 record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerRouter {
-  /** A larger part may need many store reads, so its duration is no evidence against its peer. */
-  private static final int MAX_TRACKED_ID_COUNT = 64;
+  /** The duration of a part that may need more store reads is no evidence against its peer. */
+  private static final int MAX_TRACKED_READ_COUNT = 64;
 
   @Override
   public @Nullable Peer findPeer(SegmentVersion version, int id) {
@@ -96,10 +98,25 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
           }
         };
     call.start(endpoint);
-    if (ids.length <= MAX_TRACKED_ID_COUNT) {
+    if (needsFewReads(version, ids)) {
       hedgeIfPeerIsSlow(call, endpoint, version);
     }
     return call;
+  }
+
+  /** Each of the id count, the page count and the chunk count bounds the part's page reads. */
+  private static boolean needsFewReads(SegmentVersion version, int[] ids) {
+    if (ids.length > AdmissionController.MAX_SMALL_BATCH_PROBE_COUNT) {
+      return false;
+    }
+    return ids.length <= MAX_TRACKED_READ_COUNT
+        || version.object().directoryLength() / PageDirectory.ENTRY_LENGTH <= MAX_TRACKED_READ_COUNT
+        || Arrays.stream(ids)
+            .map(id -> id >>> 16)
+            .distinct()
+            .skip(MAX_TRACKED_READ_COUNT)
+            .findAny()
+            .isEmpty();
   }
 
   /** The first attempt stays in flight, and the retry budget bounds the cost of wrong verdicts. */
