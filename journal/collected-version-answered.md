@@ -18,6 +18,7 @@ suffice, since readers refill from each other. Three readers answered pinned che
 With all data reads lost, they answered every check. An exact answer remains possible until the next read; `ScanRetentionTest` has that expected failure.
 
 **Tests.** `collectedVersionIsNotAnsweredFromItsRecordOrTheCache` and `cachedCheckOfACollectedVersionIsRefusedAfterABackgroundRead` in `ScanRetentionTest`.
+They fail with `RetentionProbe` and `RetentionMonitor` disabled.
 
 **Cost.** One store round trip per reader and replaced version every 2 s while it is scanned, and one while it is cached, up to 8 a second.
 

@@ -13,6 +13,7 @@ segment was read 1.38 times.
 rule cannot name the former replica, since it changes after a second. The same run then read the segment 1.00 times.
 
 **Tests.** `PeerPageSourceTest.aMovedSegmentIsNotReadFromTheStoreAgain` and `MovedSegmentsTest`, which use no real clock.
+The first fails if `LocalAssignment` ignores the moved segments.
 
 **Large segments.** At first a move whose copies totalled over 64 MiB still read the store, to spare the former replica's link. That limit is
 gone: a draining reader already sends its whole cache, and a fill that times out still falls back to the store. On four readers, a cached
@@ -23,4 +24,5 @@ effect on a slow link is not measured.
 
 **Remainder.** A segment that becomes hot during its first load was read 1.06-1.75 times by four readers that had just started on three cores.
 The extra reads came with failed fills, probably timeouts, after which a reader uses the store by design.
-`test_a_segment_that_becomes_hot_while_it_loads_is_read_once` in `tools/known-issues` shows it.
+`test_a_segment_that_becomes_hot_while_it_loads_is_read_once` in `tools/known-issues` shows it. It once passed on a fast machine, so its
+store now takes 1 s, which exceeds the 600 ms that a fill of cached pages may take.

@@ -16,8 +16,18 @@ I rejected leaving a slow peer out of the routing. Its cache still answers most 
 **Cost and limits.** A queue entry for each forwarded check. A wrong verdict costs a duplicate read, within the retry budget. A check that the client sends to the slow
 reader still takes over 3 s.
 
-**Still open.** Larger parts are not hedged, because they are slow on healthy peers too. An independent model tester saw 15-33% of cold batches of
-65 or more ids fail, as on 11b557a. No fix has been attempted. `PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows the cause.
+**Batches.** An independent model tester saw 15-33% of cold batches of 65 or more ids fail, as on 11b557a. Parts of up to 1,000 ids are now tracked too, if
+they lie in up to 64 chunks or the object has up to 64 pages, which is the same bound on store reads. Of 80 batches of 65 and 1,000 ids, 11 failed on 9157ec8
+and none now, with either fault. `PeerCallTest.tracksASmallPartThatNeedsFewReads` fails without the change.
 
-With two slow readers of four, 10-23% of cold single checks fail (33-50% on 11b557a). By reading, a check is hedged only once, and the hedge or the
-client's retry can reach the second one. No fix has been attempted.
+Four healthy readers on three cores, with store reads of 200-400 ms, read cold segments 1.04-1.10 times, against 1.05-1.11 on 9157ec8. Once warm,
+neither build failed a batch. While the readers had just started and lacked CPU, five pairs of runs failed 83, 363, 15, 26 and 73 batches,
+against 198, 137, 0, 57 and 15. That spread is too wide to show or exclude a cost.
+
+**Still open.** Parts that may need more reads are not hedged. They are slow on healthy peers too, so hedges would repeat the reads of an overload.
+`PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows it.
+
+With two slow readers of four, 10-23% of cold single checks fail (33-50% on 11b557a), and 13 of 80 did after the change above. By reading, the client's retry after 3 s
+reaches the second slow reader, whose own probes fail, so it does not hedge. No fix was attempted: the client would have to hedge acknowledged checks or
+retry on two readers at once, and both multiply the requests to a store that is slow for every reader.
+`HedgedCallTest.expectedFailureReachesAHealthyReaderPastTwoWithStalledReads` shows the client's part.
