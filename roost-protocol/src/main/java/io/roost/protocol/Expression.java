@@ -28,7 +28,8 @@ public final class Expression {
   /** Membership is not known yet. */
   public static final byte UNKNOWN = 2;
 
-  private static final Pattern WORD_WITH_VERSION = Pattern.compile("([\\w.:-]+)(@(>=)?\\d+)?");
+  private static final Pattern WORD_WITH_VERSION =
+      Pattern.compile("([\\w.:-]+)(?:@(?:>=)?(\\d+))?");
 
   /** A node of the syntax tree. */
   public sealed interface Node {}
@@ -108,20 +109,25 @@ public final class Expression {
 
   /**
    * Returns the source text with each unpinned segment as {@code name@>=N}. N is the larger of the
-   * segment's own minimum and {@code minimumVersionByName}'s.
+   * occurrence's own minimum and {@code minimumVersionByName}'s.
    */
   public String formatWithMinimumVersions(ToLongFunction<String> minimumVersionByName) {
-    Map<String, String> operands = new HashMap<>();
+    Map<String, Long> minimums = new HashMap<>();
     for (Segment segment : segments) {
       if (segment.pinnedVersion() == 0) {
-        long version =
-            Math.max(segment.minimumVersion(), minimumVersionByName.applyAsLong(segment.name()));
-        operands.put(segment.name(), segment.name() + "@>=" + version);
+        minimums.put(segment.name(), minimumVersionByName.applyAsLong(segment.name()));
       }
     }
     return WORD_WITH_VERSION
         .matcher(text)
-        .replaceAll(match -> operands.getOrDefault(match.group(1), match.group()));
+        .replaceAll(match -> {
+          Long minimum = minimums.get(match.group(1));
+          if (minimum == null) {
+            return match.group();
+          }
+          long ownMinimum = match.group(2) == null ? 0 : Long.parseLong(match.group(2));
+          return match.group(1) + "@>=" + Math.max(ownMinimum, minimum);
+        });
   }
 
   /**

@@ -15,6 +15,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionTest {
   @Test
+  void formatsEachOccurrenceWithItsOwnMinimum() {
+    Expression expression = Expression.parse("a@>=2 OR a@>=9 OR a OR b@4");
+
+    assertThat(expression.formatWithMinimumVersions(name -> 1))
+        .isEqualTo("a@>=2 OR a@>=9 OR a@>=1 OR b@4");
+    assertThat(expression.formatWithMinimumVersions(name -> 5))
+        .isEqualTo("a@>=5 OR a@>=9 OR a@>=5 OR b@4");
+  }
+
+  @Test
   void followsPrecedenceInAnyLetterCase() {
     Expression expression = Expression.parse("a or b XoR c AND d excluding e EXCLUDING(f and a)");
     for (int bits = 0; bits < 64; bits++) {
