@@ -8,6 +8,8 @@ Found by an independent model tester.
 
 **Fix.** Before a freeze, the client looks up each unpinned operand's recorded version in the history. Versions from responses need no check, since a restore changes the store's id.
 
+**Found in review.** The first version refused only a skipped number. A backup that was copied during loads also leaves lost versions outside a gap, so now any lost record is refused.
+
 **Tests.** `test_a_freeze_refuses_a_recorded_version_that_was_lost` and `test_a_freeze_checks_only_recorded_versions_of_unpinned_operands`.
 
 **Cost.** One history request for each such operand, and none without `record_versions`.

@@ -82,6 +82,7 @@ def create_history(version: int, state: str, source: str = "") -> httpx.Response
     ("history", "code"),
     [
         (create_history(2, "lost", "skipped"), "version_expired"),
+        (create_history(3, "lost", "unknown"), "version_expired"),
         (create_history(1, "current"), "version_not_found"),
     ],
 )

@@ -99,8 +99,8 @@ class Loader:
             {"limit": 1, "cursor": version},
         )
         entry: HistoryEntry = yield from self._begin_exchange(call).run_attempts()
-        if (entry.state, entry.source) == ("lost", "skipped"):
-            message = f"last-seen version {version} of segment {name} was lost in a restore"
+        if entry.state == "lost":
+            message = f"last-seen version {version} of segment {name} was lost"
             raise VersionExpiredError("version_expired", message)
         if entry.version < version:
             message = f"segment {name} has no version {version}; the latest is {entry.version}"
