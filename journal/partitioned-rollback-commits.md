@@ -11,7 +11,7 @@ through a store outage of 17.5 s get their versions.
 
 **Test.** `KeepAliveTest.partitionDropsTheRequestsThatACloseDrops`.
 
-**Cost.** After a partition of 4 s such a caller may wait for its own timeout, which is 300 s in the Python client. Additions with a load id are not probed for that reason,
+**Cost.** After a partition of 4 s such a caller may wait for its own timeout, unless it [probes too](python-removal-stalls-after-partition.md). Additions with a load id are not probed for that reason,
 so a partition still hides the close of one that a rollback has undone meanwhile.
 
 **Still open.** A shorter partition. No fix can be complete, because a caller whose close is in transit looks like one that waits.

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-_CONNECT_EVENT = "connection.connect_tcp.started"
+CONNECT_EVENT = "connection.connect_tcp.started"
 
 
 @dataclass
@@ -52,4 +52,4 @@ class AddressSelector:
             await asyncio.to_thread(self.select_address, event, arguments)
 
     def _needs_resolution(self, event: str) -> bool:
-        return event == _CONNECT_EVENT and (self.offset > 0 or self.always_resolves)
+        return event == CONNECT_EVENT and (self.offset > 0 or self.always_resolves)

@@ -61,7 +61,7 @@ class AsyncPool:
         try:
             outcome = await http.request(
                 **attempt.arguments,
-                extensions={"trace": attempt.selector.select_address_async},
+                extensions={"trace": attempt.handle_trace_event_async},
                 content=content,
             )
         except Exception as failure:

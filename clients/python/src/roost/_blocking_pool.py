@@ -65,7 +65,7 @@ class BlockingPool:
             outcome = http.request(
                 **attempt.arguments,
                 content=content,
-                extensions={"trace": attempt.selector.select_address},
+                extensions={"trace": attempt.handle_trace_event},
             )
         except Exception as failure:
             outcome = failure

@@ -12,6 +12,7 @@ import httpx
 
 from ._addresses import AddressSelector
 from ._call import Call, Service, parse_value
+from ._keepalive import enable_keepalive
 from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, require_versions
 from .errors import ERROR_TYPES, RoostError, SegmentNotFoundError
@@ -52,6 +53,14 @@ class Attempt:
     content: Upload | None
     selector: AddressSelector
     watchdog: "Watchdog | None" = None
+
+    def handle_trace_event(self, event: str, arguments: dict[str, Any]) -> None:
+        enable_keepalive(event, arguments)
+        self.selector.select_address(event, arguments)
+
+    async def handle_trace_event_async(self, event: str, arguments: dict[str, Any]) -> None:
+        enable_keepalive(event, arguments)
+        await self.selector.select_address_async(event, arguments)
 
 
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
