@@ -112,7 +112,7 @@ public final class AdmissionQueue {
   public CompletableFuture<Reservation> requestAdmission(Object client, Price price) {
     var result = new CompletableFuture<Reservation>();
     synchronized (this) {
-      Reservation reservation = isDraining ? null : tryReserve(client, price);
+      Reservation reservation = isDraining || isHeld(price) ? null : tryReserve(client, price);
       if (reservation != null) {
         return CompletableFuture.completedFuture(reservation);
       }
@@ -145,12 +145,15 @@ public final class AdmissionQueue {
     return waiters.size();
   }
 
-  private @Nullable Reservation tryReserve(Object client, Price price) {
-    if (starvedWaiter != null
+  /** With an empty budget, the starved waiter needs bytes that held requests have in a sibling. */
+  private boolean isHeld(Price price) {
+    return starvedWaiter != null
+        && budget.getUsedBytes() > 0
         && price.work() > maxShortWork
-        && price.runningBytes() < starvedWaiter.price.runningBytes()) {
-      return null;
-    }
+        && price.runningBytes() < starvedWaiter.price.runningBytes();
+  }
+
+  private @Nullable Reservation tryReserve(Object client, Price price) {
     return budget.tryReserveBytes(client, Math.min(price.runningBytes(), budget.getLimitBytes()));
   }
 
@@ -229,7 +232,11 @@ public final class AdmissionQueue {
   private void dispatchWaiters() {
     synchronized (this) {
       isDraining = false;
+      admitStarvedWaiter();
       for (Waiter waiter : sortWaiters()) {
+        if (isHeld(waiter.price)) {
+          continue;
+        }
         Reservation reservation = tryReserve(waiter.flow.client, waiter.price);
         if (reservation != null) {
           admitWaiter(waiter, reservation);
@@ -241,6 +248,16 @@ public final class AdmissionQueue {
       }
     }
     runCompletions();
+  }
+
+  private void admitStarvedWaiter() {
+    Waiter waiter = starvedWaiter;
+    if (waiter != null) {
+      Reservation reservation = tryReserve(waiter.flow.client, waiter.price);
+      if (reservation != null) {
+        admitWaiter(waiter, reservation);
+      }
+    }
   }
 
   private List<Waiter> sortWaiters() {

@@ -159,9 +159,38 @@ class AdmissionQueueTest {
     assertThat(requestBytes(100)).isNotDone();
   }
 
+  @Test
+  void heldRequestThatNeedsTheHeadroomDoesNotBlockTheStarvedScan() {
+    var starved = queue.requestAdmission("wide", createUnlimitedPrice(1600, 2000));
+    var held = queue.requestAdmission("narrower", createUnlimitedPrice(1500, 1000));
+    advanceClock(AdmissionQueue.MAX_DELAY);
+
+    running.close();
+    assertThat(starved).isCompleted();
+    starved.resultNow().close();
+    assertThat(held).isCompleted();
+  }
+
+  @Test
+  void starvedScanHoldsNoRequestWhileItWaitsOnlyForASiblingBudget() {
+    var parent = new Budget("scans", 1600, 100);
+    var childQueue =
+        new AdmissionQueue(
+            parent.addChild("running", 1600), 3, MAX_SHORT_WORK, () -> nowNanos, ticks::add);
+    assertThat(parent.addChild("exports", 1600).tryReserveBytes("held", 700)).isNotNull();
+    var starved = childQueue.requestAdmission("wide", createUnlimitedPrice(1000, 1000));
+    advanceClock(AdmissionQueue.MAX_DELAY);
+
+    assertThat(starved).isNotDone();
+    assertThat(childQueue.requestAdmission("held", createUnlimitedPrice(100, 1000))).isCompleted();
+  }
+
+  private static Price createUnlimitedPrice(long runningBytes, long work) {
+    return new Price(runningBytes, 1, work, true, AdmissionQueue.UNLIMITED_DELAY);
+  }
+
   private CompletableFuture<Reservation> requestWithoutDelayLimit() {
-    return queue.requestAdmission(
-        new Object(), new Price(1000, 1, 1000, true, AdmissionQueue.UNLIMITED_DELAY));
+    return queue.requestAdmission(new Object(), createUnlimitedPrice(1000, 1000));
   }
 
   @Test
