@@ -2,6 +2,7 @@ package io.roost.writer.service;
 
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.publish.LoadDroppedException;
 import io.roost.storage.store.ObjectStore;
@@ -29,10 +30,16 @@ final class PolicyChangeCheck {
     try {
       caller.checkConnection();
     } catch (LoadDroppedException dropped) {
-      if (hasChangedSince(segment, caller.getArrivalNanos())) {
+      if (hasChangedSince(segment, caller.getArrivalNanos()) && !isAtVersionFloor(segment)) {
         throw dropped;
       }
     }
+  }
+
+  /** A segment's first load after a restore rewrites the settings itself, to add a version gap. */
+  private boolean isAtVersionFloor(String segment) {
+    Pointer pointer = metadata.readPointer(segment).pointer();
+    return pointer.getNextVersion() > pointer.getVersion() + 1;
   }
 
   /** A collector's fence counts as a change, because it rewrites the settings too. */

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import io.roost.bitmap.IdSet;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.publish.IdUpdate;
@@ -18,6 +20,7 @@ import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,9 +46,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Requests that are resent, abandoned or damaged on their way to a writer. */
 @Timeout(120)
 class RequestIntegrityTest {
+  private static final ScopedValue<Duration> REQUEST_OFFSET = ScopedValue.newInstance();
+
   private volatile Duration storeClockOffset = Duration.ZERO;
+  private volatile boolean postdatesSettings;
   private final ObjectStore backend =
-      new InMemoryObjectStore(() -> Instant.now().plus(storeClockOffset));
+      new InMemoryObjectStore(() -> Instant.now().plus(REQUEST_OFFSET.orElse(storeClockOffset)));
 
   /** The next {@code stalledOperation} under this prefix waits for {@code resumePermit}. */
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
@@ -81,6 +87,9 @@ class RequestIntegrityTest {
             }
             if (operation == Operation.PUT && key.startsWith("requests/")) {
               failRequest(failedPut, request);
+            }
+            if (postdatesSettings && operation == Operation.PUT && key.startsWith("settings/")) {
+              return ScopedValue.where(REQUEST_OFFSET, Duration.ofMinutes(10)).call(request::get);
             }
             String prefix = stalledPrefix.get();
             if (operation == stalledOperation
@@ -242,6 +251,16 @@ class RequestIntegrityTest {
 
     assertThat(abandonRequest(request, "data/", () -> storeClockOffset = Duration.ZERO))
         .contains("200 OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"segments/a", "segments/new"})
+  void abandonedFirstLoadAfterARestoreCommits(String path) throws Exception {
+    new RestoreGuard(backend, StoreRetrier.NONE).finishRestore(true, StorageEnvironment.SYSTEM);
+    String request = formatRequest("PUT", "?load_id=x", "7\n").replace("segments/a", path);
+    postdatesSettings = true; // The load's version floor rewrites them.
+
+    assertThat(abandonRequest(request, "data/")).contains("200 OK");
   }
 
   @Test
