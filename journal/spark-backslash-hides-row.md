@@ -23,8 +23,8 @@ The earlier reading remains among those compared, as `QUOTED_OR_ESCAPED`.
 misread 530 times, and now none is misread. 9,483 refusals became exact loads, and one exact load became a refusal. Of 800,000 tables of random special characters and digits, six are still
 misread without the option. All six have two valid readings, and are described below.
 
-**Cost.** A MySQL export without `ENCLOSED BY` that has escapes needs `--quoting escaped`, where `backslash` used to work too. So that its ids do not shift silently, `backslash`
-refuses a headerless first row such as `C:\,11,7`. A row with a backslash is split once more.
+**Cost.** A MySQL export without `ENCLOSED BY` that has escapes needs `--quoting escaped`, where `backslash` used to work too. `backslash` [refuses a part that is valid both ways](backslash-option-shifts-mysql-ids.md),
+as the last two examples above are. A row with a backslash is split once more.
 
 **Failed attempts.**
 

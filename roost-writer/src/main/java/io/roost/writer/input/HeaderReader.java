@@ -143,7 +143,7 @@ final class HeaderReader {
           "the line is above the header but has an id; if it is a title, pass --skip-lines "
               + (rows.getLineNumber(offset) - 1));
     }
-    consumeHeader(header, layout);
+    consumeHeader(offset, header, layout);
     return layout;
   }
 
@@ -219,7 +219,7 @@ final class HeaderReader {
             isHeader ? FirstRow.Kind.HEADER : isIdList ? FirstRow.Kind.ID_LIST : FirstRow.Kind.DATA,
             value));
     if (isHeader) {
-      consumeHeader(row, layout);
+      consumeHeader(0, row, layout);
     }
     return layout;
   }
@@ -229,10 +229,7 @@ final class HeaderReader {
    * that split it differently. Throws if one of those has another id in the id column.
    */
   private void checkEscapedDelimiters(Row row, char delimiter, int columnIndex) throws IOException {
-    // Earlier releases also applied BACKSLASH to unquoted fields, so its ids must not shift.
-    boolean isBackslashDeclared = options.quoting() == Quoting.BACKSLASH;
-    for (Quoting quoting :
-        isBackslashDeclared ? List.of(Quoting.QUOTED_OR_ESCAPED) : options.listQuotings()) {
+    for (Quoting quoting : options.listQuotings()) {
       Row other =
           quoting.hasEscapes() && rows.hasBackslash(row.end())
               ? rows.peekRow(0, delimiter, quoting, columnIndex + 1)
@@ -242,9 +239,7 @@ final class HeaderReader {
         // Equal ids in shifted columns would differ in a later row.
         if (fields.size() > columnIndex
             && Fields.isId(fields.get(columnIndex))
-            && (isBackslashDeclared
-                ? !fields.get(columnIndex).equals(row.fields().get(columnIndex))
-                : !fields.equals(row.fields().subList(0, columnIndex + 1)))) {
+            && !fields.equals(row.fields().subList(0, columnIndex + 1))) {
           throw rows.createError(
               0,
               "the id could be %s or %s; %s"
@@ -425,9 +420,16 @@ final class HeaderReader {
     }
   }
 
-  private void consumeHeader(Row header, TableLayout layout) throws IOException {
+  private void consumeHeader(int offset, Row header, TableLayout layout) throws IOException {
     if (options.quoting() == null) {
       layout.checkSpannedLines(rows, header.end(), Fields.NO_ID);
+    } else if (options.quoting() == Quoting.BACKSLASH && layout.columnCount() > 1) {
+      // UnquotedEscapeChecker requires that both readings have the same header.
+      Row other =
+          rows.peekRow(offset, layout.delimiter(), Quoting.QUOTED_OR_ESCAPED, Integer.MAX_VALUE);
+      if (other != null && !other.fields().equals(header.fields())) {
+        throw rows.createError(offset, UnquotedEscapeChecker.AMBIGUOUS_BACKSLASH);
+      }
     }
     rows.consumeLines(header.end());
   }

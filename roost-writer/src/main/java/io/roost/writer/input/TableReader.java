@@ -45,6 +45,7 @@ final class TableReader {
   private final List<Quoting> quotings;
   private final boolean hasNoTotals;
   private final IdCollector collector;
+  private final @Nullable UnquotedEscapeChecker escapeChecker;
   private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
   private @Nullable SuspectedTotal suspectedTotal;
@@ -64,6 +65,8 @@ final class TableReader {
     this.quotings = options.listQuotings();
     this.hasNoTotals = options.hasNoTotals();
     this.collector = collector;
+    this.escapeChecker =
+        options.quoting() == Quoting.BACKSLASH ? new UnquotedEscapeChecker(layout) : null;
   }
 
   void readRows(RowBuffer rows) throws IOException {
@@ -99,6 +102,9 @@ final class TableReader {
         idCount = 0;
       }
     }
+    if (escapeChecker != null) {
+      escapeChecker.checkPart();
+    }
     checkTableEnd(rows);
     collector.addIds(ids, idCount);
   }
@@ -107,6 +113,9 @@ final class TableReader {
   private long readRow(RowBuffer rows) throws IOException {
     Row row = rows.peekRow(0, layout.delimiter(), quotings.getFirst(), Integer.MAX_VALUE);
     long id = findId(row);
+    if (row != null && escapeChecker != null) {
+      escapeChecker.compareRow(rows, row, id);
+    }
     if (row != null
         && id == Fields.NO_ID
         && (row.countValues() == 0 || layout.isRepeatedHeader(row.fields()))) {

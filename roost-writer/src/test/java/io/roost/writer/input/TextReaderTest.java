@@ -295,7 +295,9 @@ class TextReaderTest {
   @ValueSource(
       strings = {
         "11,,\"\\\"\"\n22,\",b\",c\n",
-        "11,\"5\\\" disk\",C:\\\n22,\"Doe, J\",d\n",
+        "11,\"5\\\" disk\",C:\\\n22,\"Doe, J\",d\n22,a,b\n",
+        "11,\"\\\",8\"\n22,\\\n",
+        "11,\"a\\\",\"\n22,\",b\"\n",
         "11,\"\\\",8\"\n11,\\\n22,\"7\"\n",
         "11,\"7\\\",\"\n22,\",,a\"\n"
       })
@@ -307,9 +309,11 @@ class TextReaderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "11,C:\\\n22,b\n",
+        "11,C:\\\n22,b\n22,c\n",
+        "11,C:\\\n22,D:\\\n",
+        "id,n\n11,C:\\\n22,b\n",
         "11,C:\\,\"5\\\" disk\"\n22,a,b\n",
-        "id,n,m\n11,\\,\\\n22,\\,\"\"\n"
+        "id,n,m\n11,\\,\\\n22,\\,\"\"\n22,\\,a\n"
       })
   void aBackslashInAnUnquotedSparkFieldIsNoEscape(String table) throws IOException {
     assertThat(TestInputs.readTable(table, "1", BACKSLASH_OPTIONS)).containsExactly(11, 22);
@@ -454,10 +458,48 @@ class TextReaderTest {
   }
 
   @Test
-  void anUnquotedBackslashBeforeTheIdColumnShiftsNoId() {
+  void anUnquotedBackslashBeforeTheIdColumnShiftsNoId() throws IOException {
     assertInvalid(
         () -> TestInputs.readTable("C:\\,11,7\n", "2", BACKSLASH_OPTIONS),
-        "the id could be '11' or '7'");
+        "line 1: a backslash outside quotes could be an escape");
+    assertThat(TestInputs.readTable("C:\\,11,7\na,22,8\n", "2", BACKSLASH_OPTIONS))
+        .containsExactly(11, 22);
+  }
+
+  static Stream<Arguments> listAmbiguousMysqlExports() {
+    return Stream.of(
+        Arguments.of("Doe\\, Jane,11,11\nRoe\\, Karl,11,22\n", "3"),
+        Arguments.of("11,Main St 4\\\n10115,34\n\n22,High St 9\\\n80331,51", "1"),
+        Arguments.of("3,11,1\\,5\n1\\,5,22,3\n", "2"),
+        Arguments.of("id,n,m\n11,a\\,b\\\n7,c\\,d\nid,n,m\n22,a,b\n", "id"),
+        Arguments.of("a\\,b,id,n,m\nx,11,7,p\\,q\nx,22,8,p\\,q\n", "id"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousMysqlExports")
+  void backslashQuotingRefusesATableWithTwoValidReadings(String table, String column)
+      throws IOException {
+    assertInvalid(
+        () -> TestInputs.readTable(table, column, BACKSLASH_OPTIONS), "pass --quoting escaped");
+    assertThat(TestInputs.readTable(table, column, ESCAPED_OPTIONS)).containsExactly(11, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"11,\"5\\\" disk\",C:\\\n22,\"Doe, J\",d\n", "id,n,m\n11,\\,\\\n22,\\,\"\"\n"})
+  void aSparkExportThatIsAlsoOneEscapedRowIsRefused(String table) {
+    assertInvalid(() -> TestInputs.readTable(table, "1", TextOptions.DEFAULT), "--quoting");
+    assertInvalid(() -> TestInputs.readTable(table, "1", BACKSLASH_OPTIONS), "all fields quoted");
+  }
+
+  /** MySQL writes the same bytes for one row with the fields 11, "C:\n22" and "b". */
+  @Test
+  void anAmbiguousSparkExportLoadsWithStandardQuoting() throws IOException {
+    String table = "11,C:\\\n22,b\n";
+    assertInvalid(
+        () -> TestInputs.readTable(table, "1", BACKSLASH_OPTIONS), "pass --quoting standard");
+    assertThat(TestInputs.readTable(table, "1", new TextOptions(null, null, Quoting.STANDARD, 0)))
+        .containsExactly(11, 22);
   }
 
   @ParameterizedTest
