@@ -79,29 +79,31 @@ def create_history(version: int, state: str, source: str = "") -> httpx.Response
 
 
 @pytest.mark.parametrize(
-    ("history", "code"),
+    ("current_version", "history", "code"),
     [
-        (create_history(2, "lost", "skipped"), "version_expired"),
-        (create_history(3, "lost", "unknown"), "version_expired"),
-        (create_history(1, "current"), "version_not_found"),
+        (FLOOR, create_history(2, "lost", "skipped"), "version_expired"),
+        (FLOOR, create_history(3, "lost", "unknown"), "version_expired"),
+        (2, None, "version_not_found"),
     ],
 )
 def test_a_freeze_refuses_a_recorded_version_that_was_lost(
-    servers: MockServers, history: httpx.Response, code: str
+    servers: MockServers, current_version: int, history: httpx.Response | None, code: str
 ) -> None:
+    servers.current_version = current_version
     client = servers.create_client(history)
     client.last_seen.record_versions({"vip": 3})
 
     with pytest.raises(roost.RoostError) as failure:
         client.freeze_query("a", "vip")
     assert failure.value.code == code
-    assert [request.parameters["cursor"] for request in servers.requests] == ["3"]
+    assert [request.parameters["cursor"] for request in servers.requests] == ["3"] * bool(history)
 
 
-def test_a_freeze_checks_only_recorded_versions_of_unpinned_operands(servers: MockServers) -> None:
+def test_a_freeze_checks_only_recorded_versions_before_a_gap(servers: MockServers) -> None:
+    servers.current_version = FLOOR + 1
     client = servers.create_client(COUNT, create_history(3, "collected"), PUBLISHED)
     client.count("vip")
-    client.last_seen.record_versions({"pinned": 4, "recorded": 3})
+    client.last_seen.record_versions({"pinned": 4, "old": 3, "recent": FLOOR})
 
-    assert client.freeze_query("a", "vip OR pinned@2 OR recorded").version == 8
+    assert client.freeze_query("a", "vip OR pinned@2 OR old OR recent").version == 8
     assert [request.parameters.get("cursor") for request in servers.requests] == [None, "3", None]

@@ -20,7 +20,7 @@ from ._exchange import Exchange, Operation
 from ._ids import IdInput
 from ._unsettled import UnsettledLoad, UnsettledLoads
 from ._upload import FileUpload, MemoryUpload, Upload
-from ._versions import LastSeenVersions
+from ._versions import LastSeenVersions, may_be_skipped
 from .errors import ConflictError, OutcomeUnknownError, RoostError, VersionExpiredError
 from .options import LoadOptions
 from .results import HistoryEntry, SegmentVersion
@@ -91,20 +91,27 @@ class Loader:
 
     def _check_operand_version(self, name: str, version: int) -> Operation[None]:
         """Raise if a restore has lost `version`. A repeat needs the same expression, without it."""
-        call = Call(
+        path = f"/v1/segments/{name}"
+        version_call = Call(
+            "writer", "GET", path + "/version", lambda body: parse_value(int, body["version"])
+        )
+        latest: int = yield from self._begin_exchange(version_call).run_attempts()
+        if 0 < latest < version:  # The freeze itself reports a missing segment.
+            message = f"segment {name} has no version {version}; the latest is {latest}"
+            raise RoostError("version_not_found", message)
+        if not may_be_skipped(version, latest):
+            return
+        history_call = Call(
             "writer",
             "GET",
-            f"/v1/segments/{name}/history",
+            path + "/history",
             lambda body: parse_value(HistoryEntry, next(iter(body["history"]), None)),
             {"limit": 1, "cursor": version},
         )
-        entry: HistoryEntry = yield from self._begin_exchange(call).run_attempts()
+        entry: HistoryEntry = yield from self._begin_exchange(history_call).run_attempts()
         if entry.state == "lost":
-            message = f"last-seen version {version} of segment {name} was lost"
+            message = f"last-seen version {version} of segment {name} was lost in a restore"
             raise VersionExpiredError("version_expired", message)
-        if entry.version < version:
-            message = f"segment {name} has no version {version}; the latest is {entry.version}"
-            raise RoostError("version_not_found", message)
 
     def _send_load(
         self, load: Load, options: LoadOptions, content: Upload | None, state: UnsettledLoad

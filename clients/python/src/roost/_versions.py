@@ -36,7 +36,7 @@ class LastSeenVersions:
         with self._lock.get_value():
             for name, version in versions.items():
                 lower, self._versions[name] = sorted((version, self._versions.get(name, 0)))
-                if _may_be_skipped(lower, self._versions[name]):
+                if may_be_skipped(lower, self._versions[name]):
                     self._unchecked.setdefault(name, set()).add(lower)
 
     def get_versions(self, expression: str) -> dict[str, int]:
@@ -55,7 +55,7 @@ class LastSeenVersions:
                     continue
                 minimums.update((name, version) for version in self._unchecked.get(name, ()))
                 lower, higher = sorted((minimum, self._versions.get(name, 0)))
-                if _may_be_skipped(lower, higher):
+                if may_be_skipped(lower, higher):
                     minimums.add((name, lower))
         return sorted(minimums)
 
@@ -75,7 +75,7 @@ class LastSeenVersions:
             self._unchecked.get(name, set()).discard(version)
 
 
-def _may_be_skipped(version: int, higher_version: int) -> bool:
+def may_be_skipped(version: int, higher_version: int) -> bool:
     block_start = higher_version - (higher_version - 1) % _BLOCK_LENGTH
     return higher_version >= _MIN_FLOOR and 1 < version < block_start
 
