@@ -22,4 +22,4 @@ So is a refusal with another cause that ends, such as a missing operand or a tok
 | Record the refusal under the load id | The documented repeat with `override_policy` has the same load id |
 | Record it under an id of the attempt | It would work, but needs a new parameter, a record for each refusal and one more read before each commit |
 
-**Tests.** `RequestIntegrityTest.abandonedLoadIsDroppedIfThePolicyChangedAfterItsArrival`. `tools/known-issues/test_balancer.py` has the expected failure for a missed close.
+**Tests.** `RequestIntegrityTest.abandonedLoadIsDroppedIfThePolicyChangedAfterItsArrival`. `tools/known-issues/test_balancer.py` has the case on real processes, and the expected failure for a missed close.
