@@ -21,6 +21,7 @@ import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +169,33 @@ class VersionGapTest extends DamageFixture {
     assertThat(readPointer().gaps().getSuccessor(0)).isEqualTo(floor);
     publisher.publishSegment("vip", IdSet.of(1));
     assertVerifies();
+  }
+
+  @Test
+  void repairSkipsTheVersionWhoseObjectTheCopyTruncated() {
+    repairDamagedCopy(content -> Arrays.copyOf(content, content.length - 1));
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> metadata.readMinimumRecord(readPointer(), 2));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureRepairSkipsTheVersionWhoseObjectTheCopyCorrupted() {
+    repairDamagedCopy(content -> new byte[content.length]);
+
+    assertThatThrownBy(() -> assertThat(readPointer().gaps().containsVersion(2)).isTrue())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Restores a copy whose object of version 2 has {@code damage}, and selects version 1's. */
+  private void repairDamagedCopy(UnaryOperator<byte[]> damage) {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    addId(publisher, 2);
+    Map<String, byte[]> backup = createBackup();
+    backup.compute(readPointer().getData().getObjectKey(), (_, content) -> damage.apply(content));
+    restoreAndConfirm(backup);
+    repairer.repairPointer("vip", objectKey);
   }
 
   @Test

@@ -361,7 +361,7 @@ public final class PointerRepairer {
       long floor = store.checkOrigin();
       VersionGaps nextGaps = gaps;
       Map<String, String> notes = new HashMap<>();
-      if (plan.getKnownVersion() < floor && listing.lacksObject(plan.getKnownData())) {
+      if (plan.getKnownVersion() < floor && lacksWholeObject(plan.getKnownData())) {
         // An interrupted repair leaves an upload from the floor on, whose source is unknown.
         long keptVersion = content == null || content.version() >= floor ? 0 : content.version();
         nextGaps = gaps.withFloor(keptVersion, floor);
@@ -372,6 +372,17 @@ public final class PointerRepairer {
           Outcome.REPUBLISHED,
           nextGaps,
           List.of(copyVersion(content, ids, nextGaps.getSuccessor(lastVersion), epoch, notes)));
+    }
+
+    /** A copy omits or truncates objects. Other damage may have followed the restore. */
+    private boolean lacksWholeObject(@Nullable SegmentVersion data) {
+      if (data == null) {
+        return false;
+      }
+      String key = data.getObjectKey();
+      return environment.createRetrier().call(() -> store.list(key)).stream()
+          .noneMatch(
+              object -> object.key().equals(key) && object.length() == data.object().length());
     }
 
     /** Extends inferred gaps over the records that an earlier repair skipped. */
