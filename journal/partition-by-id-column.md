@@ -40,7 +40,9 @@ Tests: `aNumericPartitionMayBeTheIdColumn` and `anOrdinaryPartitionNeedsNoOption
 | --- | --- |
 | Only `101/2027-01-08/`, or only `kunde=7/` | One job's or campaign's directory |
 | `kunde=7/` and `kunde=8/`. The first version refused these, and its test now uses `kunde=801`. | `mm=01/` and `mm=02/`, or a flag |
-| `101/DE/` and `102/DE/` | `jobs/101/output/` and `jobs/102/output/` |
+| `101/DE/` and `102/DE/`, likewise above a timestamp | `jobs/101/output/` and `jobs/102/output/` |
+| `101/1/2027-01-08/` and `102/1/2027-01-08/` | A job, its attempt and a date |
+| Headerless parts directly below `101/` and `102/` | Id lists in numbered directories |
 
 **Measured.** pandas, pyarrow and DuckDB wrote 360 exports with 12 partitionings and 5 column names. Without `--column`, b050df6 loaded all, 11b557a refused 96, and now 48 are
 refused, none of them partitioned by date or by a region's name. They have unnamed numeric keys (32) or the key `region_id` (16).

@@ -21,7 +21,7 @@ Now each of the last 16 such rows may be data.
 
 **One column.** `1001`, `1002`, `1003`, `3006` in a CSV still loaded the sum. Now each block adds up its ids, and the last id of a CSV or TSV is compared with the others, within the same limits.
 Of 30,000 random lists of 1-12 ids below 500 to 4 billion, half of them sorted, and 468 arithmetic sequences, none is newly refused. Plain text and generated parts such as `part-00000.csv` are
-exempt: programs send arbitrary sets that way, and 100, 200, 700, 1000 is a valid one. So a sum in a `.txt` file still loads. Tests: `theSumOfASingleColumnIsNoId`,
+exempt: programs send arbitrary sets that way, and 100, 200, 700, 1000 is a valid one. So a sum in a `.txt` file still loads, and so does a single column's sum above another number, such as a count. Tests: `theSumOfASingleColumnIsNoId`,
 `aCoincidenceInASingleColumnIsNoSum` and `InputReaderTest.aGeneratedPartHasNoTotal`.
 
 **What no design can detect.** `Ann,1`, `Bob,2`, `Gesamt,3` are the same bytes for two users with a total as for three users. A median, a distinct count or

@@ -35,6 +35,7 @@ def check_refusal(cluster: Cluster, arguments: list[str], wrong_id: int, message
         ("vip.csv", "name,user_id\nAnn,1001\nBob,1002\nEve,1003\nGesamt,3006\n", 3006),
         ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n", 3006),
         pytest.param("vip.csv", "name,user_id\nAnn,1\nBob,2\nGesamt,3\n", 3, marks=known_issue),
+        pytest.param("vip.csv", "user_id\n1001\n1002\n1003\n3006\n3\n", 3006, marks=known_issue),
         pytest.param("vip.txt", "1001\n1002\n1003\n3006\n", 3006, marks=known_issue),
     ],
 )
@@ -54,6 +55,7 @@ def test_a_total_with_an_unknown_label_is_refused(
         pytest.param("kunde=7 kunde=8", marks=known_issue),
         pytest.param("101/2027-01-08", marks=known_issue),
         pytest.param("101/DE 102/DE", marks=known_issue),
+        pytest.param("101/1/2027-01-08 102/1/2027-01-08", marks=known_issue),
     ],
 )
 def test_a_partition_of_an_id_column_with_any_name_is_refused(
@@ -63,6 +65,18 @@ def test_a_partition_of_an_id_column_with_any_name_is_refused(
         part = tmp_path / "export" / partition / "part-0.csv"
         part.parent.mkdir(parents=True)
         part.write_text("age\n42\n")
+
+    check_refusal(cluster, [str(tmp_path / "export")], 42, "the ids could be the part's column")
+
+
+@pytest.mark.parametrize("suffix", ["2027-01-08", pytest.param("", marks=known_issue)])
+def test_an_id_partition_above_headerless_parts_is_refused(
+    cluster: Cluster, tmp_path: Path, suffix: str
+) -> None:
+    for user_id in ["101", "102"]:
+        part = tmp_path / "export" / user_id / suffix / "part-0.csv"
+        part.parent.mkdir(parents=True)
+        part.write_text("42\n")
 
     check_refusal(cluster, [str(tmp_path / "export")], 42, "the ids could be the part's column")
 

@@ -397,9 +397,11 @@ final class HeaderReader {
             && !filterUnquoted(rows.peekLine(0), Fields.DELIMITERS).isEmpty())) {
       return false;
     }
+    boolean needsIdName =
+        row.countValues() > 1 || (format == InputFormat.TEXT && declaredDelimiter == null);
     if (isPlainText
         || PREFIXED_ID.matcher(value).matches()
-        || (row.countValues() > 1 && !Fields.isIdName(value))) {
+        || (needsIdName && !Fields.isIdName(value))) {
       throw rows.createError(
           0, Arguments.quoteValue(value) + " is not an id; if it is a header, pass --header");
     }
@@ -463,11 +465,8 @@ final class HeaderReader {
         declaredDelimiter != null
             ? declaredDelimiter.toString()
             : format == InputFormat.CSV ? Fields.DELIMITERS : "\t";
-    // A tab around an id is padding, unless a column index makes it the end of an empty field.
-    boolean isPlainText =
-        format == InputFormat.TEXT
-            && declaredDelimiter == null
-            && (column == null || !Columns.isIndex(column));
+    // A tab around an id is padding, unless a column option makes it the end of an empty field.
+    boolean isPlainText = format == InputFormat.TEXT && declaredDelimiter == null && column == null;
     String unquoted = filterUnquoted(isPlainText ? Fields.trimSpaces(line) : line, candidates);
     if (!unquoted.isEmpty()
         || (!Fields.hasOpenQuote(line) && options.listQuotings().getFirst().hasQuotes())) {

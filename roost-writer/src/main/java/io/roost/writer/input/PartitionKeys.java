@@ -82,20 +82,19 @@ final class PartitionKeys {
    */
   void checkPart(Input input, InputPart part, FirstRow row, @Nullable String column) {
     Matcher aboveDate = NUMBER_ABOVE_DATE.matcher(part.getName());
-    Matcher unnamed =
+    boolean canBeIdAboveDate =
         hasVaryingNumberAboveDate
-                && aboveDate.matches()
-                && canUnknownKeyHoldIds(aboveDate.group(1), row.value())
-            ? aboveDate
-            : UNNAMED_PARTITION.matcher(part.getName());
+            && aboveDate.matches()
+            && canUnknownKeyHoldIds(aboveDate.group(1), row.value());
+    Matcher unnamed = canBeIdAboveDate ? aboveDate : UNNAMED_PARTITION.matcher(part.getName());
     if (column == null
         && unnamed.matches()
         && !DATE.matcher(unnamed.group(1)).matches()
-        && row.kind() != FirstRow.Kind.DATA
+        && (canBeIdAboveDate || row.kind() != FirstRow.Kind.DATA)
         && !USER_ID_NAME.matcher(row.value()).matches()) {
       throw Arguments.createError(
           "%s: the ids could be the part's column or the directory name %s; select the column with --column %s, or export without partitioning by the ids"
-              .formatted(part.getName(), unnamed.group(1), Arguments.quoteValue(row.value())));
+              .formatted(part.getName(), unnamed.group(1), formatColumnArgument(row)));
     }
     for (MatchResult partition : PARTITION.matcher(part.getName()).results().toList()) {
       String key = partition.group(1);
@@ -112,14 +111,15 @@ final class PartitionKeys {
           && canHoldIds(key, partition.group(2), row.value())) {
         throw Arguments.createError(
             "%s: the ids could be the part's column or the partition key %s; select the column with --column %s, or export without partitioning by the ids"
-                .formatted(
-                    part.getName(),
-                    Arguments.quoteValue(key),
-                    Fields.isId(row.value()) && row.kind() != FirstRow.Kind.SCHEMA
-                        ? "1"
-                        : Arguments.quoteValue(row.value())));
+                .formatted(part.getName(), Arguments.quoteValue(key), formatColumnArgument(row)));
       }
     }
+  }
+
+  private static String formatColumnArgument(FirstRow row) {
+    return Fields.isId(row.value()) && row.kind() != FirstRow.Kind.SCHEMA
+        ? "1"
+        : Arguments.quoteValue(row.value());
   }
 
   /** {@code columnName} is the first id if the part has no header. */

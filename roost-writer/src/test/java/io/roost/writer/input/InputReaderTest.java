@@ -228,6 +228,12 @@ class InputReaderTest {
   }
 
   @Test
+  void aNumberAboveADateMayBeTheIdColumnOfHeaderlessParts() throws IOException {
+    writePartitions("41", "101/2027-01-08", "102/2027-01-08");
+    assertInvalid(this::readDirectory, "--column 1,");
+  }
+
+  @Test
   void aGeneratedPartHasNoTotal() throws IOException {
     Files.writeString(directory.resolve("part-00000.csv"), "1001\n1002\n1003\n3006\n");
     assertThat(readDirectory()).containsExactly(1001, 1002, 1003, 3006);

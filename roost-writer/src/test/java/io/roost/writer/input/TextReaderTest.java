@@ -192,8 +192,22 @@ class TextReaderTest {
     assertInvalid(() -> readIds(text.getBytes(UTF_8), "text", "1"), "the id is null or empty");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"101\t\n\t9001\n", "\t27\n\t63\n"})
+  void aHeaderlessPartWithAnEmptyFieldHasNoNamedColumn(String text) {
+    assertInvalid(() -> readIds(text.getBytes(UTF_8), "text", "user_id"), "no column 'user_id'");
+  }
+
+  @Test
+  void aWordBesideAnEmptyFieldOfTextIsNoHeader() {
+    assertInvalid(
+        () -> readIds("deleted\t\n101\t\n".getBytes(UTF_8), "text", "1"), "pass --header");
+  }
+
   @Test
   void textMayHaveAnEmptyColumn() throws IOException {
+    assertThat(readIds("user_id\t\n1\t\n2\t\n".getBytes(UTF_8), "text", "user_id"))
+        .containsExactly(1, 2);
     assertThat(readIds("1\t\n2\t\n".getBytes(UTF_8), "text", "1")).containsExactly(1, 2);
     assertThat(readIds("\t1\n\t2\n".getBytes(UTF_8), "text", null)).containsExactly(1, 2);
     assertThat(readIds("1\t\n2\ta\n".getBytes(UTF_8), "text", "1")).containsExactly(1, 2);
