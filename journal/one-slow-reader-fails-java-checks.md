@@ -22,7 +22,7 @@ and none now, with either fault. `PeerCallTest.tracksASmallPartThatNeedsFewReads
 
 Four healthy readers on three cores, with store reads of 200-400 ms, read cold segments 1.04-1.10 times, against 1.05-1.11 on 9157ec8. Once warm,
 neither build failed a batch. While the readers had just started and lacked CPU, five pairs of runs failed 83, 363, 15, 26 and 73 batches,
-against 198, 137, 0, 57 and 15. That spread is too wide to show or exclude a cost.
+against 198, 137, 0, 57 and 15. That spread is too wide to show or exclude a cost. A reviewer [measured duplicate reads](batch-hedges-repeat-store-reads.md).
 
 **Still open.** Parts that may need more reads are not hedged. They are slow on healthy peers too, so hedges would repeat the reads of an overload.
 `PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows it.

@@ -10,4 +10,4 @@ Found by an independent model tester, in the review of [the drop after a policy 
 
 **Test.** `RequestIntegrityTest.abandonedFirstLoadAfterARestoreCommits`.
 
-**Cost.** One more pointer read before a drop. A policy change does not drop a segment's first load after a restore. A load that rewrites missing settings can still drop itself.
+**Cost.** One more pointer read before a drop. A policy change after the gap's write [drops no load](restored-store-publishes-refused-load.md). A load that rewrites missing settings can still drop itself.

@@ -27,7 +27,8 @@ def test_a_refused_load_is_not_published_by_a_stalled_writer(
         assert second.http.put(target, content="7\n").json()["code"] == "guard_refused"
         cluster.run_command("policy", "vip", "--max-removed-share=1")
         first.process.send_signal(signal.SIGCONT)
-        assert connection.recv(1)
+        response = connection.makefile("rb").read()
+        assert b"was dropped" in response or b"200 OK" in response
 
     version = second.http.get("/v1/segments/vip/version").json()["version"]
     check_promise(version == 1, f"the segment is at version {version}")

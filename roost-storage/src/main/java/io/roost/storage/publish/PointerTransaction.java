@@ -342,6 +342,7 @@ final class PointerTransaction {
     if (getPointer().getNextVersion() >= floor) {
       return false;
     }
+    options.checkCaller(); // The new settings will hide the time of a policy change.
     Pointer next = getPointer().withVersionFloor(floor);
     try {
       observed = new VerifiedPointer(retrier.call(() -> writePointer(next)), true, false);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import io.roost.bitmap.IdSet;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.TimeSource;
@@ -261,6 +262,35 @@ class RequestIntegrityTest {
     postdatesSettings = true; // The load's version floor rewrites them.
 
     assertThat(abandonRequest(request, "data/")).contains("200 OK");
+  }
+
+  @Test
+  void abandonedFirstLoadAfterARestoreIsDroppedIfThePolicyChanged() throws Exception {
+    new RestoreGuard(backend, StoreRetrier.NONE).finishRestore(true, StorageEnvironment.SYSTEM);
+
+    assertThat(
+            abandonRequest(
+                formatRequest("PUT", "?load_id=x", "7\n"), "data/", () -> changePolicy(10)))
+        .contains("was dropped");
+    assertThat(readVersion()).isEqualTo(1);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureAbandonedLoadIsDroppedIfThePolicyChangedAfterItsVersionFloor()
+      throws Exception {
+    long floor =
+        new RestoreGuard(backend, StoreRetrier.NONE)
+            .finishRestore(true, StorageEnvironment.SYSTEM)
+            .orElseThrow();
+    String uploadPrefix = ObjectKey.getSegmentPrefix("a") + floor;
+
+    String response =
+        abandonRequest(
+            formatRequest("PUT", "?load_id=x", "7\n"), uploadPrefix, () -> changePolicy(10));
+
+    assertThatThrownBy(() -> assertThat(response).contains("was dropped"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

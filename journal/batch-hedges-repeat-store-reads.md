@@ -1,0 +1,10 @@
+# Hedges of batches repeat store reads (open)
+
+Found by an independent model tester, in the review of [the hedge for batches](one-slow-reader-fails-java-checks.md).
+
+**Symptom.** With little store bandwidth or overloaded CPUs, four healthy readers read cold segments 1.09-1.34 times, against 1.00-1.04 on 9157ec8. No batch failed in those runs.
+With a saturated store link, on shared cores, 129 of 1,008 batches failed against 95, which the tester judged inconclusive.
+
+**Cause.** A part with many page reads outlasts 400 ms, while the one-byte probes of the store are fast. So a healthy peer counts as slow.
+
+**No fix was attempted.** The hedge stays, because without it one slow reader failed 11 of 80 batches beside healthy ones. There is no expected-failure test, since the ratio depends on the machine's speed.
