@@ -446,6 +446,11 @@ final class SegmentEndpoints {
     Long seconds = call.getCount("retention_seconds");
     Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
     if (share == null && retention == null) {
+      if (call.request().method().equals(HttpMethod.PATCH)
+          && readSmallBody(call.body()).length > 0) {
+        throw Arguments.createError(
+            "max_removed_share and retention_seconds must be query parameters, not in the body");
+      }
       return publisher.readPolicy(call.segment()).getFields(call.segment());
     }
     return publisher

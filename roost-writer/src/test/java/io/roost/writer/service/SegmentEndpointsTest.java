@@ -284,6 +284,7 @@ class SegmentEndpointsTest {
         "GET b/history|''|segment_not_found",
         "GET a/policy?max_removed_share=0|''|invalid_argument",
         "PATCH a/policy?max_removed_share=NaN|''|invalid_argument",
+        "PATCH a/policy|max_removed_share=0.05|invalid_argument",
         "PATCH a/policy?max_removed_share=2|''|invalid_argument"
       })
   void refusesAnInvalidRequest(String request, String body, String code) {
