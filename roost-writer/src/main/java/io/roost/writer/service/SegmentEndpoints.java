@@ -107,7 +107,12 @@ final class SegmentEndpoints {
     /** Returns the fields of the response. */
     Map<String, ?> invokeHandler() {
       if (route.kind() == Route.Kind.QUEUED) {
-        var _ = readSmallBody(body); // The request is enqueued when its body ends.
+        // The request is enqueued when its body ends.
+        String content = new String(readSmallBody(body), UTF_8).strip();
+        if (!content.isEmpty() && !content.equals("{}")) {
+          throw Arguments.createError(
+              "A rollback or deletion takes query parameters, but no body. To remove ids, use PUT with mode=remove");
+        }
       }
       return route.handler().apply(this);
     }

@@ -114,20 +114,19 @@ class RequestIntegrityTest {
     "POST, /rollback?version=1"
   })
   void copyOfAnUnansweredRequestGetsItsResult(String method, String target) throws Exception {
-    abandonRequest(formatRequest(method, target, "7\n"), "pointers/");
+    abandonRequest(formatLoad(method, target), "pointers/");
 
-    assertThat(sendRequest(formatRequest(method, target, "7\n")))
-        .contains("200 OK", "\"version\":2");
+    assertThat(sendRequest(formatLoad(method, target))).contains("200 OK", "\"version\":2");
     assertThat(readVersion()).isEqualTo(2);
   }
 
   @ParameterizedTest
   @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
   void copyUndoesNoLaterLoad(String method, String target) throws Exception {
-    abandonRequest(formatRequest(method, target, "7\n"), "pointers/");
+    abandonRequest(formatLoad(method, target), "pointers/");
     assertThat(sendRequest(formatRequest("PUT", "", "7\n8\n"))).contains("\"version\":3");
 
-    assertThat(sendRequest(formatRequest(method, target, "7\n"))).contains("outcome_unknown");
+    assertThat(sendRequest(formatLoad(method, target))).contains("outcome_unknown");
     assertThat(readVersion()).isEqualTo(3);
   }
 
@@ -147,7 +146,7 @@ class RequestIntegrityTest {
   @CsvSource({"PUT, ?mode=remove", "POST, /rollback?version=1"})
   void loadIsDroppedIfItsCallerLeavesDuringTheUpload(String method, String target)
       throws Exception {
-    assertThat(abandonRequest(formatRequest(method, target, "7\n"), "data/")).contains("dropped");
+    assertThat(abandonRequest(formatLoad(method, target), "data/")).contains("dropped");
     assertThat(readVersion()).isOne();
   }
 
@@ -396,7 +395,7 @@ class RequestIntegrityTest {
   @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
   void copyAfterAnAnsweredDuplicateUndoesNoLaterLoad(String method, String target)
       throws Exception {
-    String request = formatRequest(method, target, "7\n");
+    String request = formatLoad(method, target);
     abandonRequest(request, "pointers/");
     assertThat(sendRequest(request)).contains("200 OK");
     markerDeletions.acquire();
@@ -782,6 +781,10 @@ class RequestIntegrityTest {
       resumePermit.release();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private static String formatLoad(String method, String target) {
+    return formatRequest(method, target, method.equals("PUT") ? "7\n" : "");
   }
 
   private void changePolicy(int offsetMinutes) {

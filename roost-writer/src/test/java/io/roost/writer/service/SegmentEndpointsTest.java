@@ -95,7 +95,7 @@ class SegmentEndpointsTest {
             "PUT a?mode=add",
             "PUT a?mode=remove",
             "PUT a?mode=add")) {
-      results.add(sendAsync(request, "20"));
+      results.add(sendAsync(request, request.startsWith("PUT") ? "20" : "{}"));
       waitUntilMetric("queued_loads " + (results.size() - 1));
     }
     storeGate.complete(true);
@@ -150,7 +150,7 @@ class SegmentEndpointsTest {
   void onlyAnAdditionCommitsAfterItsCallerHasGone(String request, long version) throws Exception {
     gatedRequest = "GET pointers/a";
     storeGate = new CompletableFuture<>();
-    try (Socket socket = sendRawRequest(request, "1\n")) {
+    try (Socket socket = sendRawRequest(request, request.startsWith("PUT") ? "1\n" : "{}")) {
       socket.shutdownOutput();
       waitUntilMetric("active_loads 1");
       storeGate.complete(true);
@@ -280,6 +280,8 @@ class SegmentEndpointsTest {
         "POST a/rollback?version=2|''|version_not_found",
         "POST a/rollback?version=1&base=0|''|conflict",
         "POST b/rollback?version=1|''|segment_not_found",
+        "DELETE a|5|invalid_argument",
+        "POST a/rollback?version=1|base=0|invalid_argument",
         "DELETE b|''|segment_not_found",
         "GET b/history|''|segment_not_found",
         "GET a/policy?max_removed_share=0|''|invalid_argument",
