@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -47,6 +49,7 @@ final class UpdateSequences {
   private final UpdateClients clients;
   private final Random random;
   private final AtomicLong loadCount = new AtomicLong();
+  private final Map<String, Long> startVersionByLoadId = new ConcurrentHashMap<>();
   private final List<TaskGroup.Task> pendingSequences = new ArrayList<>();
 
   UpdateSequences(SegmentRecorder recorder, UpdateClients clients, long seed) {
@@ -89,7 +92,8 @@ final class UpdateSequences {
       throws IOException, InterruptedException {
     if (recorder.getAcknowledgedVersion() > 0) {
       Update update = createUpdate(kind);
-      recorder.recordCall(connection.sendUpdate(update).finishCall(chooseAbandonDelay()));
+      recorder.recordCall(
+          connection.sendUpdate(addStartVersion(update)).finishCall(chooseAbandonDelay()));
       callHttp(createUpdate(ADD, update.ids()), otherWriterIndex, HTTP_TIMEOUT);
     }
   }
@@ -156,7 +160,7 @@ final class UpdateSequences {
     try (var calls = new TaskGroup()) {
       for (Update update : updates) {
         Thread.sleep(ORDERED_REQUEST_INTERVAL);
-        var pending = connections.removeFirst().sendUpdate(update);
+        var pending = connections.removeFirst().sendUpdate(addStartVersion(update));
         calls.startTask(
             update.loadId(),
             () -> recorder.recordCall(pending.finishCall(HTTP_TIMEOUT.multipliedBy(3))));
@@ -225,6 +229,18 @@ final class UpdateSequences {
     return Update.create(recorder.segment, "update-" + uniqueId, kind, input, targetVersion);
   }
 
+  /** A plain request names the last acknowledged version, and a repeat names the same one. */
+  private Update addStartVersion(Update update) {
+    if (update.kind() == ADD
+        || update.baseVersion() != Update.NO_VERSION
+        || update.startVersion() != Update.NO_VERSION) {
+      return update;
+    }
+    return update.withStartVersion(
+        startVersionByLoadId.computeIfAbsent(
+            update.loadId(), _ -> recorder.getAcknowledgedVersion()));
+  }
+
   private Set<Long> chooseIds(LoadKind kind) {
     return kind == ADD || kind == REMOVE || kind == REPLACE
         ? Set.copyOf(List.of(chooseItem(SHARED_IDS), chooseItem(SHARED_IDS)))
@@ -271,7 +287,7 @@ final class UpdateSequences {
   /** Returns whether the result is definite. */
   private boolean callHttp(Update update, int writerIndex, Duration timeout)
       throws IOException, InterruptedException {
-    var call = clients.openConnection(writerIndex).executeUpdate(update, timeout);
+    var call = clients.openConnection(writerIndex).executeUpdate(addStartVersion(update), timeout);
     recorder.recordCall(call);
     return !call.response().outcome().isUnknown() && !call.response().outcome().isRefusal();
   }
