@@ -38,6 +38,19 @@ final class CatalogPoller {
   /** The delay before a hedge. After a timely answer, the next poll starts after twice this. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
+  /** After this many consecutive failures, loads are one freshness period apart. */
+  private static final int MAX_IMMEDIATE_LOAD_COUNT = 3;
+
+  /** Whether a snapshot load is expected to make the catalog fresh. */
+  enum Phase {
+    /** The first load has neither made the catalog fresh nor proved impossible. */
+    STARTING,
+    /** A later load runs, or awaits the poll that confirms it. */
+    LOADING,
+    /** The catalog is fresh, or this reader can do nothing to make it so. */
+    POLLING
+  }
+
   /** The answers to one poll. The guard, if the store has one, was read first. */
   private record PollResponse(@Nullable HeadGuard guard, ConditionalRead head) {}
 
@@ -56,6 +69,11 @@ final class CatalogPoller {
   private final AtomicBoolean wasEmpty = new AtomicBoolean();
   private volatile @Nullable AppliedHead appliedHead;
   private volatile boolean hasSeenSegment;
+  private volatile Phase phase = Phase.STARTING;
+
+  // Guarded by followerLock.
+  private int failedLoadCount;
+  private Timestamp loadFailedAt = Timestamp.NEVER;
 
   CatalogPoller(ObjectStore store, TimeSource time, CatalogState state) {
     this.store = store;
@@ -93,12 +111,18 @@ final class CatalogPoller {
       boolean isApplied =
           switch (response.head) {
             case ConditionalRead.Unchanged _ -> true;
-            case ConditionalRead.Missing _ -> known == null && isBucketEmpty();
+            case ConditionalRead.Missing _ -> {
+              endLoadPhase();
+              yield known == null && isBucketEmpty();
+            }
             case StoredObject object -> applyHead(object, response.guard, sentAt);
           };
       if (isApplied) {
         warnIfEmpty();
         state.confirmCatalog(sentAt);
+        if (state.isCatalogFresh(Timestamp.read(time))) {
+          endLoadPhase();
+        }
       }
     } catch (RuntimeException failure) {
       recordFailure(
@@ -128,9 +152,16 @@ final class CatalogPoller {
     return failureCount.get();
   }
 
-  /** Returns whether the first snapshot is being read. */
-  boolean isLoading() {
-    return appliedHead == null && followerLock.isLocked();
+  Phase getPhase() {
+    return phase;
+  }
+
+  /** Has no effect while another poll applies a head. */
+  private void endLoadPhase() {
+    if (phase != Phase.POLLING && followerLock.tryLock()) {
+      phase = Phase.POLLING;
+      followerLock.unlock();
+    }
   }
 
   private PollResponse readHead(@Nullable AppliedHead known, Timestamp sentAt) {
@@ -160,12 +191,14 @@ final class CatalogPoller {
 
   private boolean applyHead(StoredObject object, @Nullable HeadGuard guard, Timestamp sentAt) {
     Timestamp receivedAt = Timestamp.read(time);
-    CatalogHead head = CatalogHead.decode(object.content());
-    HeadGuard.checkHead(guard, head);
-    if (head.isRebuilding() || !followerLock.tryLock()) {
+    if (!followerLock.tryLock()) {
       return false;
     }
     try {
+      CatalogHead head = decodeUsableHead(object, guard);
+      if (head == null) {
+        return false;
+      }
       AppliedHead previous = appliedHead;
       // An overlapping poll can return an older head, which must not cause a snapshot download.
       boolean mayBeOlder = previous != null && sentAt.isBefore(previous.receivedAt);
@@ -173,27 +206,69 @@ final class CatalogPoller {
       if (mayBeOlder && needsSnapshot) {
         return false;
       }
-      if (needsSnapshot) {
-        state.beginReload();
-      }
-      Set<String> unknownSegments = new HashSet<>();
-      follower.advance(
-          head,
-          entry -> {
-            if (entry.isUnknown()) {
-              unknownSegments.add(entry.segment());
-            } else {
-              state.applyEntry(entry);
-            }
-          });
-      if (needsSnapshot) {
-        state.finishReload(unknownSegments);
+      if (!needsSnapshot) {
+        var _ = applyEntries(head);
+      } else if (!tryLoadSnapshot(head)) {
+        return false;
       }
       appliedHead = new AppliedHead(object.etag(), guard, receivedAt);
       return true;
     } finally {
       followerLock.unlock();
     }
+  }
+
+  /** Returns null for a rebuilding head, and throws for a damaged one. */
+  private @Nullable CatalogHead decodeUsableHead(StoredObject object, @Nullable HeadGuard guard) {
+    boolean isUsable = false;
+    try {
+      CatalogHead head = CatalogHead.decode(object.content());
+      HeadGuard.checkHead(guard, head);
+      isUsable = !head.isRebuilding();
+      return isUsable ? head : null;
+    } finally {
+      if (!isUsable) {
+        endLoadPhase();
+      }
+    }
+  }
+
+  /** Returns false if earlier failures postpone the load. */
+  private boolean tryLoadSnapshot(CatalogHead head) {
+    if (failedLoadCount >= MAX_IMMEDIATE_LOAD_COUNT
+        && loadFailedAt.isYoungerThan(CatalogState.FRESHNESS_MILLIS, Timestamp.read(time))) {
+      return false;
+    }
+    if (phase == Phase.POLLING) {
+      phase = Phase.LOADING;
+    }
+    try {
+      state.beginReload();
+      state.finishReload(applyEntries(head));
+      failedLoadCount = 0;
+      return true;
+    } catch (RuntimeException failure) {
+      loadFailedAt = Timestamp.read(time);
+      if (++failedLoadCount >= MAX_IMMEDIATE_LOAD_COUNT) {
+        endLoadPhase();
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns the segments whose entries are unknown. */
+  private Set<String> applyEntries(CatalogHead head) {
+    Set<String> unknownSegments = new HashSet<>();
+    follower.advance(
+        head,
+        entry -> {
+          if (entry.isUnknown()) {
+            unknownSegments.add(entry.segment());
+          } else {
+            state.applyEntry(entry);
+          }
+        });
+    return unknownSegments;
   }
 
   /** Abandons polls that are too old to count. The store's timeout ends a blocked socket read. */

@@ -297,6 +297,10 @@ final class CatalogState {
     return known.getSegmentCount();
   }
 
+  boolean isCatalogFresh(Timestamp now) {
+    return confirmedAt.isYoungerThan(FRESHNESS_MILLIS, now);
+  }
+
   boolean isStoreReachable(Timestamp now) {
     return storeReachedAt.isYoungerThan(FRESHNESS_MILLIS, now);
   }

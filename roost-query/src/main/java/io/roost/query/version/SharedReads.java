@@ -45,6 +45,11 @@ final class SharedReads<K, V> {
    * completed gets a read that was sent after that completion.
    */
   CompletableFuture<V> joinRead(K key, Supplier<V> read) {
+    return joinRead(key, () -> {}, read);
+  }
+
+  /** As above. {@code admission} runs before a new read is queued, and throws to refuse it. */
+  CompletableFuture<V> joinRead(K key, Runnable admission, Supplier<V> read) {
     CompletableFuture<V> result = new CompletableFuture<>();
     long delayNanos;
     synchronized (this) {
@@ -56,6 +61,11 @@ final class SharedReads<K, V> {
         return CompletableFuture.failedFuture(
             new RoostException(
                 ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " version look-ups are already pending"));
+      }
+      try {
+        admission.run();
+      } catch (RoostException refusal) {
+        return CompletableFuture.failedFuture(refusal);
       }
       pendingReads.put(key, result);
       delayNanos = reserveStart(key.hashCode() & (STRIPE_COUNT - 1));

@@ -51,6 +51,7 @@ public final class VersionResolver implements AutoCloseable {
   private final TimeSource time;
   private final CatalogState state;
   private final CatalogPoller poller;
+  private final FallbackBudget fallbackBudget;
   private final Thread pollScheduler;
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
@@ -69,10 +70,13 @@ public final class VersionResolver implements AutoCloseable {
    */
   public VersionResolver(
       ObjectStore catalogStore, ObjectStore pointerStore, VersionListener listener) {
+    var budget = new FallbackBudget(TimeSource.SYSTEM);
     this(
         catalogStore,
         new MetadataReader(
-            new CompactMetadataStore(pointerStore), StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
+            new CompactMetadataStore(budget.observeStore(pointerStore)),
+            StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
+        budget,
         listener,
         TimeSource.SYSTEM,
         VirtualThreads::startThread,
@@ -87,12 +91,21 @@ public final class VersionResolver implements AutoCloseable {
       VersionListener listener,
       TimeSource time,
       Executor readExecutor) {
-    this(catalogStore, metadata, listener, time, readExecutor, Runnable::run, MAX_CATALOG_BYTES);
+    this(
+        catalogStore,
+        metadata,
+        new FallbackBudget(time),
+        listener,
+        time,
+        readExecutor,
+        Runnable::run,
+        MAX_CATALOG_BYTES);
   }
 
   VersionResolver(
       ObjectStore catalogStore,
       MetadataReader metadata,
+      FallbackBudget fallbackBudget,
       VersionListener listener,
       TimeSource time,
       Executor readExecutor,
@@ -103,7 +116,8 @@ public final class VersionResolver implements AutoCloseable {
     this.evidenceExecutor = evidenceExecutor;
     this.verifier = new PointerVerifier(metadata, evidenceExecutor);
     this.state = new CatalogState(time, listener, maxCatalogBytes);
-    this.poller = new CatalogPoller(catalogStore, time, state);
+    this.fallbackBudget = fallbackBudget;
+    this.poller = new CatalogPoller(fallbackBudget.observeStore(catalogStore), time, state);
     this.pollScheduler =
         Thread.ofPlatform().daemon().name("roost-catalog").unstarted(poller::runSchedule);
     this.pointerReads = new SharedReads<>(time, readExecutor);
@@ -128,7 +142,8 @@ public final class VersionResolver implements AutoCloseable {
 
   /** Returns whether the store answers polls and the catalog, if there is one, has been loaded. */
   public boolean isReady() {
-    return state.isStoreReachable(Timestamp.read(time)) && !poller.isLoading();
+    return state.isStoreReachable(Timestamp.read(time))
+        && poller.getPhase() != CatalogPoller.Phase.STARTING;
   }
 
   /** Returns whether a store outage may be starting, or has ended within the last second. */
@@ -292,8 +307,14 @@ public final class VersionResolver implements AutoCloseable {
   private CompletableFuture<SegmentVersion> resolveFromStore(
       VersionConstraint constraint, Arrival arrival) {
     return pointerReads
-        .joinRead(constraint.segment(), () -> readPointer(constraint))
+        .joinRead(constraint.segment(), this::admitPointerRead, () -> readPointer(constraint))
         .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
+  }
+
+  private void admitPointerRead() {
+    if (!state.isCatalogFresh(Timestamp.read(time))) {
+      fallbackBudget.acquireToken(poller.getPhase());
+    }
   }
 
   private CompletableFuture<SegmentVersion> resolveAfterRead(

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class ResolverFixture implements TimeSource {
   long nanos = -1_000_000_000;
   long millis = 1_700_000_000_000L;
   boolean isStoreDown;
+
+  /** Receives the key of each request before the store does, and may throw. */
+  Consumer<String> requestListener = _ -> {};
 
   /** Runs once, between the store's next answer and its arrival at the resolver. */
   Runnable responseDelay = () -> {};
@@ -84,6 +88,7 @@ public final class ResolverFixture implements TimeSource {
             if (isStoreDown) {
               throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
             }
+            requestListener.accept(key);
             T response = request.get();
             if (key.startsWith(delayedKeyPrefix)) {
               Runnable delay = responseDelay;
@@ -93,10 +98,12 @@ public final class ResolverFixture implements TimeSource {
             return response;
           }
         };
+    var fallbackBudget = new FallbackBudget(this);
     resolver =
         new VersionResolver(
             readerStore,
-            new MetadataReader(readerStore),
+            new MetadataReader(fallbackBudget.observeStore(readerStore)),
+            fallbackBudget,
             entry -> listener.onSegmentChange(entry),
             this,
             pendingReads::add,
