@@ -1,6 +1,6 @@
 # Lettuce shifts the answers of a replayed SMISMEMBER
 
-Found by an independent model tester, on ca33540. Open.
+Found by an independent model tester, on ca33540. [A later entry](resp-errors-and-partial-replies.md) has the fix for closes by a reader.
 
 **Symptom.** A proxy closed the connection within the reply for 1,000 ids. Lettuce 7.9.0 returned 1,360 answers, and 91 of 143 members were `false`.
 
@@ -17,4 +17,4 @@ Found by an independent model tester, on ca33540. Open.
 Refusing a `SMISMEMBER` that is the first query of a Lettuce connection would prevent it, but fail ordinary programs at every start. That was not built.
 `disconnectedBehavior(REJECT_COMMANDS)` gave no wrong answer in 16 cuts, so the manual prescribes it.
 
-**Tests.** `LettuceReplayTest` has the expected failure, and checks that option.
+**Tests.** `RedisClientFaultTest` shows the failure, and checks that option.

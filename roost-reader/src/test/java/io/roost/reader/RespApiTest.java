@@ -61,17 +61,17 @@ class RespApiTest {
 
   @ParameterizedTest
   @CsvSource({
-    "GETBIT|missing|1, -ERR segment_not_found",
-    "GETBIT|even|4294967296, -ERR invalid_argument",
-    "GETBIT|even|18446744073709551616, -ERR invalid_argument",
-    "GETBIT|even|, -ERR invalid_argument",
-    "GETBIT|even, -ERR invalid_argument",
-    "SINTERCARD|2|even) OR (triple|even, -ERR invalid_argument",
-    "SINTERCARD|3|even|triple, -ERR invalid_argument",
-    "BITCOUNT|even|1, -ERR invalid_argument",
-    "SELECT|1, -ERR invalid_argument",
+    "GETBIT|missing|1, -ROOSTERR segment_not_found",
+    "GETBIT|even|4294967296, -ROOSTERR invalid_argument",
+    "GETBIT|even|18446744073709551616, -ROOSTERR invalid_argument",
+    "GETBIT|even|, -ROOSTERR invalid_argument",
+    "GETBIT|even, -ROOSTERR invalid_argument",
+    "SINTERCARD|2|even) OR (triple|even, -ROOSTERR invalid_argument",
+    "SINTERCARD|3|even|triple, -ROOSTERR invalid_argument",
+    "BITCOUNT|even|1, -ROOSTERR invalid_argument",
+    "SELECT|1, -ROOSTERR invalid_argument",
     "HELLO|4, -NOPROTO",
-    "SADD|even|1, -ERR unknown command"
+    "SADD|even|1, -ROOSTERR unknown command"
   })
   void refusesCommandAndKeepsConnection(String command, String expectedPrefix) throws IOException {
     try (var socket = new TextSocket(address)) {
@@ -83,8 +83,9 @@ class RespApiTest {
   @Test
   void keepsLineBreaksOutOfErrors() throws IOException {
     try (var socket = new TextSocket(address)) {
-      assertThat(socket.executeCommand("GETBIT", "a EXCLUDING b\r\nAND c", "1")).startsWith("-ERR");
-      assertThat(socket.executeCommand("X\r\n:1")).startsWith("-ERR");
+      assertThat(socket.executeCommand("GETBIT", "a EXCLUDING b\r\nAND c", "1"))
+          .startsWith("-ROOSTERR");
+      assertThat(socket.executeCommand("X\r\n:1")).startsWith("-ROOSTERR");
       assertThat(socket.executeCommand("PING")).isEqualTo("+PONG");
     }
   }
@@ -101,7 +102,7 @@ class RespApiTest {
       for (int id = 100; id < 3100; id++) {
         assertThat(socket.readLine())
             .as("id %d", id)
-            .startsWith(id % 97 == 0 ? "-ERR" : id % 6 == 0 ? ":1" : ":0");
+            .startsWith(id % 97 == 0 ? "-ROOSTERR" : id % 6 == 0 ? ":1" : ":0");
       }
     }
   }
@@ -118,7 +119,8 @@ class RespApiTest {
   void closesAfterMalformedFraming() throws IOException {
     try (var socket = new TextSocket(address)) {
       socket.sendText("*1\r\n$999999999\r\n");
-      assertThat(socket.readRemainingLines()).startsWith("-ERR invalid_argument: Protocol error");
+      assertThat(socket.readRemainingLines())
+          .startsWith("-ROOSTERR invalid_argument: Protocol error");
     }
   }
 }

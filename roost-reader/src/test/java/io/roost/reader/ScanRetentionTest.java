@@ -122,7 +122,7 @@ class ScanRetentionTest {
       String reply = socket.readLine();
       backgroundReadDelay.complete(true);
 
-      assertThat(reply).matches(":1|-ERR version_expired.*");
+      assertThat(reply).matches(":1|-ROOSTERR version_expired.*");
       assertThatThrownBy(() -> assertThat(reply).contains("version_expired"))
           .isInstanceOf(AssertionError.class);
     }

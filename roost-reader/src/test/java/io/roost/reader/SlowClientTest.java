@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -61,6 +62,24 @@ class SlowClientTest {
         assertThat(socket.readLine()).isEqualTo(index + padding);
       }
       assertThat(socket.readRemainingLines()).isEqualTo("+OK");
+    }
+  }
+
+  @Test
+  void aCloseWithUnsentRepliesIsAReset() throws Exception {
+    ReaderServer reader = fleet.startReader();
+    try (var socket = new TextSocket(reader.getAddress())) {
+      for (int index = 0; index < 2000; index++) {
+        socket.sendText(TextSocket.encodeCommand("ECHO", "x".repeat(10_000)));
+      }
+      // Unread input would cause a reset by itself, so the reader must reach the last command.
+      var isLastCommandRead = new AtomicBoolean();
+      fleet.storeHook = key -> isLastCommandRead.compareAndSet(false, key.startsWith("data/"));
+      socket.sendText(TextSocket.encodeCommand("SISMEMBER", "triple", "3"));
+      waitUntil(isLastCommandRead::get);
+      reader.close();
+
+      assertThatThrownBy(socket::readRemainingLines).hasRootCauseMessage("Connection reset");
     }
   }
 

@@ -515,10 +515,22 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
 
   private void updateStallTimer() {
     if (stallTimer == null && hasUnsentReplies()) {
+      setResetOnClose(true);
       stallTimer = new WriteStallTimer(channel, this::checkWriteStall);
     } else if (stallTimer != null && !hasUnsentReplies()) {
+      setResetOnClose(false);
       stallTimer.cancelTicks();
       stallTimer = null;
+    }
+  }
+
+  /**
+   * While the socket holds only a part of a reply, any close must be a reset, also that of a killed
+   * process. After an orderly close, Lettuce resends the command and joins the two replies.
+   */
+  private void setResetOnClose(boolean isEnabled) {
+    if (channel.isActive()) {
+      channel.config().setSoLinger(isEnabled ? 0 : -1);
     }
   }
 

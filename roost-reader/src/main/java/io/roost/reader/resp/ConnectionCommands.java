@@ -70,15 +70,17 @@ final class ConnectionCommands {
       case "CLIENT" -> executeClient(command);
       case "COMMAND" -> encodeArray();
       case "READONLY" -> encodeLine("+OK");
+      // GLIDE sends queries only to a server that reports the role of a primary.
       case "INFO" ->
           encodeString(
               "# Server\r\nserver_name:roost\r\nredis_version:"
                   + REDIS_VERSION
-                  + "\r\nredis_mode:standalone\r\nloading:0\r\n");
+                  + "\r\nredis_mode:standalone\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n");
       // Clients match the words "unknown command" to fall back from optional commands.
       default ->
           encodeLine(
-              "-ERR unknown command "
+              RespEncoding.ERROR_PREFIX
+                  + "unknown command "
                   + Arguments.quoteValue(name)
                   + "; Roost is read-only and answers GETBIT, SISMEMBER, SMISMEMBER, SCARD, BITCOUNT, SINTERCARD, EXISTS, ROOST.CONTAINS and ROOST.COUNT");
     };
@@ -121,6 +123,7 @@ final class ConnectionCommands {
     String subcommand = command.getKeyword(1);
     return switch (subcommand) {
       case "SETINFO", "SETNAME", "NO-EVICT", "NO-TOUCH", "CAPA" -> encodeLine("+OK");
+      // No CLIENT subcommand is a query, and clients expect this prefix for an optional one.
       default -> encodeLine("-ERR unknown subcommand " + Arguments.quoteValue(subcommand));
     };
   }

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Encodes RESP values. */
 final class RespEncoding {
+  static final String ERROR_PREFIX = "-ROOSTERR ";
+
   private RespEncoding() {}
 
   static byte[] encodeLine(String line) {
@@ -45,13 +47,16 @@ final class RespEncoding {
     return encodeLine(lines.toString());
   }
 
-  /** Encodes an error under the prefix that makes clients raise their matching exception type. */
+  /**
+   * Encodes an error under a prefix that makes every client raise an exception. phpredis returns
+   * {@code false} for {@code -ERR}, which a caller cannot tell from "not a member".
+   */
   static byte[] encodeError(RoostException error) {
     ErrorCode code = error.getCode();
     String prefix =
         code.isRetryable()
             ? "-TRYAGAIN "
-            : code == ErrorCode.UNAUTHENTICATED ? "-NOAUTH " : "-ERR ";
+            : code == ErrorCode.UNAUTHENTICATED ? "-NOAUTH " : ERROR_PREFIX;
     String hint = code.isRetryable() ? " retry_after_ms=" + error.getRetryAfterMillis() : "";
     String message = error.getMessage().replace('\r', ' ').replace('\n', ' ');
     return encodeLine(prefix + code.getWireName() + hint + ": " + message);

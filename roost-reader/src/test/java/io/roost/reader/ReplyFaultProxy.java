@@ -1,0 +1,92 @@
+package io.roost.reader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roost.protocol.HostPort;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Forwards TCP connections to a reader, and can replace one reply. */
+final class ReplyFaultProxy implements AutoCloseable {
+  /** What happens to the client's connection after the replacement. */
+  enum Ending {
+    NONE,
+    CLOSE,
+    RESET
+  }
+
+  private record Fault(String reply, Ending ending) {}
+
+  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+  private final AtomicReference<Fault> nextFault = new AtomicReference<>();
+
+  ReplyFaultProxy(HostPort reader) throws IOException {
+    Thread.ofVirtual().start(() -> acceptConnections(reader));
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  void replaceNextReply(String reply, Ending ending) {
+    nextFault.set(new Fault(reply, ending));
+  }
+
+  boolean hasPendingFault() {
+    return nextFault.get() != null;
+  }
+
+  private void acceptConnections(HostPort reader) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        var server = new Socket(reader.host(), reader.port());
+        client.setTcpNoDelay(true);
+        server.setTcpNoDelay(true);
+        Thread.ofVirtual().start(() -> forwardRequests(client, server));
+        Thread.ofVirtual().start(() -> forwardReplies(server, client));
+      }
+    } catch (IOException _) {
+      // The test has closed the proxy.
+    }
+  }
+
+  private static void forwardRequests(Socket client, Socket server) {
+    try (server) {
+      client.getInputStream().transferTo(server.getOutputStream());
+    } catch (IOException _) {
+      // The other direction has closed the sockets.
+    }
+  }
+
+  private void forwardReplies(Socket server, Socket client) {
+    byte[] buffer = new byte[4096];
+    try (server;
+        client) {
+      InputStream replies = server.getInputStream();
+      for (int length; (length = replies.read(buffer)) > 0; ) {
+        Fault fault = nextFault.getAndSet(null);
+        if (fault == null) {
+          client.getOutputStream().write(buffer, 0, length);
+          continue;
+        }
+        client.getOutputStream().write(fault.reply().getBytes(UTF_8));
+        if (fault.ending() != Ending.NONE) {
+          client.setSoLinger(fault.ending() == Ending.RESET, 0);
+          return;
+        }
+      }
+    } catch (IOException _) {
+      // The other direction has closed the sockets.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

@@ -1,0 +1,16 @@
+"""Usage: python client.py PROTOCOL PORT. RedisClientFaultTest describes the input and output."""
+
+import sys
+
+import redis
+
+client = redis.Redis("127.0.0.1", int(sys.argv[2]), protocol=int(sys.argv[1]))
+for line in sys.stdin:
+    name, *ids = line.split()
+    try:
+        reply = getattr(client, name)("even", *ids)
+    except redis.RedisError:
+        print("error", flush=True)
+    else:
+        members = reply if isinstance(reply, list) else [reply]
+        print(*(int(bool(member)) for member in members), flush=True)
