@@ -30,9 +30,11 @@ class Acknowledgement:
     freshness: Future[str]
 
 
-def send_request(address: str, path: str, body: bytes | None = None) -> bytes | None:
+def send_request(
+    address: str, path: str, body: bytes | None = None, token_variable: str = "ROOST_TOKEN"
+) -> bytes | None:
     """Sends a PUT if body is given, or else a GET. Returns None unless the status is 2xx."""
-    token = os.environ.get("ROOST_PUBLISH_TOKEN" if body else "ROOST_TOKEN", "")
+    token = os.environ.get(token_variable, "")
     connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
     try:
         headers = {"Authorization": f"Bearer {token}"}
@@ -43,6 +45,15 @@ def send_request(address: str, path: str, body: bytes | None = None) -> bytes | 
         return None
     finally:
         connection.close()
+
+
+def publish_content(writer: str, segment: str, content: bytes) -> bytes | None:
+    path = f"/v1/segments/{segment}"
+    start = send_request(writer, f"{path}/version", None, "ROOST_PUBLISH_TOKEN")
+    if start is None:
+        return None
+    target = f"{path}?start_version={json.loads(start)['version']}"
+    return send_request(writer, target, content, "ROOST_PUBLISH_TOKEN")
 
 
 def check_freshness(reader: str, segment: str, version: int) -> str:
@@ -67,8 +78,7 @@ def publish_versions(
     while time.monotonic() < deadline:
         ids = sorted(generator.sample(range(1 << 32), generator.randint(1, 2000)))
         content = "".join(f"{member}\n" for member in ids).encode()
-        path = f"/v1/segments/{segment}?format=text"
-        reply = send_request(generator.choice(options.writer), path, content)
+        reply = publish_content(generator.choice(options.writer), segment, content)
         if reply is None:
             time.sleep(0.2)
             continue

@@ -150,10 +150,12 @@ class Release:
         assert status == 200, f"GET {path} on {pod.name}: {status} {body}"
         return body
 
-    def publish_segment(self, target: str, content: bytes) -> None:
-        status, body = self.writer.send_request(
-            "PUT", f"/v1/segments/{target}", self.get_token("publish"), content
-        )
+    def publish_segment(self, segment: str, content: bytes) -> None:
+        path, token = f"/v1/segments/{segment}", self.get_token("publish")
+        status, body = self.writer.send_request("GET", f"{path}/version", token)
+        assert status == 200, f"GET {path}/version: {status} {body}"
+        target = f"{path}?start_version={json.loads(body)['version']}"
+        status, body = self.writer.send_request("PUT", target, token, content)
         assert status == 200, f"PUT {target}: {status} {body}"
 
     def sees_all_members(self, pod: Pod) -> bool:

@@ -17,7 +17,9 @@ public enum ErrorCode {
   STORE_UNAVAILABLE(503),
   OUTCOME_UNKNOWN(503),
   /** No reader replied. Only a client raises this code. */
-  READER_UNAVAILABLE(503);
+  READER_UNAVAILABLE(503),
+  /** A write lacks its load id, start version or policy revision. Only a writer sends this code. */
+  PRECONDITION_REQUIRED(428);
 
   private final int httpStatus;
 

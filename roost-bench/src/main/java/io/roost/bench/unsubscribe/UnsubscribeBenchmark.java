@@ -230,17 +230,27 @@ public final class UnsubscribeBenchmark {
     }
   }
 
-  /** Repeats one load id on one writer after another, and returns its version. */
+  /** Returns the update's version. Only a removal needs a start version. */
   private long sendUpdate(String mode, int index) throws InterruptedException {
+    String path = "/v1/segments/" + SEGMENT;
+    String target = "%s?mode=%s&load_id=%s".formatted(path, mode, UUID.randomUUID());
+    if (mode.equals("remove")) {
+      target += "&start_version=" + sendRequest(mode, index, "GET", path + "/version", "");
+    }
+    return sendRequest(mode, index, "PUT", target, computeId(settings, index) + "\n");
+  }
+
+  /** Repeats a request on one writer after another, and returns the version in its response. */
+  private long sendRequest(String mode, int index, String method, String target, String content)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
-    String path = "/v1/segments/%s?mode=%s&load_id=%s".formatted(SEGMENT, mode, UUID.randomUUID());
     int producerIndex = index % producers.size();
     for (int attempt = 0; System.nanoTime() - deadlineNanos < 0; attempt++) {
       int writerIndex = writerIndexes.getOrDefault(producerIndex, producerIndex) % writers.size();
       HttpRequest request =
-          HttpRequest.newBuilder(writers.get(writerIndex).getUri().resolve(path))
+          HttpRequest.newBuilder(writers.get(writerIndex).getUri().resolve(target))
               .timeout(REQUEST_TIMEOUT)
-              .PUT(HttpRequest.BodyPublishers.ofString(computeId(settings, index) + "\n"))
+              .method(method, HttpRequest.BodyPublishers.ofString(content))
               .build();
       String code = "disconnected";
       try {
@@ -251,8 +261,7 @@ public final class UnsubscribeBenchmark {
           return body.required("version").longValue();
         }
         code = body.required("code").asString();
-        boolean isRemovalConflict = mode.equals("remove") && code.equals("conflict");
-        if (!isRemovalConflict && response.statusCode() != 429 && response.statusCode() != 503) {
+        if (response.statusCode() != 429 && response.statusCode() != 503) {
           throw new IllegalStateException(code);
         }
       } catch (IOException _) {
