@@ -742,6 +742,7 @@ components:
         - conflict
         - version_expired
         - guard_refused
+        - precondition_required
         - overloaded
         - corrupt_data
         - internal
