@@ -73,11 +73,7 @@ public final class CompactMetadataStore extends InterceptingObjectStore {
     if (key.startsWith(Pointer.PREFIX)) {
       Pointer pointer = Pointer.decode(key.substring(Pointer.PREFIX.length()), content);
       return new Pointer(
-              pointer.segment(),
-              pointer.revision(),
-              pointer.epoch(),
-              pointer.policy(),
-              pointer.gaps(),
+              pointer.settings(),
               pointer.history().stream().map(CompactMetadataStore::removeNotes).toList())
           .encode();
     }

@@ -299,7 +299,7 @@ public final class PointerRepairer {
                   : rebuilt.gaps().countVersions(0, history.getLast().version()))
               + 1;
       Pointer repaired =
-          new Pointer(segment, revision, epoch, settings.policy(), rebuilt.gaps(), history);
+          new Pointer(settings.withPosition(revision, epoch, rebuilt.gaps()), history);
       proposals.add(new RepairResult(rebuilt.outcome(), repaired));
       writeObject(Pointer.getKey(segment), repaired.encode());
     }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** The kinds of metadata record. Each starts with its magic number and {@link #VERSION}. */
+/** The kinds of metadata record. Each starts with its magic number and format version. */
 enum Format {
   POINTER("RPTR"),
   HISTORY("RHIS"),
@@ -27,8 +27,14 @@ enum Format {
 
   static final int VERSION = 1;
 
-  /** The version of a pointer, or of its settings, that has {@link VersionGaps}. */
+  /** The first version of a pointer, or of its settings, that has {@link VersionGaps}. */
   static final int VERSION_WITH_GAPS = 2;
+
+  /**
+   * The version in which every pointer and its settings are written. Publishers that do not look
+   * for abort records or raise the policy revision refuse it.
+   */
+  static final int VERSION_WITH_POLICY_REVISION = 3;
 
   private final int magic;
 
@@ -37,7 +43,7 @@ enum Format {
   }
 
   int getMaxVersion() {
-    return this == POINTER || this == SETTINGS ? VERSION_WITH_GAPS : VERSION;
+    return this == POINTER || this == SETTINGS ? VERSION_WITH_POLICY_REVISION : VERSION;
   }
 
   int getMagic() {

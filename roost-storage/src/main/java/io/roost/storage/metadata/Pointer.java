@@ -9,18 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The source of truth for one segment. It changes only by compare-and-swap and is never deleted.
  *
- * @param revision rises with every write, so that no content and no ETag ever repeats
- * @param epoch rises with every fence; only an object uploaded under this epoch can be published
- * @param gaps the numbers that are no versions, which may include those after the current one
  * @param history the latest consecutive versions in ascending order; empty at version 0
  */
-public record Pointer(
-    String segment,
-    long revision,
-    long epoch,
-    SegmentPolicy policy,
-    VersionGaps gaps,
-    List<VersionRecord> history) {
+public record Pointer(PointerSettings settings, List<VersionRecord> history) {
   public static final String PREFIX = "pointers/";
 
   /** The length of the short history, including the current version. */
@@ -32,22 +23,46 @@ public record Pointer(
       RecordDecoder.checkField(
           "history version",
           history.get(index).version(),
-          gaps.getSuccessor(history.get(index - 1).version()));
+          settings.gaps().getSuccessor(history.get(index - 1).version()));
     }
   }
 
   /** Returns the state of a segment that has no stored pointer. */
   public static Pointer createInitial(String segment) {
-    return new Pointer(segment, 0, 0, SegmentPolicy.DEFAULT, VersionGaps.NONE, List.of());
+    return new Pointer(
+        PointerSettings.createInitial(segment, SegmentPolicy.DEFAULT, AbortFilter.EMPTY),
+        List.of());
   }
 
   /** Returns the substitute for a pointer that was lost together with the copy of its settings. */
   public static Pointer createLost(String segment) {
-    return new Pointer(segment, 0, 0, SegmentPolicy.STRICTEST, VersionGaps.NONE, List.of());
+    return new Pointer(
+        PointerSettings.createInitial(segment, SegmentPolicy.STRICTEST, AbortFilter.FULL),
+        List.of());
   }
 
   public static String getKey(String segment) {
     return PREFIX + segment;
+  }
+
+  public String segment() {
+    return settings.segment();
+  }
+
+  public long revision() {
+    return settings.revision();
+  }
+
+  public long epoch() {
+    return settings.epoch();
+  }
+
+  public SegmentPolicy policy() {
+    return settings.policy();
+  }
+
+  public VersionGaps gaps() {
+    return settings.gaps();
   }
 
   /** Returns the current version, or 0 if none was ever published. */
@@ -56,7 +71,7 @@ public record Pointer(
   }
 
   public long getNextVersion() {
-    return gaps.getSuccessor(getVersion());
+    return gaps().getSuccessor(getVersion());
   }
 
   /** Returns the current version's object, or null if the segment is new or deleted. */
@@ -78,30 +93,38 @@ public record Pointer(
     List<VersionRecord> next =
         new ArrayList<>(history.subList(getRecordsToArchive().size(), history.size()));
     next.add(record);
-    return new Pointer(segment, revision + 1, epoch, policy, gaps, next);
+    return new Pointer(withNextRevision().settings, next);
   }
 
   public Pointer withNextRevision() {
-    return withPolicy(policy);
+    return new Pointer(settings.withPosition(revision() + 1, epoch(), gaps()), history);
   }
 
   public Pointer withNextEpoch() {
-    return new Pointer(segment, revision + 1, epoch + 1, policy, gaps, history);
+    return new Pointer(settings.withPosition(revision() + 1, epoch() + 1, gaps()), history);
   }
 
   /** Skips the numbers below {@code floor}. The new epoch fences the uploads for them. */
   public Pointer withVersionFloor(long floor) {
-    return new Pointer(
-        segment, revision + 1, epoch + 1, policy, gaps.withFloor(getVersion(), floor), history);
+    VersionGaps gaps = gaps().withFloor(getVersion(), floor);
+    return new Pointer(settings.withPosition(revision() + 1, epoch() + 1, gaps), history);
   }
 
+  /** Raises the policy's revision, also if the values are equal. */
   public Pointer withPolicy(SegmentPolicy newPolicy) {
-    return new Pointer(segment, revision + 1, epoch, newPolicy, gaps, history);
+    RevisedPolicy next = settings.revisedPolicy().createSuccessor(newPolicy);
+    return new Pointer(settings.createSuccessor(next, settings.aborts()), history);
+  }
+
+  /** Makes publishers look up the abort records of {@code loadIds}, which must be stored. */
+  public Pointer withAborts(List<String> loadIds) {
+    AbortFilter next = settings.aborts().withLoads(loadIds);
+    return new Pointer(settings.createSuccessor(settings.revisedPolicy(), next), history);
   }
 
   public byte[] encode() {
-    RecordEncoder encoder = new RecordEncoder(Format.POINTER, gaps.getFormatVersion());
-    PointerSettings.of(this).write(encoder);
+    RecordEncoder encoder = new RecordEncoder(Format.POINTER);
+    settings.write(encoder);
     encoder.writeVarint(history.size());
     history.forEach(record -> record.write(encoder));
     return encoder.finish();
@@ -119,12 +142,6 @@ public record Pointer(
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       history.add(VersionRecord.read(decoder, segment));
     }
-    return new Pointer(
-        segment,
-        settings.revision(),
-        settings.epoch(),
-        settings.policy(),
-        settings.gaps(),
-        history);
+    return new Pointer(settings, history);
   }
 }

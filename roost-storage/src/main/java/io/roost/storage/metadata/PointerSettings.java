@@ -1,28 +1,59 @@
 package io.roost.storage.metadata;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
- * A copy of the pointer's fields that no version record holds. Every segment has one, so a listing
+ * The pointer's fields that no version record holds. Every segment has a copy of them, so a listing
  * of {@link #PREFIX} also names the segments whose pointer is missing.
  *
- * @param revision a revision of the pointer that had this epoch and policy
- * @param gaps they change only together with the epoch
+ * @param revision rises with every write of the pointer, so that no content and no ETag repeats
+ * @param epoch rises with every fence; only an object uploaded under this epoch can be published
+ * @param gaps the numbers that are no versions, which may include those after the current one. They
+ *     change only together with the epoch.
+ * @param extensions the named settings of a later release. They never change what a version holds,
+ *     so readers ignore them. They may restrict writes, so this release writes no successor.
  */
 public record PointerSettings(
-    String segment, long revision, long epoch, SegmentPolicy policy, VersionGaps gaps) {
+    String segment,
+    long revision,
+    long epoch,
+    RevisedPolicy revisedPolicy,
+    VersionGaps gaps,
+    AbortFilter aborts,
+    Map<String, Long> extensions) {
   public static final String PREFIX = "settings/";
 
-  public static PointerSettings of(Pointer pointer) {
+  public PointerSettings {
+    extensions = Collections.unmodifiableMap(new TreeMap<>(extensions));
+  }
+
+  static PointerSettings createInitial(String segment, SegmentPolicy policy, AbortFilter aborts) {
     return new PointerSettings(
-        pointer.segment(), pointer.revision(), pointer.epoch(), pointer.policy(), pointer.gaps());
+        segment, 0, 0, new RevisedPolicy(policy, 0), VersionGaps.NONE, aborts, Map.of());
+  }
+
+  public static PointerSettings of(Pointer pointer) {
+    return pointer.settings();
   }
 
   public static String getKey(String segment) {
     return PREFIX + segment;
   }
 
-  /** Returns whether {@code pointer} has this epoch and policy. */
+  public SegmentPolicy policy() {
+    return revisedPolicy.policy();
+  }
+
+  /** Returns whether {@code pointer} has this epoch, policy and abort filter. */
   public boolean matchesPointer(Pointer pointer) {
-    return epoch == pointer.epoch() && policy.equals(pointer.policy());
+    PointerSettings other = pointer.settings();
+    return epoch == other.epoch
+        && revisedPolicy.equals(other.revisedPolicy)
+        && aborts.equals(other.aborts);
   }
 
   /** Returns whether {@code pointer} can be this revision or a successor of it. */
@@ -32,8 +63,31 @@ public record PointerSettings(
         : revision < pointer.revision() && epoch <= pointer.epoch();
   }
 
+  /** Fails with {@code internal} if there is an extension. */
+  public void checkWritable() {
+    if (!extensions.isEmpty()) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "segment %s has the settings %s, which this release does not support; upgrade it"
+              .formatted(segment, extensions.keySet()));
+    }
+  }
+
+  /** Returns the settings of a later write of the pointer, such as a repair. */
+  public PointerSettings withPosition(long newRevision, long newEpoch, VersionGaps newGaps) {
+    checkWritable();
+    return new PointerSettings(
+        segment, newRevision, newEpoch, revisedPolicy, newGaps, aborts, extensions);
+  }
+
+  PointerSettings createSuccessor(RevisedPolicy newPolicy, AbortFilter newAborts) {
+    checkWritable();
+    return new PointerSettings(
+        segment, revision + 1, epoch, newPolicy, gaps, newAborts, extensions);
+  }
+
   public byte[] encode() {
-    RecordEncoder encoder = new RecordEncoder(Format.SETTINGS, gaps.getFormatVersion());
+    RecordEncoder encoder = new RecordEncoder(Format.SETTINGS);
     write(encoder);
     return encoder.finish();
   }
@@ -48,17 +102,35 @@ public record PointerSettings(
     encoder.writeString(segment);
     encoder.writeVarint(revision);
     encoder.writeVarint(epoch);
-    policy.write(encoder);
+    policy().write(encoder);
     gaps.write(encoder);
+    encoder.writeVarint(revisedPolicy.revision());
+    aborts.write(encoder);
+    encoder.writeVarint(extensions.size());
+    extensions.forEach((name, value) -> {
+      encoder.writeString(name);
+      encoder.writeVarint(value);
+    });
   }
 
   static PointerSettings read(RecordDecoder decoder, String segment) {
     RecordDecoder.checkField("segment", decoder.readString(), segment);
-    return new PointerSettings(
-        segment,
-        decoder.readVarint(),
-        decoder.readVarint(),
-        SegmentPolicy.read(decoder),
-        VersionGaps.read(decoder));
+    long revision = decoder.readVarint();
+    long epoch = decoder.readVarint();
+    SegmentPolicy policy = SegmentPolicy.read(decoder);
+    VersionGaps gaps =
+        decoder.getFormatVersion() >= Format.VERSION_WITH_GAPS
+            ? VersionGaps.read(decoder)
+            : VersionGaps.NONE;
+    if (decoder.getFormatVersion() < Format.VERSION_WITH_POLICY_REVISION) {
+      return createInitial(segment, policy, AbortFilter.EMPTY).withPosition(revision, epoch, gaps);
+    }
+    var revisedPolicy = new RevisedPolicy(policy, decoder.readVarint());
+    AbortFilter aborts = AbortFilter.read(decoder);
+    Map<String, Long> extensions = new TreeMap<>();
+    for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
+      extensions.put(decoder.readString(), decoder.readVarint());
+    }
+    return new PointerSettings(segment, revision, epoch, revisedPolicy, gaps, aborts, extensions);
   }
 }

@@ -123,8 +123,12 @@ final class RecordDecoder {
   }
 
   String readString() {
-    byte[] encoded = new byte[readCount()];
-    buffer.get(encoded);
-    return new String(encoded, UTF_8);
+    return new String(readBytes(), UTF_8);
+  }
+
+  byte[] readBytes() {
+    byte[] value = new byte[readCount()];
+    buffer.get(value);
+    return value;
   }
 }

@@ -11,12 +11,8 @@ final class RecordEncoder {
   private int length;
 
   RecordEncoder(Format format) {
-    this(format, Format.VERSION);
-  }
-
-  RecordEncoder(Format format, int formatVersion) {
     writeInt(format.getMagic());
-    writeVarint(formatVersion);
+    writeVarint(format.getMaxVersion());
   }
 
   void writeBoolean(boolean value) {
@@ -47,9 +43,12 @@ final class RecordEncoder {
   }
 
   void writeString(String value) {
-    byte[] encoded = value.getBytes(UTF_8);
-    writeVarint(encoded.length);
-    for (byte element : encoded) {
+    writeBytes(value.getBytes(UTF_8));
+  }
+
+  void writeBytes(byte[] value) {
+    writeVarint(value.length);
+    for (byte element : value) {
       writeByte(element);
     }
   }

@@ -3,8 +3,6 @@ package io.roost.storage.metadata;
 import io.roost.protocol.Arguments;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,15 +41,6 @@ public record SegmentPolicy(double maxRemovedShare, Duration retention) {
     } catch (IllegalArgumentException invalid) {
       throw Arguments.createError(String.valueOf(invalid.getMessage()));
     }
-  }
-
-  /** Returns the fields that the command line and the HTTP API report, in order. */
-  public Map<String, Object> getFields(String segment) {
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("segment", segment);
-    fields.put("max_removed_share", maxRemovedShare);
-    fields.put("retention_seconds", retention.toSeconds());
-    return fields;
   }
 
   /** Returns how many of a version's {@code cardinality} ids its successor may remove. */

@@ -143,25 +143,15 @@ public record VersionGaps(List<Range> ranges) {
     return gaps;
   }
 
-  /** Earlier releases must refuse a record with gaps, and not repair it as a corrupt one. */
-  int getFormatVersion() {
-    return ranges.isEmpty() ? Format.VERSION : Format.VERSION_WITH_GAPS;
-  }
-
   void write(RecordEncoder encoder) {
-    if (!ranges.isEmpty()) {
-      encoder.writeVarint(ranges.size());
-      for (Range range : ranges) {
-        encoder.writeVarint(range.firstVersion);
-        encoder.writeVarint(range.lastVersion);
-      }
+    encoder.writeVarint(ranges.size());
+    for (Range range : ranges) {
+      encoder.writeVarint(range.firstVersion);
+      encoder.writeVarint(range.lastVersion);
     }
   }
 
   static VersionGaps read(RecordDecoder decoder) {
-    if (decoder.getFormatVersion() == Format.VERSION) {
-      return NONE;
-    }
     List<Range> ranges = new ArrayList<>();
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       ranges.add(new Range(decoder.readVarint(), decoder.readVarint()));

@@ -69,7 +69,7 @@ final class PointerTransaction {
   private final ObjectVerifier verifier;
   private final HistoryLinks links;
   private final LoadIndex loadIndex;
-  private final Supplier<VerifiedPointer> pointerReader;
+  private final SegmentPublisher publisher;
   private final String segment;
   private final LoadLookup lookup;
   private final LoadOptions options;
@@ -107,8 +107,8 @@ final class PointerTransaction {
     this.verifier = publisher.verifier;
     this.links = publisher.links;
     this.loadIndex = publisher.loadIndex;
-    this.evidence = new EvidenceWriter(store, environment);
-    this.pointerReader = publisher::readPointer;
+    this.evidence = publisher.evidence;
+    this.publisher = publisher;
     this.options = options;
     this.timeline = publisher.timeline;
     this.sentNanos = timeline.getPendingSentNanos(observed.getPointer());
@@ -233,7 +233,7 @@ final class PointerTransaction {
 
   /** Reads the pointer again, and throws {@code conflict} if another load has replaced the base. */
   void refreshPointer() {
-    observed = pointerReader.get();
+    observed = publisher.readPointer();
     if (getPointer().getVersion() > baseVersion) {
       VersionRecord successor = readSuccessor(baseVersion);
       // Another run of this load id may have started later and won on a newer base.
@@ -279,6 +279,7 @@ final class PointerTransaction {
     Backoff backoff = null;
     CompletableFuture<Long> originCheck = null;
     while (committed == null) {
+      getPointer().settings().checkWritable();
       if (!getPointer().policy().equals(checkedPolicy)) {
         checkedPolicy = getPointer().policy();
         guard.run();
@@ -359,7 +360,7 @@ final class PointerTransaction {
   private void checkCatalog() {
     var announced = catalog.readLatestEntry(segment);
     if (PointerVerifier.compareCatalog(getPointer(), announced).isPresent()) {
-      var _ = pointerReader.get();
+      var _ = publisher.readPointer();
     }
   }
 
@@ -382,9 +383,7 @@ final class PointerTransaction {
   }
 
   private StoredPointer writePointer(Pointer next) {
-    return new StoredPointer(
-        next,
-        store.put(Pointer.getKey(segment), next.encode(), observed.stored().getWriteCondition()));
+    return publisher.writePointer(observed, next);
   }
 
   private void announcePointer() {
@@ -402,7 +401,7 @@ final class PointerTransaction {
         .findSettings(segment)
         .filter(settings -> !settings.precedesPointer(getPointer()))
         .isPresent()) {
-      var _ = pointerReader.get();
+      var _ = publisher.readPointer();
     }
   }
 

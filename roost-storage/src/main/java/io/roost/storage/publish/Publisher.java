@@ -4,23 +4,19 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
-import io.roost.storage.Backoff;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
-import io.roost.storage.evidence.EvidenceWriter;
-import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.metadata.SegmentPolicy;
-import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.LinkedHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -174,41 +170,30 @@ public final class Publisher implements AutoCloseable {
   }
 
   /** Returns a segment's policy. Writes nothing. */
-  public SegmentPolicy readPolicy(String segment) {
-    return getSegment(segment).readPointer().stored().getPublishedPointer().policy();
+  public RevisedPolicy readPolicy(String segment) {
+    return getSegment(segment)
+        .readPointer()
+        .stored()
+        .getPublishedPointer()
+        .settings()
+        .revisedPolicy();
   }
 
   /**
-   * Changes a segment's policy and returns the result. It also binds loads that are in progress.
+   * Replaces a revision of a segment's policy, and returns the next one. It also binds loads that
+   * are in progress.
    *
-   * @param change an idempotent function of the current policy
+   * @throws RoostException {@code conflict} if the policy is not at {@code revision}, and {@code
+   *     outcome_unknown} if the change may have been applied or may still be
    */
-  public SegmentPolicy updatePolicy(String segment, UnaryOperator<SegmentPolicy> change) {
-    SegmentNames.checkName(segment);
-    AtomicBoolean needsSettingsCopy = new AtomicBoolean();
-    Pointer updated =
-        Backoff.retryConditionalWrite(
-            environment,
-            () -> {
-              VerifiedPointer verified = getSegment(segment).readPointer();
-              StoredPointer stored = verified.stored();
-              Pointer current = stored.getPublishedPointer();
-              Pointer next = current.withPolicy(change.apply(current.policy()));
-              if (next.policy().equals(current.policy())) {
-                // An earlier attempt may have died between its two writes.
-                if (!verified.areSettingsRecorded()) {
-                  needsSettingsCopy.set(true);
-                }
-                return current;
-              }
-              needsSettingsCopy.set(true);
-              store.put(Pointer.getKey(segment), next.encode(), stored.getWriteCondition());
-              return next;
-            });
-    if (needsSettingsCopy.get()) {
-      new EvidenceWriter(store, environment).recordSettings(updated);
-    }
-    return updated.policy();
+  public RevisedPolicy updatePolicy(
+      String segment, long revision, UnaryOperator<SegmentPolicy> change) {
+    return new PolicyChange(getSegment(segment), revision, change).applyChange();
+  }
+
+  /** As above, for the revision that this call reads first. */
+  public RevisedPolicy updatePolicy(String segment, UnaryOperator<SegmentPolicy> change) {
+    return updatePolicy(segment, readPolicy(segment).revision(), change);
   }
 
   private synchronized SegmentPublisher getSegment(String name) {

@@ -7,12 +7,14 @@ import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
+import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import java.time.Duration;
 import java.util.Objects;
@@ -34,6 +36,7 @@ final class SegmentPublisher {
   final ConditionCheckingStore store;
   final StorageEnvironment environment;
   final MetadataReader metadata;
+  final EvidenceWriter evidence;
   final Announcer announcer;
   final CatalogView catalog;
   final ObjectVerifier verifier;
@@ -65,6 +68,7 @@ final class SegmentPublisher {
     this.timeline = timeline;
     this.starts = new StartSelector(this);
     this.metadata = new MetadataReader(store, environment.createRetrier());
+    this.evidence = new EvidenceWriter(store, environment);
     this.announcer = announcer;
     this.catalog = catalog;
     this.verifier = verifier;
@@ -86,6 +90,13 @@ final class SegmentPublisher {
             .readPointer(segment, () -> catalog.readEntry(segment), PointerVerifier.Scope.SETTINGS);
     timeline.recordVersion(segment, verified.getPointer().getVersion(), readStartNanos);
     return verified;
+  }
+
+  /** Sends one compare-and-swap that replaces {@code observed}. */
+  StoredPointer writePointer(VerifiedPointer observed, Pointer next) {
+    return new StoredPointer(
+        next,
+        store.put(Pointer.getKey(segment), next.encode(), observed.stored().getWriteCondition()));
   }
 
   LoadOptions startLoad(LoadOptions options) {

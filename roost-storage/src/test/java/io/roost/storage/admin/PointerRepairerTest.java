@@ -45,7 +45,7 @@ class PointerRepairerTest extends DamageFixture {
   void restoresVersionsLoadIdsAndPolicyAfterARebuild(Damage damage) {
     publishVersions(12);
     SegmentPolicy policy =
-        publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7)));
+        publisher.updatePolicy("vip", _ -> new SegmentPolicy(1, Duration.ofDays(7))).policy();
     List<HistoryEntry> history = inspector.readHistory("vip", 100);
     applyDamage(damage);
     catalogWriter.rebuildCatalog();

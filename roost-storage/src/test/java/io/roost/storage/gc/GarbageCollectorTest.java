@@ -456,7 +456,8 @@ class GarbageCollectorTest extends StorageFixture {
   @ValueSource(booleans = {false, true})
   void rewritesMissingOrOldSettingsOfASettledSegment(boolean isMissing) {
     byte[] oldSettings = store.get("settings/vip").orElseThrow().content();
-    SegmentPolicy policy = publisher.updatePolicy("vip", _ -> new SegmentPolicy(0, Duration.ZERO));
+    SegmentPolicy policy =
+        publisher.updatePolicy("vip", _ -> new SegmentPolicy(0, Duration.ZERO)).policy();
     new CatalogWriter(store, environment).rebuildCatalog();
     assertActions();
 

@@ -48,10 +48,12 @@ class MetadataFuzzTest {
   @MethodSource("createSeeds")
   @FuzzTest(maxDuration = "60s")
   void decodersReturnARoundTrippingValueOrCorruptData(byte[] fields) {
-    checkRoundTrip(
-        sealRecord(Format.POINTER, 1, fields),
-        bytes -> Pointer.decode("a", bytes),
-        Pointer::encode);
+    for (int version = 1; version <= Format.POINTER.getMaxVersion(); version++) {
+      checkRoundTrip(
+          sealRecord(Format.POINTER, version, fields),
+          bytes -> Pointer.decode("a", bytes),
+          Pointer::encode);
+    }
     checkRoundTrip(sealRecord(Format.GUARD, 1, fields), HeadGuard::decode, HeadGuard::encode);
     checkRoundTrip(sealRecord(Format.HEAD, 1, fields), CatalogHead::decode, CatalogHead::encode);
     checkRoundTrip(

@@ -261,9 +261,7 @@ class UpdateRulesTest extends StorageFixture {
         pointer.history().stream().map(UpdateRulesTest::copyWithoutLinks).toList();
     store.put(
         Pointer.getKey("a"),
-        new Pointer(
-                "a", pointer.revision(), pointer.epoch(), pointer.policy(), pointer.gaps(), history)
-            .encode(),
+        new Pointer(pointer.settings(), history).encode(),
         WriteCondition.NONE);
   }
 

@@ -223,7 +223,8 @@ class SegmentEndpointsTest {
                 .asDouble())
         .isZero();
     assertThat(sendRequest("PATCH a/policy?retention_seconds=60", ""))
-        .hasToString("{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60}")
+        .hasToString(
+            "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2}")
         .isEqualTo(sendRequest("GET a/policy", ""));
 
     assertThat(sendRequest("DELETE a", "").path("code").asString()).isEqualTo("guard_refused");
