@@ -27,10 +27,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [member, versions]
+                required: [member, versions, version_tags]
                 properties:
                   member: {type: boolean}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
     post:
       tags: [reader]
@@ -55,10 +56,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [members, versions]
+                required: [members, versions, version_tags]
                 properties:
                   members: {type: array, items: {type: boolean}}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
   /v1/explain:
     get:
@@ -114,10 +116,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [count, versions]
+                required: [count, versions, version_tags]
                 properties:
                   count: {$ref: "#/components/schemas/Count"}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
@@ -144,11 +147,12 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [ids, next_cursor, versions]
+                required: [ids, next_cursor, versions, version_tags]
                 properties:
                   ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
                   next_cursor: {type: [string, "null"]}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
   /v1/export:
     get:
@@ -169,6 +173,10 @@ paths:
           headers:
             Roost-Versions:
               description: The versions as a JSON object.
+              required: true
+              schema: {type: string}
+            Roost-Version-Tags:
+              description: Their tags in the same order, separated by commas.
               required: true
               schema: {type: string}
           content:
@@ -199,10 +207,11 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [parts, versions]
+                required: [parts, versions, version_tags]
                 properties:
                   parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
                   versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments:
     get:
@@ -659,6 +668,7 @@ components:
               load_id: {type: string, description: For the retry of an unknown outcome.}
               retry_after_ms: {type: integer, minimum: 1}
               versions: {$ref: "#/components/schemas/Versions"}
+              version_tags: {$ref: "#/components/schemas/VersionTags"}
   schemas:
     Id: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Count: {type: integer, format: int64, minimum: 0, maximum: 4294967296}
@@ -666,6 +676,13 @@ components:
     Versions:
       type: object
       additionalProperties: {$ref: "#/components/schemas/Version"}
+    VersionTag:
+      type: string
+      pattern: "^[0-9a-f]{16}$"
+      description: Names the version's object. Pass it as name@>=N~TAG or name@N~TAG.
+    VersionTags:
+      type: object
+      additionalProperties: {$ref: "#/components/schemas/VersionTag"}
     Published:
       type: object
       additionalProperties: false
@@ -690,17 +707,19 @@ components:
     Explanation:
       type: object
       additionalProperties: false
-      required: [member, operands, versions]
+      required: [member, operands, versions, version_tags]
       properties:
         member: {type: boolean}
         operands: {type: object, additionalProperties: {type: boolean}}
         versions: {$ref: "#/components/schemas/Versions"}
+        version_tags: {$ref: "#/components/schemas/VersionTags"}
     HistoryEntry:
       type: object
       additionalProperties: false
       required: [version, state, cardinality, published_at, load_id, source, notes, combined_load_ids]
       properties:
         version: {$ref: "#/components/schemas/Version"}
+        version_tag: {$ref: "#/components/schemas/VersionTag"}
         state: {enum: [current, retained, expired, deleted, lost]}
         cardinality: {$ref: "#/components/schemas/Count"}
         published_at: {type: string, format: date-time}
@@ -727,10 +746,11 @@ components:
     Segment:
       type: object
       additionalProperties: false
-      required: [segment, version, cardinality, size_bytes]
+      required: [segment, version, version_tag, cardinality, size_bytes]
       properties:
         segment: {type: string}
         version: {$ref: "#/components/schemas/Version"}
+        version_tag: {$ref: "#/components/schemas/VersionTag"}
         cardinality: {$ref: "#/components/schemas/Count"}
         size_bytes: {type: integer}
     ErrorCode:

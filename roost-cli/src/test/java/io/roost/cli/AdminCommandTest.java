@@ -47,8 +47,8 @@ class AdminCommandTest {
 
   @Test
   void rollbackAndDeleteAppearInHistoryAndList() {
-    assertThat(runCommand(0, "rollback vip 1 --json").strip())
-        .isEqualTo("{\"segment\":\"vip\",\"version\":3,\"cardinality\":1}");
+    assertThat(runCommand(0, "rollback vip 1 --json").strip().replaceAll("[0-9a-f]{16}", "TAG"))
+        .isEqualTo("{\"segment\":\"vip\",\"version\":3,\"version_tag\":\"TAG\",\"cardinality\":1}");
     assertThat(runCommand(3, "delete vip --base 2")).contains("conflict");
     assertThat(runCommand(0, "list")).contains("vip\t3\t1\t");
     runCommand(0, "delete vip --load-id cleanup --note ticket=42");

@@ -35,13 +35,20 @@ class DevProcessTest {
   @Test
   void commandsNeedNoFlagsAndReportFailuresByExitCode() throws Exception {
     startDev();
-    assertThat(runScript("seq 1000 | roost publish vip - --json"))
-        .isEqualTo(new Result(0, "{\"segment\":\"vip\",\"version\":1,\"cardinality\":1000}", ""));
+    assertThat(runScript("seq 1000 | roost publish vip - --json | sed -E 's/[0-9a-f]{16}/TAG/'"))
+        .isEqualTo(
+            new Result(
+                0,
+                "{\"segment\":\"vip\",\"version\":1,\"version_tag\":\"TAG\",\"cardinality\":1000}",
+                ""));
     assertThat(
             runScript("seq 10 | roost publish out - >/dev/null; roost count 'vip EXCLUDING out'"))
         .isEqualTo(new Result(0, "990", ""));
     assertThat(runScript("ROOST_READER= ROOST_TLS_CA= roost export vip --from 999"))
-        .isEqualTo(new Result(0, "999\n1000", "versions: {\"vip\":1}"));
+        .usingRecursiveComparison()
+        .withEqualsForType(String::matches, String.class)
+        .isEqualTo(
+            new Result(0, "999\n1000", "versions: \\{\"vip\":1}\nversion tags: [0-9a-f]{16}"));
 
     assertThat(runScript("echo -1 | roost publish vip -").exitCode()).isEqualTo(2);
     assertThat(runScript("echo 1 | roost publish vip - --base 0").exitCode()).isEqualTo(3);

@@ -34,8 +34,11 @@ class PublishCommandTest {
   void reportsEachOutcomeByItsExitCode() throws IOException {
     Path ids = writeFile("ids.csv", "id\n2\n1\n2\n");
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(runCommand(0, "publish a --base 0 --load-id first --json", ids).strip())
-          .isEqualTo("{\"segment\":\"a\",\"version\":1,\"cardinality\":2}");
+      assertThat(
+              runCommand(0, "publish a --base 0 --load-id first --json", ids)
+                  .strip()
+                  .replaceAll("[0-9a-f]{16}", "TAG"))
+          .isEqualTo("{\"segment\":\"a\",\"version\":1,\"version_tag\":\"TAG\",\"cardinality\":2}");
     }
     runCommand(3, "publish a --base 0", ids);
     runCommand(4, "publish a --expect-rows 2", ids);

@@ -100,7 +100,8 @@ class QueryCommandTest {
           split vip@1 1    | {"parts":[{"from":0,"to":4294967295,"count":1}],"versions":{"vip":1}}
           """)
   void printsJsonWithVersions(String arguments, String expectedJson) {
-    assertThat(runCommand(0, (arguments + " --json").split(" "))).isEqualTo(expectedJson);
+    assertThat(runCommand(0, (arguments + " --json").split(" ")).replaceAll("[0-9a-f]{16}", "TAG"))
+        .isEqualTo(expectedJson.replaceFirst("}$", ",\"version_tags\":{\"vip\":\"TAG\"}}"));
   }
 
   @Test
@@ -199,7 +200,7 @@ class QueryCommandTest {
     names.forEach(name -> publisher.publishSegment(name, IdSet.of(names.indexOf(name))));
     // Otherwise the export would wait for 256 rate-limited pointer reads.
     try (var client = TestReaders.connectClient(reader)) {
-      names.forEach(name -> client.count(name + "@>=1"));
+      names.forEach(name -> client.count(name + "@latest"));
     }
     Path file = directory.resolve("ids.txt");
 

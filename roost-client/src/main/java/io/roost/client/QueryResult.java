@@ -2,11 +2,11 @@ package io.roost.client;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.wire.ReplyVersions;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 
 /** An answer and the one version of each segment that it was computed from. */
 public final class QueryResult<T> {
@@ -30,20 +30,28 @@ public final class QueryResult<T> {
   }
 
   /**
-   * Returns the nonce in the key of the object that {@code segment} was read from. Only the result
-   * of {@link RoostClient#iterateMembers} has one.
+   * Returns the tag of {@link #getVersion}. Save both, and pass them as {@code name@>=N~TAG} or
+   * {@code name@N~TAG}: a restored store can give the number alone to other ids.
    */
-  public OptionalLong findObjectId(String segment) {
-    int segmentIndex = getSegmentIndex(segment);
-    return versions.hasObjectIds()
-        ? OptionalLong.of(versions.getObjectId(segmentIndex))
-        : OptionalLong.empty();
+  public String getVersionTag(String segment) {
+    return TaggedVersion.formatTag(versions.getTag(getSegmentIndex(segment)));
+  }
+
+  /** Returns a new map of the versions with their tags, in order of first appearance. */
+  public Map<String, TaggedVersion> getTaggedVersions() {
+    Map<String, TaggedVersion> versionsByName = new LinkedHashMap<>();
+    for (int i = 0; i < expression.getSegmentCount(); i++) {
+      versionsByName.put(
+          expression.getSegment(i),
+          new TaggedVersion(versions.getVersionNumber(i), versions.getTag(i)));
+    }
+    return versionsByName;
   }
 
   /** Returns this page, or throws {@code corrupt_data} if {@code first} came from other objects. */
   QueryResult<T> requireSameObjects(QueryResult<?> first) {
     for (int i = 0; i < expression.getSegmentCount(); i++) {
-      versions.checkObjectId(i, expression.getSegment(i), first.versions.getObjectId(i));
+      versions.checkTag(i, expression.getSegment(i), first.versions.getTag(i));
     }
     return this;
   }

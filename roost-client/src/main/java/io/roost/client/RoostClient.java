@@ -176,7 +176,7 @@ public final class RoostClient implements AutoCloseable {
         exactVersions == null
             ? tracked.createQuery()
             : Query.withExactVersions(expression, exactVersions);
-    var request = Requests.createPage(query.withObjectIds(), range, maxIds, maxBytes);
+    var request = Requests.createPage(query.withTags(), range, maxIds, maxBytes);
     return dispatcher.sendToAnyReader(tracked, request);
   }
 

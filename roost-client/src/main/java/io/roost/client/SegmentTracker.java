@@ -1,6 +1,7 @@
 package io.roost.client;
 
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.placement.PartitionScheme;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,25 +15,27 @@ import org.jspecify.annotations.Nullable;
  * created only by a reply, so names that do not exist cost no memory. Thread-safe.
  */
 final class SegmentTracker {
+  static final TaggedVersion NO_VERSION = new TaggedVersion(0, TaggedVersion.NO_TAG);
+
   private static final long MAX_CACHED_BYTES = 64 << 20;
   private static final int BYTES_PER_EXPRESSION = 256;
   private static final int BYTES_PER_CHARACTER = 16;
 
   /** The newest version seen of one segment, and that version's layout. */
   static final class SegmentState {
-    volatile long version;
+    volatile TaggedVersion version = NO_VERSION;
     volatile int layout = PartitionScheme.SINGLE_PARTITION;
 
-    void recordVersion(long seenVersion, int seenLayout) {
-      if (seenVersion > version) {
-        raiseVersion(seenVersion, seenLayout);
+    void recordVersion(long number, long tag, int seenLayout) {
+      if (number > version.number()) {
+        raiseVersion(new TaggedVersion(number, tag), seenLayout);
       }
     }
 
-    private synchronized void raiseVersion(long seenVersion, int seenLayout) {
-      if (seenVersion > version) {
+    private synchronized void raiseVersion(TaggedVersion seen, int seenLayout) {
+      if (seen.number() > version.number()) {
         layout = seenLayout;
-        version = seenVersion;
+        version = seen;
       }
     }
   }
@@ -72,6 +75,7 @@ final class SegmentTracker {
 
   /** Records a tombstone, so that a lagging reader cannot serve the deleted content again. */
   void recordDeletion(String segment, long version) {
-    getOrCreateState(segment).recordVersion(version, PartitionScheme.SINGLE_PARTITION);
+    getOrCreateState(segment)
+        .recordVersion(version, TaggedVersion.TOMBSTONE_TAG, PartitionScheme.SINGLE_PARTITION);
   }
 }

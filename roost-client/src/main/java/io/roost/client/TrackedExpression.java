@@ -2,6 +2,7 @@ package io.roost.client;
 
 import io.roost.client.SegmentTracker.SegmentState;
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentPlacement;
@@ -28,12 +29,19 @@ final class TrackedExpression {
 
   /** Returns a query with the versions that the client has seen so far. */
   Query createQuery() {
-    long[] versions = new long[tracker.sendsLastSeenVersions ? states.length() : 0];
-    for (int i = 0; i < versions.length; i++) {
+    int count = tracker.sendsLastSeenVersions ? states.length() : 0;
+    long[] versionsAndTags = new long[2 * count];
+    for (int i = 0; i < count; i++) {
       SegmentState state = findState(i);
-      versions[i] = state == null || expression.getPinnedVersion(i) != 0 ? 0 : state.version;
+      TaggedVersion seen = state == null ? SegmentTracker.NO_VERSION : state.version;
+      long pinned = expression.getPinnedVersion(i);
+      // A pin that is not lower becomes the last-seen version, so it must descend from this one.
+      if (pinned == 0 || seen.number() <= pinned) {
+        versionsAndTags[i] = seen.number();
+        versionsAndTags[count + i] = seen.tag();
+      }
     }
-    return Query.withMinimumVersions(expression.getText(), versions);
+    return Query.withTaggedMinimumVersions(expression.getText(), versionsAndTags);
   }
 
   void recordVersions(ReplyVersions versions) {
@@ -42,7 +50,7 @@ final class TrackedExpression {
       if (state == null) {
         state = tracker.getOrCreateState(expression.getSegment(i));
       }
-      state.recordVersion(versions.getVersionNumber(i), versions.getLayout(i));
+      state.recordVersion(versions.getVersionNumber(i), versions.getTag(i), versions.getLayout(i));
     }
   }
 

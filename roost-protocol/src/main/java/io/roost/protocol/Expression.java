@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /**
  * An immutable, parsed set expression.
@@ -19,6 +19,9 @@ public final class Expression {
   public static final int MAX_OPERANDS = 256;
   public static final int MAX_DEPTH = 32;
 
+  /** The constraint that includes every publish acknowledged before the request arrived. */
+  public static final String LATEST = "@latest";
+
   /** The id is not a member. */
   public static final byte FALSE = 0;
 
@@ -28,8 +31,7 @@ public final class Expression {
   /** Membership is not known yet. */
   public static final byte UNKNOWN = 2;
 
-  private static final Pattern WORD_WITH_VERSION =
-      Pattern.compile("([\\w.:-]+)(?:@(?:>=)?(\\d+))?");
+  private static final Pattern WORD_WITH_CONSTRAINTS = Pattern.compile("([\\w.:-]+)([^\\s()]*)");
 
   /** A node of the syntax tree. */
   public sealed interface Node {}
@@ -41,21 +43,17 @@ public final class Expression {
   public record Operation(Operator operator, List<Node> operands) implements Node {}
 
   /** A segment with all constraints on its name merged. A version of 0 means no constraint. */
-  record Segment(String name, long minimumVersion, long pinnedVersion, List<Long> lowerMinimums) {
-    Segment(String name, long minimumVersion, long pinnedVersion) {
-      this(name, minimumVersion, pinnedVersion, List.of());
-    }
-
-    LongStream streamMinimums() {
-      return LongStream.concat(
-          LongStream.of(minimumVersion), lowerMinimums.stream().mapToLong(Long::longValue));
-    }
-
+  record Segment(
+      String name,
+      long minimumVersion,
+      long pinnedVersion,
+      boolean isLatest,
+      List<TaggedVersion> savedVersions) {
     String formatReference() {
       if (pinnedVersion != 0) {
         return name + "@" + pinnedVersion;
       }
-      return minimumVersion != 0 ? name + "@>=" + minimumVersion : name;
+      return name + (isLatest ? LATEST : minimumVersion != 0 ? "@>=" + minimumVersion : "");
     }
   }
 
@@ -97,9 +95,17 @@ public final class Expression {
     return segments[segmentIndex].minimumVersion();
   }
 
-  /** Returns each N of {@code name@>=N}, or 0. After a restore, one may not imply a lower one. */
-  public LongStream streamMinimumVersions(int segmentIndex) {
-    return segments[segmentIndex].streamMinimums();
+  /**
+   * Returns each minimum, and a pin that has a tag. The segment's history must contain them all:
+   * after a restore, one may not imply a lower one.
+   */
+  public List<TaggedVersion> getSavedVersions(int segmentIndex) {
+    return segments[segmentIndex].savedVersions();
+  }
+
+  /** Returns whether the segment occurs as {@code name@latest}. */
+  public boolean isLatest(int segmentIndex) {
+    return segments[segmentIndex].isLatest();
   }
 
   /** Returns the N of {@code name@N}, or 0. */
@@ -107,26 +113,29 @@ public final class Expression {
     return segments[segmentIndex].pinnedVersion();
   }
 
-  /**
-   * Returns the source text with each unpinned segment as {@code name@>=N}. N is the larger of the
-   * occurrence's own minimum and {@code minimumVersionByName}'s.
-   */
-  public String formatWithMinimumVersions(ToLongFunction<String> minimumVersionByName) {
-    Map<String, Long> minimums = new HashMap<>();
+  /** Returns the source text with {@link #LATEST} added to each unpinned operand. */
+  public String formatWithLatestVersions() {
+    return replaceConstraints(
+        (segment, own) -> segment.pinnedVersion() != 0 || segment.isLatest() ? own : own + LATEST);
+  }
+
+  /** Returns the source text with only {@code constraintByName}'s text after each name. */
+  public String formatWithConstraints(UnaryOperator<String> constraintByName) {
+    return replaceConstraints((segment, own) -> constraintByName.apply(segment.name()));
+  }
+
+  private String replaceConstraints(BiFunction<Segment, String, String> replacer) {
+    Map<String, Segment> segmentsByName = new HashMap<>();
     for (Segment segment : segments) {
-      if (segment.pinnedVersion() == 0) {
-        minimums.put(segment.name(), minimumVersionByName.applyAsLong(segment.name()));
-      }
+      segmentsByName.put(segment.name(), segment);
     }
-    return WORD_WITH_VERSION
+    return WORD_WITH_CONSTRAINTS
         .matcher(text)
         .replaceAll(match -> {
-          Long minimum = minimums.get(match.group(1));
-          if (minimum == null) {
-            return match.group();
-          }
-          long ownMinimum = match.group(2) == null ? 0 : Long.parseLong(match.group(2));
-          return match.group(1) + "@>=" + Math.max(ownMinimum, minimum);
+          Segment segment = segmentsByName.get(match.group(1));
+          return segment == null
+              ? match.group()
+              : match.group(1) + replacer.apply(segment, match.group(2));
         });
   }
 

@@ -10,7 +10,7 @@ import io.roost.protocol.Expression.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A recursive-descent parser for one expression.
@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  * union     = xor {OR xor}
  * xor       = and {XOR and}
  * and       = primary {AND primary}
- * primary   = "(" exclusion ")" | name ["@" ["&gt;="] version]
+ * primary   = "(" exclusion ")" | name {"@" ("latest" | ["&gt;="] number ["~" tag])}
  * </pre>
  */
 final class ExpressionParser {
@@ -134,14 +134,28 @@ final class ExpressionParser {
   private static Segment parseSegment(String reference) {
     int separatorIndex = reference.indexOf('@');
     if (separatorIndex <= 0) {
-      return new Segment(SegmentNames.checkName(reference), 0, 0);
+      return new Segment(SegmentNames.checkName(reference), 0, 0, false, List.of());
     }
     String name = SegmentNames.checkName(reference.substring(0, separatorIndex));
-    boolean isMinimum = reference.startsWith("@>=", separatorIndex);
-    String digits = reference.substring(separatorIndex + (isMinimum ? 3 : 1));
-    long version =
-        Arguments.parseDecimal("version of " + name, digits, isMinimum ? 0 : 1, Long.MAX_VALUE);
-    return isMinimum ? new Segment(name, version, 0) : new Segment(name, 0, version);
+    return Stream.of(reference.substring(separatorIndex + 1).split("@", -1))
+        .distinct()
+        .map(constraint -> parseConstraint(name, constraint))
+        .reduce(ExpressionParser::mergeConstraints)
+        .orElseThrow();
+  }
+
+  private static Segment parseConstraint(String name, String constraint) {
+    if (Expression.LATEST.equalsIgnoreCase("@" + constraint)) {
+      return new Segment(name, 0, 0, true, List.of());
+    }
+    if (constraint.startsWith(">=")) {
+      TaggedVersion minimum = TaggedVersion.parse(name, constraint.substring(2), 0);
+      return new Segment(
+          name, minimum.number(), 0, false, minimum.number() == 0 ? List.of() : List.of(minimum));
+    }
+    TaggedVersion pin = TaggedVersion.parse(name, constraint, 1);
+    return new Segment(
+        name, 0, pin.number(), false, pin.tag() == TaggedVersion.NO_TAG ? List.of() : List.of(pin));
   }
 
   private int addSegment(Segment segment) {
@@ -165,13 +179,21 @@ final class ExpressionParser {
               + first.name()
               + " to the same version, or none");
     }
-    long highest = Math.max(first.minimumVersion(), second.minimumVersion());
-    List<Long> lowerMinimums =
-        LongStream.concat(first.streamMinimums(), second.streamMinimums())
-            .filter(minimum -> minimum != 0 && minimum != highest)
-            .boxed()
+    List<TaggedVersion> savedVersions =
+        Stream.concat(first.savedVersions().stream(), second.savedVersions().stream())
+            .distinct()
             .toList();
-    return new Segment(first.name(), highest, first.pinnedVersion(), lowerMinimums);
+    if (savedVersions.size() > Expression.MAX_OPERANDS) {
+      throw createError(
+          "expression has more than %d versions of segment %s"
+              .formatted(Expression.MAX_OPERANDS, first.name()));
+    }
+    return new Segment(
+        first.name(),
+        Math.max(first.minimumVersion(), second.minimumVersion()),
+        first.pinnedVersion(),
+        first.isLatest() || second.isLatest(),
+        savedVersions);
   }
 
   private boolean acceptOperator(Operator operator) {

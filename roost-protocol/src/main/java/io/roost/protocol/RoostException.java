@@ -55,7 +55,10 @@ public class RoostException extends RuntimeException {
     return retryAfterMillis;
   }
 
-  /** Returns the tombstone version of a deleted segment by name, or an empty map. */
+  /**
+   * Returns the tombstone version of a deleted segment by name, or an empty map. Its tag is {@link
+   * TaggedVersion#TOMBSTONE_TAG}.
+   */
   public Map<String, Long> getVersions() {
     return versions;
   }

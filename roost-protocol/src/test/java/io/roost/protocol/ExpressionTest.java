@@ -15,13 +15,49 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionTest {
   @Test
-  void formatsEachOccurrenceWithItsOwnMinimum() {
-    Expression expression = Expression.parse("a@>=2 OR a@>=9 OR a OR b@4");
+  void rewritesTheConstraintsOfEachOccurrence() {
+    Expression expression = Expression.parse("(a@>=2~00000000000000ab)OR a or c@latest OR b@4");
 
-    assertThat(expression.formatWithMinimumVersions(name -> 1))
-        .isEqualTo("a@>=2 OR a@>=9 OR a@>=1 OR b@4");
-    assertThat(expression.formatWithMinimumVersions(name -> 5))
-        .isEqualTo("a@>=5 OR a@>=9 OR a@>=5 OR b@4");
+    assertThat(expression.formatWithLatestVersions())
+        .isEqualTo("(a@>=2~00000000000000ab@latest)OR a@latest or c@latest OR b@4");
+    assertThat(expression.formatWithConstraints(name -> "")).isEqualTo("(a)OR a or c OR b");
+  }
+
+  @Test
+  void keepsEverySavedVersionOfASegment() {
+    Expression expression =
+        Expression.parse(
+            "a@>=9~ffffffffffffffff@latest@>=2 OR a@>=2 OR b@4~00000000000000ab OR b@4");
+
+    assertThat(expression.getSavedVersions(0))
+        .containsExactly(
+            new TaggedVersion(9, TaggedVersion.TOMBSTONE_TAG),
+            new TaggedVersion(2, TaggedVersion.NO_TAG));
+    assertThat(expression.getMinimumVersion(0)).isEqualTo(9);
+    assertThat(expression.isLatest(0)).isTrue();
+    assertThat(expression.getSavedVersions(1)).containsExactly(new TaggedVersion(4, 0xAB));
+    assertThat(expression.isLatest(1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a~00000000000000ab",
+        "a@1~",
+        "a@1~ab",
+        "a@>=1~0000000000000000",
+        "a@>=0~00000000000000ab",
+        "a@1~00000000000000AB",
+        "a@latest~00000000000000ab",
+        "a@latest@1",
+        "a@latest OR a@1",
+        "a@>=1@"
+      })
+  void refusesInvalidTagsAndCombinations(String text) {
+    assertThatThrownBy(() -> Expression.parse(text))
+        .isInstanceOfSatisfying(
+            RoostException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
   }
 
   @Test

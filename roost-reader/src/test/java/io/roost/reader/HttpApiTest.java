@@ -72,8 +72,14 @@ class HttpApiTest {
   @Test
   void checksOneIdOnEveryReader() throws Exception {
     for (DocumentedApi client : List.of(api, peerApi)) {
-      assertThat(client.getJson("/v1/contains?id=18&q=" + AUDIENCE, 200).toString())
-          .isEqualTo("{\"member\":true,\"versions\":{\"even\":1,\"triple\":1,\"opted-out\":1}}");
+      assertThat(
+              client
+                  .getJson("/v1/contains?id=18&q=" + AUDIENCE, 200)
+                  .toString()
+                  .replaceAll("[0-9a-f]{16}", "TAG"))
+          .isEqualTo(
+              "{\"member\":true,\"versions\":{\"even\":1,\"triple\":1,\"opted-out\":1},"
+                  + "\"version_tags\":{\"even\":\"TAG\",\"triple\":\"TAG\",\"opted-out\":\"TAG\"}}");
       assertThat(client.getJson("/v1/contains?id=12&q=" + AUDIENCE, 200).get("member").asBoolean())
           .isFalse();
     }

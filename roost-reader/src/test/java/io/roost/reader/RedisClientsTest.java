@@ -81,7 +81,7 @@ class RedisClientsTest {
                   "-d",
                   "{\"q\":\"even\",\"ids\":[1,2]}",
                   "http://" + address + "/v1/contains"))
-          .isEqualTo("{\"members\":[false,true],\"versions\":{\"even\":1}}\n");
+          .startsWith("{\"members\":[false,true],\"versions\":{\"even\":1},");
     }
   }
 

@@ -59,6 +59,19 @@ class RespApiTest {
     }
   }
 
+  @Test
+  void returnsTagsOnRequest() throws IOException {
+    try (var socket = new TextSocket(address)) {
+      socket.sendText(
+          encodeCommand("ROOST.CONTAINS", "even", "2", "withtags")
+              + encodeCommand("ROOST.COUNT", "even", "WITHTAGS")
+              + encodeCommand("QUIT"));
+      String versions = "*2 $4 even :1 *2 $4 even $16 TAG";
+      assertThat(socket.readRemainingLines().replaceAll("[0-9a-f]{16}", "TAG"))
+          .isEqualTo("*3 *1 :1 " + versions + " *3 :1500000 " + versions + " +OK");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "GETBIT|missing|1, -ROOSTERR segment_not_found",

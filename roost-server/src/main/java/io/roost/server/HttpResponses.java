@@ -12,8 +12,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.StoreIds;
+import io.roost.protocol.TaggedVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,13 @@ public final class HttpResponses {
             json.writeNumberProperty("retry_after_ms", error.getRetryAfterMillis());
           }
           if (!error.getVersions().isEmpty()) {
-            writeVersions(json, error.getVersions());
+            Map<String, TaggedVersion> tombstones = new HashMap<>();
+            error
+                .getVersions()
+                .forEach((segment, number) ->
+                    tombstones.put(
+                        segment, new TaggedVersion(number, TaggedVersion.TOMBSTONE_TAG)));
+            writeVersions(json, tombstones);
           }
           writer.accept(json);
         });
@@ -94,10 +102,14 @@ public final class HttpResponses {
     }
   }
 
-  /** Writes the property {@code versions}. */
-  public static void writeVersions(JsonGenerator json, Map<String, Long> versions) {
+  /** Writes the properties {@code versions} and {@code version_tags}. */
+  public static void writeVersions(JsonGenerator json, Map<String, TaggedVersion> versions) {
     json.writeObjectPropertyStart("versions");
-    versions.forEach(json::writeNumberProperty);
+    versions.forEach((segment, version) -> json.writeNumberProperty(segment, version.number()));
+    json.writeEndObject();
+    json.writeObjectPropertyStart("version_tags");
+    versions.forEach((segment, version) ->
+        json.writeStringProperty(segment, TaggedVersion.formatTag(version.tag())));
     json.writeEndObject();
   }
 

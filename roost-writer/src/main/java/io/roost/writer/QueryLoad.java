@@ -7,6 +7,7 @@ import io.roost.client.ResultIterator;
 import io.roost.client.RoostClient;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
@@ -31,7 +32,7 @@ public final class QueryLoad {
   private static final int POINTER_READ_PARALLELISM = 32;
 
   /** A started query: its ids, and the version of each operand. */
-  private record Evaluation(IdSource source, Map<String, Long> versions) {}
+  private record Evaluation(IdSource source, Map<String, TaggedVersion> versions) {}
 
   private QueryLoad() {}
 
@@ -78,16 +79,23 @@ public final class QueryLoad {
         });
   }
 
+  /** Fails as a reader does unless {@code store} meets the constraints in {@code expression}. */
+  public static void checkConstraints(ObjectStore store, Expression expression) {
+    var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
+    var _ = requireCurrentVersions(metadata, expression);
+  }
+
   private static Evaluation queryReader(
       RoostClient client, MetadataReader metadata, Expression expression) {
     QueryResult<ResultIterator> result =
         client.iterateMembers(requireCurrentVersions(metadata, expression));
+    Map<String, TaggedVersion> versions = result.getTaggedVersions();
     StorageEnvironment.SYSTEM.forEachInParallel(
-        result.getVersions().keySet(),
+        versions.entrySet(),
         POINTER_READ_PARALLELISM,
-        operand -> checkSourceObject(metadata, result, operand));
+        entry -> checkSourceObject(metadata, entry.getKey(), entry.getValue()));
     return new Evaluation(
-        listener -> InputReader.readResult(result.getValue(), listener), result.getVersions());
+        listener -> InputReader.readResult(result.getValue(), listener), versions);
   }
 
   private static LoadRequest prepareRequest(
@@ -115,7 +123,7 @@ public final class QueryLoad {
       Evaluation evaluation = evaluator.apply(metadata, expression);
       String sourceVersions =
           evaluation.versions().entrySet().stream()
-              .map(entry -> entry.getKey() + "@" + entry.getValue())
+              .map(entry -> entry.getKey() + "@" + entry.getValue().number())
               .collect(Collectors.joining(" "));
       change = new SegmentChange.Query(query, sourceVersions, evaluation.source());
     }
@@ -124,52 +132,57 @@ public final class QueryLoad {
 
   /** Throws {@code invalid_argument} unless the store has the object that the reader used. */
   private static void checkSourceObject(
-      MetadataReader metadata, QueryResult<?> result, String operand) {
-    long objectId = result.findObjectId(operand).orElseThrow();
-    long version = result.getVersion(operand);
+      MetadataReader metadata, String operand, TaggedVersion served) {
+    long version = served.number();
     Pointer pointer = readVerifiedPointer(metadata, operand);
     SegmentVersion stored =
         version > pointer.getVersion() ? null : metadata.readRecord(pointer, version).data();
-    if (stored == null || stored.nonce() != objectId) {
+    if (stored == null || stored.nonce() != served.tag()) {
       throw Arguments.createError(
           "the reader serves another store: it read %s@%d from object %016x, but this store has %s; pass a --reader of this store"
               .formatted(
                   operand,
                   version,
-                  objectId,
+                  served.tag(),
                   stored == null ? "no such object" : stored.getObjectKey()));
     }
   }
 
   /**
    * Gives each unpinned operand its current version as a minimum. A reader may be 2 s behind, so
-   * publishing {@code a OR b} as {@code a} could otherwise undo the base version's changes.
+   * publishing {@code a OR b} as {@code a} could otherwise undo the base version's changes. The
+   * expression's own constraints are checked here, against the store that receives the result.
    */
   static String requireCurrentVersions(MetadataReader metadata, Expression expression) {
-    Map<String, Long> versions = new ConcurrentHashMap<>();
+    Map<String, String> constraints = new ConcurrentHashMap<>();
     StorageEnvironment.SYSTEM.forEachInParallel(
-        IntStream.range(0, expression.getSegmentCount())
-            .filter(index -> expression.getPinnedVersion(index) == 0)
-            .boxed()
-            .toList(),
+        IntStream.range(0, expression.getSegmentCount()).boxed().toList(),
         POINTER_READ_PARALLELISM,
         index -> {
-          String name = expression.getSegment(index);
-          versions.put(
-              name, Math.max(1, readOperandPointer(metadata, expression, index).getVersion()));
+          long version = resolveOperand(metadata, expression, index).version();
+          constraints.put(
+              expression.getSegment(index),
+              (expression.getPinnedVersion(index) == 0 ? "@>=" : "@") + version);
         });
-    return expression.formatWithMinimumVersions(name -> requireNonNull(versions.get(name)));
+    return expression.formatWithConstraints(name -> requireNonNull(constraints.get(name)));
   }
 
-  /** Fails if a restore has lost a minimum version of the operand at {@code index}. */
-  static Pointer readOperandPointer(MetadataReader metadata, Expression expression, int index) {
-    Pointer pointer = readVerifiedPointer(metadata, expression.getSegment(index));
-    for (long minimumVersion : expression.streamMinimumVersions(index).toArray()) {
-      if (VersionGaps.mayBeSkipped(minimumVersion, pointer.getVersion())) {
-        var _ = metadata.readMinimumRecord(pointer, minimumVersion);
+  /** Returns an operand's pinned or current record, if the history has its saved versions. */
+  static VersionRecord resolveOperand(MetadataReader metadata, Expression expression, int index) {
+    String segment = expression.getSegment(index);
+    Pointer pointer = readVerifiedPointer(metadata, segment);
+    if (pointer.getVersion() == 0) {
+      throw MetadataReader.createNotFoundError(segment);
+    }
+    for (TaggedVersion saved : expression.getSavedVersions(index)) {
+      if (saved.tag() != TaggedVersion.NO_TAG
+          || saved.number() > pointer.getVersion()
+          || VersionGaps.mayBeSkipped(saved.number(), pointer.getVersion())) {
+        saved.checkTag(segment, metadata.readMinimumRecord(pointer, saved.number()).getTag());
       }
     }
-    return pointer;
+    long pinned = expression.getPinnedVersion(index);
+    return metadata.readRecord(pointer, pinned == 0 ? pointer.getVersion() : pinned);
   }
 
   static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {

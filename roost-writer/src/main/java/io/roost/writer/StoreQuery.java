@@ -11,18 +11,18 @@ import io.roost.bitmap.SetExpression;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.SetExpressions;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
-import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -63,10 +63,8 @@ final class StoreQuery implements IdSource {
         mapInParallel(query.getSegmentCount(), index -> resolveOperand(metadata, query, index));
   }
 
-  Map<String, Long> getVersions() {
-    Map<String, Long> numbers = new LinkedHashMap<>();
-    versions.forEach(version -> numbers.put(version.segment(), version.version()));
-    return numbers;
+  Map<String, TaggedVersion> getVersions() {
+    return SegmentVersion.mapBySegment(versions);
   }
 
   @Override
@@ -93,19 +91,12 @@ final class StoreQuery implements IdSource {
 
   private static SegmentVersion resolveOperand(
       MetadataReader metadata, Expression query, int index) {
-    String segment = query.getSegment(index);
-    Pointer pointer = QueryLoad.readOperandPointer(metadata, query, index);
-    if (pointer.getVersion() == 0) {
-      throw MetadataReader.createNotFoundError(segment);
-    }
-    long version =
-        query.getPinnedVersion(index) > 0
-            ? query.getPinnedVersion(index)
-            : Math.max(query.getMinimumVersion(index), pointer.getVersion());
-    SegmentVersion data = metadata.readRecord(pointer, version).data();
+    VersionRecord record = QueryLoad.resolveOperand(metadata, query, index);
+    SegmentVersion data = record.data();
     if (data == null) {
       throw new RoostException(
-          ErrorCode.SEGMENT_NOT_FOUND, "segment " + segment + " was deleted at version " + version);
+          ErrorCode.SEGMENT_NOT_FOUND,
+          "segment " + record.segment() + " was deleted at version " + record.version());
     }
     return data;
   }

@@ -285,11 +285,13 @@ class SegmentLoaderTest {
   void aQueryRequiresTheCurrentVersionOfUnpinnedOperands() {
     publisher.publishSegment("a", IdSet.of(5));
     publisher.publishSegment("2", IdSet.of(5));
+    publisher.publishSegment("a-b", IdSet.of(5));
+    publisher.publishSegment("a-b", IdSet.of(6));
 
     assertThat(
             QueryLoad.requireCurrentVersions(
-                new MetadataReader(store), Expression.parse("(a or 2) AND a@>=1 EXCLUDING a-b@2")))
-        .isEqualTo("(a@>=2 or 2@>=1) AND a@>=2 EXCLUDING a-b@2");
+                new MetadataReader(store), Expression.parse("(a or 2) AND a@>=1 EXCLUDING a-b@1")))
+        .isEqualTo("(a@>=2 or 2@>=1) AND a@>=2 EXCLUDING a-b@1");
   }
 
   @Test

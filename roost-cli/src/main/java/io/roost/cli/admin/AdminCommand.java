@@ -3,15 +3,16 @@ package io.roost.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.cli.options.StoreOptions;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.io.PrintWriter;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,6 +22,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The base of commands that work directly on the store and print rows. */
 public abstract class AdminCommand implements Callable<Integer> {
+  /** Only JSON output has this column, since scripts select text columns by position. */
+  static final String TAG_COLUMN = "version_tag";
+
   @Mixin protected StoreOptions storeOptions = new StoreOptions();
 
   @Option(names = "--json", description = "Print one JSON object per row, not tab-separated text.")
@@ -50,19 +54,26 @@ public abstract class AdminCommand implements Callable<Integer> {
       return;
     }
     if (!hasPrintedHeader) {
-      output.println(String.join("\t", columns));
+      output.println(
+          columns.stream()
+              .filter(column -> !column.equals(TAG_COLUMN))
+              .collect(Collectors.joining("\t")));
       hasPrintedHeader = true;
     }
     output.println(
-        Arrays.stream(values).map(AdminCommand::formatText).collect(Collectors.joining("\t")));
+        IntStream.range(0, values.length)
+            .filter(index -> !columns.get(index).equals(TAG_COLUMN))
+            .mapToObj(index -> formatText(values[index]))
+            .collect(Collectors.joining("\t")));
   }
 
   /** Prints the result of a publish. */
   protected final void printVersion(VersionRecord record) {
     printRow(
-        List.of("segment", "version", "cardinality"),
+        List.of("segment", "version", TAG_COLUMN, "cardinality"),
         record.segment(),
         record.version(),
+        TaggedVersion.formatTag(record.getTag()),
         record.getCardinality());
   }
 

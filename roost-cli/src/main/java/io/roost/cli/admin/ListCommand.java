@@ -1,5 +1,6 @@
 package io.roost.cli.admin;
 
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
@@ -26,9 +27,10 @@ final class ListCommand extends AdminCommand {
       SegmentVersion data = entry.data();
       if (entry.segment().startsWith(prefix) && (data != null || includeDeleted)) {
         printRow(
-            List.of("segment", "version", "cardinality", "bytes", "deleted"),
+            List.of("segment", "version", TAG_COLUMN, "cardinality", "bytes", "deleted"),
             entry.segment(),
             entry.version(),
+            TaggedVersion.formatTag(entry.getTag()),
             data == null ? 0 : data.object().cardinality(),
             data == null ? 0 : data.object().length(),
             data == null);

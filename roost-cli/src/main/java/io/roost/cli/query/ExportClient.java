@@ -57,7 +57,7 @@ final class ExportClient implements AutoCloseable {
   private static final int MAX_HEADER_LENGTH = 64 << 10;
 
   /** Do not close {@code body}, because that would read the rest of an abandoned export. */
-  record Export(String versions, InputStream body) {}
+  record Export(String versions, @Nullable String tags, InputStream body) {}
 
   private final ClientOptions clientOptions;
   private final CloseableHttpClient http;
@@ -233,7 +233,7 @@ final class ExportClient implements AutoCloseable {
     if (!body.isChunked() && body.getContentLength() < 0) {
       throw new IOException("the response of " + reader + " is not chunked and has no length");
     }
-    return new Export(versions, body.getContent());
+    return new Export(versions, findHeader(response, "Roost-Version-Tags"), body.getContent());
   }
 
   /** Throws unless the body is a Roost error. */

@@ -1,7 +1,9 @@
 package io.roost.cli.query;
 
 import io.roost.cli.options.ClientOptions;
+import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
@@ -43,12 +45,26 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String target = createRequestTarget();
+    Expression parsed = Expression.parse(expression);
+    String target = createRequestTarget(expression);
     OutputFile output = outputFile == null ? null : new OutputFile(outputFile);
     try (var client = new ExportClient(clientOptions)) {
-      ExportClient.Export export = client.startExport(target);
+      ExportClient.Export export;
+      try {
+        export = client.startExport(target);
+      } catch (RoostException first) {
+        String latest = QueryCommand.prepareSecondAttempt(parsed, first);
+        try {
+          export = client.startExport(createRequestTarget(latest));
+        } catch (RoostException second) {
+          throw QueryCommand.selectError(first, second);
+        }
+      }
       copyBody(export.body(), output);
       System.err.println("versions: " + export.versions());
+      if (export.tags() != null) {
+        System.err.println("version tags: " + export.tags());
+      }
     }
     return 0;
   }
@@ -66,8 +82,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private String createRequestTarget() {
-    String query = QueryCommand.requireFirstVersions(expression);
+  private String createRequestTarget(String query) {
     IdRange range = rangeOptions.getRange();
     boolean hasRoaringExtension = outputFile != null && outputFile.toString().endsWith(".roaring");
     Format chosen = format != null ? format : hasRoaringExtension ? Format.ROARING : Format.TEXT;

@@ -3,8 +3,10 @@ package io.roost.cli.query;
 import io.roost.cli.options.ClientOptions;
 import io.roost.client.QueryResult;
 import io.roost.client.RoostClient;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.function.Consumer;
@@ -45,20 +47,40 @@ public abstract class QueryCommand<T> implements Runnable {
   }
 
   /**
-   * Validates {@code expression} and adds {@code @>=1} to its operands. A reader then reads the
-   * pointer of a name that is not in its catalog yet, so a query can follow a first publish at
-   * once.
+   * Returns {@code expression} with {@code @latest} operands, or throws {@code error} unless it
+   * reports a missing segment. A reader learns of a first publish up to 2 s late, and the second
+   * attempt lets a query follow it at once.
    */
-  static String requireFirstVersions(String expression) {
-    return Expression.parse(expression).formatWithMinimumVersions(_ -> 1);
+  static String prepareSecondAttempt(Expression expression, RoostException error) {
+    String latest = expression.formatWithLatestVersions();
+    if (error.getCode() != ErrorCode.SEGMENT_NOT_FOUND || latest.equals(expression.getText())) {
+      throw error;
+    }
+    return latest;
+  }
+
+  /** Returns the error to report. The caller did not write the second attempt's expression. */
+  static RoostException selectError(RoostException first, RoostException second) {
+    return second.getCode() == ErrorCode.INVALID_ARGUMENT ? first : second;
   }
 
   @Override
   public final void run() {
-    Function<RoostClient, QueryResult<T>> query = prepareQuery(requireFirstVersions(expression));
+    Expression parsed = Expression.parse(expression);
+    Function<RoostClient, QueryResult<T>> query = prepareQuery(expression);
     PrintWriter output = command.commandLine().getOut();
     try (RoostClient client = clientOptions.connect()) {
-      QueryResult<T> result = query.apply(client);
+      QueryResult<T> result;
+      try {
+        result = query.apply(client);
+      } catch (RoostException first) {
+        String latest = prepareSecondAttempt(parsed, first);
+        try {
+          result = prepareQuery(latest).apply(client);
+        } catch (RoostException second) {
+          throw selectError(first, second);
+        }
+      }
       if (printsJson) {
         output.println(formatJson(result));
       } else {
@@ -72,6 +94,11 @@ public abstract class QueryCommand<T> implements Runnable {
       writeJsonProperties(result.getValue(), json);
       json.writeObjectPropertyStart("versions");
       result.getVersions().forEach(json::writeNumberProperty);
+      json.writeEndObject();
+      json.writeObjectPropertyStart("version_tags");
+      for (String segment : result.getVersions().keySet()) {
+        json.writeStringProperty(segment, result.getVersionTag(segment));
+      }
       json.writeEndObject();
     });
   }

@@ -22,13 +22,16 @@ public final class Frames {
 
   static final int EXACT_VERSIONS_FLAG = 1;
   static final int NO_FORWARD_FLAG = 2;
-  static final int OBJECT_IDS_FLAG = 4;
+  static final int REPLY_TAGS_FLAG = 4;
 
   /** A request with this flag asks for an acknowledgement, and a reply with it is one. */
   static final int ACKNOWLEDGEMENT_FLAG = 8;
 
-  /** Added to a reply's segment count if its versions include object ids. */
-  static final int OBJECT_IDS_BIT = 0x8000;
+  /** The second half of the request's versions are the tags of the first. */
+  static final int REQUEST_TAGS_FLAG = 16;
+
+  /** Added to a reply's segment count if its versions include tags. */
+  static final int TAGS_BIT = 0x8000;
 
   /** Starts a MEMBER_LIST reply. */
   static final int ASSIGNMENT_MARKER = 0xFFFF;

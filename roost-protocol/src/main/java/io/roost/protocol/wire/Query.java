@@ -26,19 +26,30 @@ public final class Query {
     return new Query(expression, versions, 0);
   }
 
+  /**
+   * As {@link #withMinimumVersions}, and asks for the reply's tags. The history of a pinned segment
+   * must contain a tagged version below the pin.
+   *
+   * @param versionsAndTags the version of each segment, followed by the tag of each
+   */
+  public static Query withTaggedMinimumVersions(String expression, long... versionsAndTags) {
+    return new Query(
+        expression, versionsAndTags, Frames.REQUEST_TAGS_FLAG | Frames.REPLY_TAGS_FLAG);
+  }
+
   public static Query withExactVersions(String expression, long... versions) {
     return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG);
   }
 
-  /** Returns a query with exact versions that is not forwarded, and returns object ids. */
+  /** Returns a query with exact versions that is not forwarded, and returns tags. */
   public static Query forPeer(String expression, long... versions) {
     return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG | Frames.NO_FORWARD_FLAG)
-        .withObjectIds();
+        .withTags();
   }
 
-  /** Returns this query with a request for {@link ReplyVersions#getObjectId}. */
-  public Query withObjectIds() {
-    return new Query(expression, versions, flags | Frames.OBJECT_IDS_FLAG);
+  /** Returns this query with a request for {@link ReplyVersions#getTag}. */
+  public Query withTags() {
+    return new Query(expression, versions, flags | Frames.REPLY_TAGS_FLAG);
   }
 
   /** Returns this check with a request to acknowledge it at once if its reply has to wait. */

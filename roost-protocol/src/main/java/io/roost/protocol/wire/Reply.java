@@ -1,25 +1,24 @@
 package io.roost.protocol.wire;
 
-import static java.util.Objects.requireNonNull;
-
+import io.roost.protocol.TaggedVersion;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded answer to a {@link Query}, with the versions that it was computed from. */
 public final class Reply<T> implements ReplyVersions {
   private final long[] versions;
   private final byte[] layouts;
-  private final long @Nullable [] objectIds;
+  private final long @Nullable [] tags;
   private final T value;
 
-  /** Creates a reply without object ids that owns both arrays. */
+  /** Creates a reply without tags that owns both arrays. */
   public Reply(long[] versions, byte[] layouts, T value) {
     this(versions, layouts, null, value);
   }
 
-  Reply(long[] versions, byte[] layouts, long @Nullable [] objectIds, T value) {
+  Reply(long[] versions, byte[] layouts, long @Nullable [] tags, T value) {
     this.versions = versions;
     this.layouts = layouts;
-    this.objectIds = objectIds;
+    this.tags = tags;
     this.value = value;
   }
 
@@ -43,12 +42,7 @@ public final class Reply<T> implements ReplyVersions {
   }
 
   @Override
-  public boolean hasObjectIds() {
-    return objectIds != null;
-  }
-
-  @Override
-  public long getObjectId(int segmentIndex) {
-    return requireNonNull(objectIds, "the reply has no object ids")[segmentIndex];
+  public long getTag(int segmentIndex) {
+    return tags == null ? TaggedVersion.NO_TAG : tags[segmentIndex];
   }
 }

@@ -2,6 +2,7 @@ package io.roost.protocol.wire;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 
 /** The version that a query read of each segment, by the expression's segment index. */
 public interface ReplyVersions {
@@ -12,20 +13,17 @@ public interface ReplyVersions {
   /** Returns the version's {@link io.roost.protocol.placement.PartitionScheme} layout. */
   int getLayout(int segmentIndex);
 
-  /** Returns false if the request did not ask for object ids. */
-  boolean hasObjectIds();
-
-  /** Returns the nonce of the version's object. A restored store can reuse a version number. */
-  long getObjectId(int segmentIndex);
+  /** Returns the version's {@link TaggedVersion#tag}, if the request asked for tags. */
+  long getTag(int segmentIndex);
 
   /** Throws {@code corrupt_data} if {@code segment} was read from another object. */
-  default void checkObjectId(int segmentIndex, String segment, long expectedId) {
-    if (getObjectId(segmentIndex) != expectedId) {
+  default void checkTag(int segmentIndex, String segment, long expectedTag) {
+    if (getTag(segmentIndex) != expectedTag) {
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
           "version %d of segment %s names two objects: the query began on %016x, but a reader has %016x"
               .formatted(
-                  getVersionNumber(segmentIndex), segment, expectedId, getObjectId(segmentIndex)));
+                  getVersionNumber(segmentIndex), segment, expectedTag, getTag(segmentIndex)));
     }
   }
 

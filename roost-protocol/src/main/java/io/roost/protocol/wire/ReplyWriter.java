@@ -14,20 +14,20 @@ import java.util.function.IntSupplier;
 /** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
 public final class ReplyWriter {
   private final IntSupplier epoch;
-  private final boolean writesObjectIds;
+  private final boolean writesTags;
 
   /** Creates a writer whose frames carry the current value of {@code epoch}. */
   public ReplyWriter(IntSupplier epoch) {
     this(epoch, false);
   }
 
-  private ReplyWriter(IntSupplier epoch, boolean writesObjectIds) {
+  private ReplyWriter(IntSupplier epoch, boolean writesTags) {
     this.epoch = epoch;
-    this.writesObjectIds = writesObjectIds;
+    this.writesTags = writesTags;
   }
 
-  /** Returns the writer for frames that {@linkplain RequestFrame#requestsObjectIds ask for} ids. */
-  public ReplyWriter withObjectIds() {
+  /** Returns the writer for frames that {@linkplain RequestFrame#requestsTags ask for} ids. */
+  public ReplyWriter withTags() {
     return new ReplyWriter(epoch, true);
   }
 
@@ -152,11 +152,11 @@ public final class ReplyWriter {
 
   private int beginQueryReply(ByteBuf output, int requestId, ReplyVersions versions) {
     int frameOffset = beginReply(output, requestId);
-    output.writeShortLE(versions.getSegmentCount() | (writesObjectIds ? Frames.OBJECT_IDS_BIT : 0));
+    output.writeShortLE(versions.getSegmentCount() | (writesTags ? Frames.TAGS_BIT : 0));
     for (int i = 0; i < versions.getSegmentCount(); i++) {
       output.writeLongLE(versions.getVersionNumber(i)).writeByte(versions.getLayout(i));
-      if (writesObjectIds) {
-        output.writeLongLE(versions.getObjectId(i));
+      if (writesTags) {
+        output.writeLongLE(versions.getTag(i));
       }
     }
     return frameOffset;

@@ -12,6 +12,7 @@ import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class RequestFrame {
   private int endOffset;
   private int expressionLength;
   private int versionCount;
+  private int tagCount;
 
   /** The offset of the fields that follow the query, or of the payload if there is no query. */
   private int bodyOffset;
@@ -84,9 +86,15 @@ public final class RequestFrame {
   private void validateQuery(int elementLength, int minElementCount, int maxElementCount) {
     expressionLength = readShortField();
     bodyOffset += expressionLength;
-    versionCount = readShortField();
+    int valueCount = readShortField();
+    boolean hasTags = (Frames.getFlags(buffer, frameOffset) & Frames.REQUEST_TAGS_FLAG) != 0;
+    tagCount = hasTags ? valueCount / 2 : 0;
+    versionCount = valueCount - tagCount;
     Arguments.checkRange("the number of versions", versionCount, 0, Expression.MAX_OPERANDS);
-    bodyOffset += versionCount * Long.BYTES;
+    if (hasTags) {
+      Arguments.checkRange("the number of tags", tagCount, versionCount, versionCount);
+    }
+    bodyOffset += valueCount * Long.BYTES;
     int bodyLength = endOffset - bodyOffset;
     if (bodyLength < 0 || bodyLength % elementLength != 0) {
       throw createTruncationError();
@@ -137,8 +145,8 @@ public final class RequestFrame {
     return (Frames.getFlags(buffer, frameOffset) & Frames.ACKNOWLEDGEMENT_FLAG) != 0;
   }
 
-  public boolean requestsObjectIds() {
-    return (Frames.getFlags(buffer, frameOffset) & Frames.OBJECT_IDS_FLAG) != 0;
+  public boolean requestsTags() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.REPLY_TAGS_FLAG) != 0;
   }
 
   public boolean isForwardingAllowed() {
@@ -161,8 +169,15 @@ public final class RequestFrame {
   /** Returns the version for a segment, or 0 if the request has none. */
   public long getVersion(int segmentIndex) {
     return segmentIndex < versionCount
-        ? buffer.getLongLE(bodyOffset - (versionCount - segmentIndex) * Long.BYTES)
+        ? buffer.getLongLE(bodyOffset - (tagCount + versionCount - segmentIndex) * Long.BYTES)
         : 0;
+  }
+
+  /** Returns the tag of {@link #getVersion}, or {@link TaggedVersion#NO_TAG}. */
+  public long getTag(int segmentIndex) {
+    return segmentIndex < tagCount
+        ? buffer.getLongLE(bodyOffset - (tagCount - segmentIndex) * Long.BYTES)
+        : TaggedVersion.NO_TAG;
   }
 
   public long[] copyVersions() {

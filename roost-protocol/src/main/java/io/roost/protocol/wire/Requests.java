@@ -251,18 +251,17 @@ public final class Requests {
     @Override
     public final Reply<T> readReply(ByteBuf payload) {
       int countField = payload.readUnsignedShortLE();
-      long[] versions = new long[countField & ~Frames.OBJECT_IDS_BIT];
-      long[] objectIds =
-          (countField & Frames.OBJECT_IDS_BIT) == 0 ? null : new long[versions.length];
+      long[] versions = new long[countField & ~Frames.TAGS_BIT];
+      long[] tags = (countField & Frames.TAGS_BIT) == 0 ? null : new long[versions.length];
       byte[] layouts = new byte[versions.length];
       for (int i = 0; i < versions.length; i++) {
         versions[i] = payload.readLongLE();
         layouts[i] = payload.readByte();
-        if (objectIds != null) {
-          objectIds[i] = payload.readLongLE();
+        if (tags != null) {
+          tags[i] = payload.readLongLE();
         }
       }
-      return new Reply<>(versions, layouts, objectIds, readValue(payload));
+      return new Reply<>(versions, layouts, tags, readValue(payload));
     }
   }
 }

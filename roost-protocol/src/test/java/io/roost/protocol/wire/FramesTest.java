@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
@@ -59,20 +61,34 @@ class FramesTest {
   }
 
   @Test
-  void comparesObjectIds() {
+  void comparesTags() {
     var request = transferRequest(Requests.createContains(QUERY, 42));
-    assertThat(frame.requestsObjectIds()).isTrue();
+    assertThat(frame.requestsTags()).isTrue();
     var versions = new Reply<>(new long[] {12}, new byte[1], new long[] {-7}, true);
-    writer.withObjectIds().writeContains(buffer, 1, versions, true);
+    writer.withTags().writeContains(buffer, 1, versions, true);
     Reply<boolean[]> reply = readReply(request);
     assertThat(reply.getValue()).containsExactly(true);
-    reply.checkObjectId(0, "vip", -7);
-    assertThatThrownBy(() -> reply.checkObjectId(0, "vip", 7))
+    reply.checkTag(0, "vip", -7);
+    assertThatThrownBy(() -> reply.checkTag(0, "vip", 7))
         .hasMessageContaining("version 12 of segment vip names two objects");
 
     writer.writeContains(buffer, 1, versions, true);
-    assertThatThrownBy(() -> readReply(request).checkObjectId(0, "vip", -7))
-        .hasMessageContaining("no object ids");
+    assertThatThrownBy(() -> readReply(request).checkTag(0, "vip", -7))
+        .hasMessageContaining("a reader has 0000000000000000");
+  }
+
+  @Test
+  void carriesATagForEachOfTheMostVersions() {
+    long[] versionsAndTags = LongStream.rangeClosed(1, 2 * Expression.MAX_OPERANDS).toArray();
+    Query query = Query.withTaggedMinimumVersions("vip", versionsAndTags);
+    Frames.writeRequest(buffer, 1, Requests.createContains(query, 42));
+    assertThat(frame.readFrom(buffer)).isTrue();
+    frame.validatePayload();
+
+    assertThat(frame.copyVersions()).isEqualTo(LongStream.rangeClosed(1, 256).toArray());
+    assertThat(frame.getTag(0)).isEqualTo(257);
+    assertThat(frame.getTag(255)).isEqualTo(512);
+    assertThat(frame.copyIds()).containsExactly(42);
   }
 
   @Test

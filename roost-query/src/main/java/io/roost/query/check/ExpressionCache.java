@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roost.protocol.Expression;
 import io.roost.query.version.PreparedExpression;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -16,22 +19,31 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry lies within {@link #PROBE_LENGTH} slots of its hash. Lookups read the slots without
  * locking, which is safe because entries are immutable. Eviction ignores recency: parsing an
  * evicted expression again is cheaper than recording every hit.
+ *
+ * <p>An HTTP or RESP client writes its last-seen versions into the text, so each publish adds an
+ * expression and leaves an obsolete one. Those are evicted first, in order of insertion, while they
+ * take more than their share.
  */
 final class ExpressionCache {
   private static final int PROBE_LENGTH = 8;
+
+  /** Divides the capacity into the share of the expressions that have a minimum version. */
+  private static final int MINIMUM_SHARE_DIVISOR = 4;
 
   /** The estimated heap of an entry with its resolution, and of each operand in it. */
   private static final int ENTRY_BYTES = 200;
 
   private static final int OPERAND_BYTES = 200;
 
-  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  @SuppressWarnings("ArrayRecordComponent") // Instances are compared by identity.
   private record Entry(int hash, byte[] text, PreparedExpression prepared, int weight) {}
 
   private final @Nullable Entry[] slots;
   private final long capacityBytes;
 
   // Guarded by the monitor.
+  private final SequencedSet<Entry> entriesWithMinimums = new LinkedHashSet<>();
+  private long bytesWithMinimums;
   private long usedBytes;
   private int evictionIndex;
 
@@ -76,10 +88,29 @@ final class ExpressionCache {
     clearSlot(slotIndex);
     slots[slotIndex] = entry;
     usedBytes += entry.weight;
-    while (usedBytes > capacityBytes) {
-      evictionIndex = getSlotIndex(evictionIndex + 1);
-      clearSlot(evictionIndex);
+    Expression expression = entry.prepared.getExpression();
+    if (IntStream.range(0, expression.getSegmentCount())
+        .anyMatch(index -> expression.getMinimumVersion(index) != 0)) {
+      entriesWithMinimums.add(entry);
+      bytesWithMinimums += entry.weight;
     }
+    while (usedBytes > capacityBytes) {
+      if (bytesWithMinimums > capacityBytes / MINIMUM_SHARE_DIVISOR) {
+        evictOldestWithMinimum();
+      } else {
+        evictionIndex = getSlotIndex(evictionIndex + 1);
+        clearSlot(evictionIndex);
+      }
+    }
+  }
+
+  private void evictOldestWithMinimum() {
+    Entry oldest = entriesWithMinimums.getFirst();
+    int index = oldest.hash;
+    while (!oldest.equals(slots[getSlotIndex(index)])) {
+      index++;
+    }
+    clearSlot(getSlotIndex(index));
   }
 
   private int chooseSlotIndex(int hash) {
@@ -96,6 +127,9 @@ final class ExpressionCache {
     if (entry != null) {
       usedBytes -= entry.weight;
       slots[slotIndex] = null;
+      if (entriesWithMinimums.remove(entry)) {
+        bytesWithMinimums -= entry.weight;
+      }
     }
   }
 

@@ -3,10 +3,11 @@ package io.roost.query.version;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogEntry;
-import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.metadata.Pointer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -173,7 +174,7 @@ final class CatalogState {
   boolean isReusable(
       ResolvedVersions resolved, RequestedVersions requested, long nowNanos, long nowMillis) {
     if (!confirmedAt.isYoungerThan(FRESHNESS_MILLIS, nowNanos, nowMillis)
-        || !requested.isSatisfiedBy(resolved)) {
+        || !requested.isSatisfiedBy(resolved, known.ancestors)) {
       return false;
     }
     if (requested.isExact()) {
@@ -201,12 +202,6 @@ final class CatalogState {
       SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
       if (version == null) {
         return null;
-      }
-      // The lower minimums come second, because an outdated tombstone would satisfy them.
-      for (VersionConstraint lower : requested.listLowerMinimums(expression, i)) {
-        if (resolveSegment(lower, now) == null) {
-          return null;
-        }
       }
       versions[i] = version;
       isProvenByPolls &= known.isProvenByPolls(version.segment());
@@ -237,7 +232,8 @@ final class CatalogState {
       VersionConstraint constraint, Timestamp now) {
     checkStoreReachable(now);
     String segment = constraint.segment();
-    if (known.getProvenAt(segment, confirmedAt).getAgeMillis(now) >= FRESHNESS_MILLIS) {
+    if (constraint.isLatest()
+        || known.getProvenAt(segment, confirmedAt).getAgeMillis(now) >= FRESHNESS_MILLIS) {
       return null;
     }
     String regression = known.findRegression(segment);
@@ -245,19 +241,41 @@ final class CatalogState {
       throw new RoostException(ErrorCode.CORRUPT_DATA, regression);
     }
     CatalogEntry latest = known.getLatestEntry(segment);
+    if (latest.version() < constraint.version() || findUnprovenVersion(constraint, now) != null) {
+      return null;
+    }
     if (constraint.isExact()) {
       CatalogEntry entry =
-          latest.version() == constraint.version() ? latest : known.findEarlierVersion(constraint);
+          latest.version() == constraint.version()
+              ? latest
+              : known.findEarlierVersion(
+                  new VersionConstraint(segment, constraint.version(), true));
       return entry == null ? null : requireRetained(requireData(entry));
-    }
-    if (latest.version() < constraint.version()
-        || (VersionGaps.mayBeSkipped(constraint.version(), latest.version())
-            && known.findEarlierVersion(new VersionConstraint(segment, constraint.version(), true))
-                == null)) {
-      return null;
     }
     Deferral deferral = advanceDeferrals(segment, constraint.version(), now);
     return deferral != null ? deferral.previous : requireData(latest);
+  }
+
+  /** Returns a saved version from which the latest one is not known to descend, if there is one. */
+  synchronized @Nullable TaggedVersion findUnprovenVersion(
+      VersionConstraint constraint, Timestamp now) {
+    for (TaggedVersion saved : constraint.savedVersions()) {
+      if (!known.isAncestor(
+          saved, known.getLatestEntry(constraint.segment()), isCatalogFresh(now))) {
+        return saved;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Keeps the proof that the history of {@code read} has {@code saved}, unless that is outdated.
+   */
+  synchronized void addAncestor(PointerRead read, TaggedVersion saved) {
+    if (read.reloadCount() == reloadCount) {
+      Pointer pointer = read.stored().pointer();
+      known.ancestors.add(pointer.segment(), saved, pointer.getVersion(), false);
+    }
   }
 
   /** Returns the newest known entry, without regard to freshness or deferrals. */
@@ -350,7 +368,12 @@ final class CatalogState {
       invalidateSegment(entry.segment());
       return false;
     }
-    return recordReplacement(previous, entry, read.containsVersion(previous));
+    boolean isReplaced = recordReplacement(previous, entry, read.containsVersion(previous));
+    if (read.reloadCount() == reloadCount
+        && read.containsVersion(known.getLatestEntry(entry.segment()))) {
+      known.addAncestors(read.stored().pointer());
+    }
+    return isReplaced;
   }
 
   /**

@@ -2,8 +2,11 @@ package io.roost.query.version;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -25,12 +28,18 @@ final class KnownVersions {
   private static final Logger LOGGER = LoggerFactory.getLogger(KnownVersions.class);
   private static final int MAX_RECENT_ENTRY_COUNT = 4096;
 
+  /** Divides the table's budget into the additional one of {@link #ancestors}. */
+  private static final int ANCESTOR_BUDGET_DIVISOR = 16;
+
+  final AncestorCache ancestors;
+
   private final long maxTableBytes;
   private final SegmentTable table = new SegmentTable();
   private final SequencedMap<VersionConstraint, CatalogEntry> earlierVersions =
       new LinkedHashMap<>();
   private final SequencedMap<String, PointerProof> pointerProofs = new LinkedHashMap<>();
   private boolean isTableIncomplete;
+  private boolean isReloading;
   private Set<String> unknownSegments = Set.of();
 
   /** What is kept of a segment's last {@link PointerRead}. */
@@ -39,6 +48,7 @@ final class KnownVersions {
 
   KnownVersions(long maxTableBytes) {
     this.maxTableBytes = maxTableBytes;
+    this.ancestors = new AncestorCache(maxTableBytes / ANCESTOR_BUDGET_DIVISOR);
   }
 
   /** Returns the newest entry seen, which has version 0 if there is none. */
@@ -66,6 +76,47 @@ final class KnownVersions {
 
   void removeEarlierVersions(String segment) {
     earlierVersions.keySet().removeIf(constraint -> constraint.segment().equals(segment));
+    ancestors.removeProvisional(segment);
+  }
+
+  /**
+   * Returns whether {@code latest} is {@code saved} or is known to descend from it.
+   *
+   * @param isCatalogFresh whether a recent poll has shown that the catalog needs no reload
+   */
+  boolean isAncestor(TaggedVersion saved, CatalogEntry latest, boolean isCatalogFresh) {
+    if (saved.number() >= latest.version()) {
+      return saved.number() == latest.version() && saved.matchesTag(latest.getTag());
+    }
+    if (!RequestedVersions.needsEvidence(saved.number(), saved.tag(), latest.version())) {
+      return true;
+    }
+    String segment = latest.segment();
+    boolean isConfirmed =
+        isCatalogFresh
+            && isCoveredByCatalog(segment)
+            && ancestors.contains(segment, saved, latest.version(), true);
+    if (!isConfirmed && !ancestors.contains(segment, saved, latest.version(), false)) {
+      return false;
+    }
+    // This protects the entry from eviction, and confirms it once the catalog has caught up.
+    ancestors.add(
+        segment, saved, latest.version(), isConfirmed || (isCatalogFresh && isInCatalog(segment)));
+    return true;
+  }
+
+  /** Records the short history of a pointer that holds the segment's latest entry. */
+  void addAncestors(Pointer pointer) {
+    for (VersionRecord record : pointer.history()) {
+      if (!record.isLost() && !pointer.gaps().containsVersion(record.version())) {
+        var version = new TaggedVersion(record.version(), record.getTag());
+        ancestors.add(pointer.segment(), version, pointer.getVersion(), false);
+      }
+    }
+  }
+
+  private boolean isInCatalog(String segment) {
+    return !isReloading && isProvenByPolls(segment);
   }
 
   /** Merges an entry that the catalog holds. Returns the table's previous entry. */
@@ -95,12 +146,16 @@ final class KnownVersions {
 
   void beginReload() {
     table.beginReload();
+    isReloading = true;
+    ancestors.clear();
   }
 
   void finishReload(Set<String> newUnknownSegments) {
     table.finishReload();
     unknownSegments = newUnknownSegments;
     earlierVersions.clear();
+    isReloading = false;
+    ancestors.clear();
   }
 
   /** Returns whether polls alone prove the segment's latest entry. */
@@ -154,6 +209,10 @@ final class KnownVersions {
     CatalogEntry previous = table.getEntry(entry.segment());
     if (entry.version() <= previous.version()) {
       return previous;
+    }
+    if (previous.version() != 0 && isInCatalog(entry.segment())) {
+      var replaced = new TaggedVersion(previous.version(), previous.getTag());
+      ancestors.add(entry.segment(), replaced, previous.version(), true);
     }
     if (previous.version() != 0 || (!isTableIncomplete && table.getHeapBytes() < maxTableBytes)) {
       table.putEntry(entry);

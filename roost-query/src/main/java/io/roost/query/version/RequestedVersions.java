@@ -3,36 +3,47 @@ package io.roost.query.version;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.VersionGaps;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * The versions that a request carries beside its expression, by segment index; 0 is no constraint.
  *
- * <p>An instance is a view of the caller's array, which may be longer than needed. No asynchronous
- * call retains it, so an event loop can reuse one array and its views for every request.
+ * <p>An instance is a view of the caller's arrays, which may be longer than needed. No asynchronous
+ * call retains them, so an event loop can reuse its arrays and their views for every request.
  */
 public final class RequestedVersions {
   /** No constraints other than the expression's own. */
   public static final RequestedVersions NONE = atLeast();
 
   private final long[] versions;
+  private final long[] tags;
   private final boolean isExact;
 
-  private RequestedVersions(long[] versions, boolean isExact) {
+  private RequestedVersions(long[] versions, long[] tags, boolean isExact) {
     this.versions = versions;
+    this.tags = tags;
     this.isExact = isExact;
   }
 
   /** Returns last-seen versions. They do not apply to segments that the expression pins. */
   public static RequestedVersions atLeast(long... versions) {
-    return new RequestedVersions(versions, false);
+    return new RequestedVersions(versions, new long[0], false);
   }
 
   /** Returns the exact versions of a peer request, a retry or a cursor. */
   public static RequestedVersions exactly(long... versions) {
-    return new RequestedVersions(versions, true);
+    return new RequestedVersions(versions, new long[0], true);
+  }
+
+  /**
+   * Returns these versions with their tags. A tagged one also applies to a pin that is not lower.
+   */
+  public RequestedVersions withTags(long... versionTags) {
+    return new RequestedVersions(versions, versionTags, isExact);
   }
 
   /** Returns whether this or {@code expression} names an exact version of one segment. */
@@ -46,19 +57,33 @@ public final class RequestedVersions {
   }
 
   /** Returns whether {@code resolved} meets the minimum versions, or has all exact versions. */
-  boolean isSatisfiedBy(ResolvedVersions resolved) {
+  boolean isSatisfiedBy(ResolvedVersions resolved, AncestorCache ancestors) {
     if (versions.length == 0) {
       return !isExact;
     }
     for (int i = 0; i < resolved.getSegmentCount(); i++) {
-      long version = resolved.getVersion(i).version();
-      if (isExact
-          ? version != getVersion(i)
-          : version < getVersion(i) || VersionGaps.mayBeSkipped(getVersion(i), version)) {
+      SegmentVersion served = resolved.getVersion(i);
+      long number = getVersion(i);
+      long tag = getTag(i);
+      if (number == served.version()) {
+        if (tag != served.nonce() && tag != TaggedVersion.NO_TAG) {
+          return false;
+        }
+      } else if (isExact
+          || number > served.version()
+          || (needsEvidence(number, tag, served.version())
+              && !ancestors.containsConfirmed(served.segment(), number, tag, served.version()))) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code currentVersion} alone does not show that it descends from a lower one.
+   */
+  static boolean needsEvidence(long number, long tag, long currentVersion) {
+    return tag != TaggedVersion.NO_TAG || VersionGaps.mayBeSkipped(number, currentVersion);
   }
 
   /** Merges the constraints on one segment, or throws {@code invalid_argument} if they conflict. */
@@ -67,36 +92,36 @@ public final class RequestedVersions {
     long pinned = expression.getPinnedVersion(segmentIndex);
     long minimum = expression.getMinimumVersion(segmentIndex);
     long requested = getVersion(segmentIndex);
-    if (!isExact || requested == 0) {
-      return pinned != 0
-          ? new VersionConstraint(segment, pinned, true)
-          : new VersionConstraint(segment, Math.max(minimum, requested), false);
+    long tag = getTag(segmentIndex);
+    List<TaggedVersion> saved = expression.getSavedVersions(segmentIndex);
+    if (isExact && requested != 0) {
+      if (requested < minimum || (pinned != 0 && pinned != requested)) {
+        throw new RoostException(
+            ErrorCode.INVALID_ARGUMENT,
+            "exact version %d of segment %s contradicts the expression"
+                .formatted(requested, segment));
+      }
+      // The request that chose this version has met the expression's constraints.
+      saved = tag == TaggedVersion.NO_TAG ? List.of() : List.of(new TaggedVersion(requested, tag));
+      return new VersionConstraint(segment, requested, true, false, saved);
     }
-    if (requested < minimum || (pinned != 0 && pinned != requested)) {
-      throw new RoostException(
-          ErrorCode.INVALID_ARGUMENT,
-          "exact version %d of segment %s contradicts the expression"
-              .formatted(requested, segment));
+    if (requested != 0 && (pinned == 0 || (tag != TaggedVersion.NO_TAG && requested <= pinned))) {
+      saved = new ArrayList<>(saved);
+      saved.add(new TaggedVersion(requested, tag));
     }
-    return new VersionConstraint(segment, requested, true);
-  }
-
-  /** Returns the minimums of a segment that {@link #getConstraint} does not imply. */
-  List<VersionConstraint> listLowerMinimums(Expression expression, int segmentIndex) {
-    long requested = getVersion(segmentIndex);
-    long highest = Math.max(expression.getMinimumVersion(segmentIndex), requested);
-    if (isPinned(expression, segmentIndex) || !VersionGaps.mayBeSkipped(2, highest)) {
-      return List.of();
-    }
-    String segment = expression.getSegment(segmentIndex);
-    return LongStream.concat(
-            expression.streamMinimumVersions(segmentIndex), LongStream.of(requested))
-        .filter(minimum -> VersionGaps.mayBeSkipped(minimum, highest))
-        .mapToObj(minimum -> new VersionConstraint(segment, minimum, false))
-        .toList();
+    return new VersionConstraint(
+        segment,
+        pinned != 0 ? pinned : Math.max(minimum, requested),
+        pinned != 0,
+        expression.isLatest(segmentIndex),
+        saved);
   }
 
   private long getVersion(int segmentIndex) {
     return segmentIndex < versions.length ? versions[segmentIndex] : 0;
+  }
+
+  private long getTag(int segmentIndex) {
+    return segmentIndex < tags.length ? tags[segmentIndex] : TaggedVersion.NO_TAG;
   }
 }

@@ -1,9 +1,9 @@
 package io.roost.query.version;
 
+import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.wire.ReplyVersions;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,12 +55,7 @@ public final class ResolvedVersions implements ReplyVersions {
   }
 
   @Override
-  public boolean hasObjectIds() {
-    return true;
-  }
-
-  @Override
-  public long getObjectId(int segmentIndex) {
+  public long getTag(int segmentIndex) {
     return versions[segmentIndex].nonce();
   }
 
@@ -73,13 +68,9 @@ public final class ResolvedVersions implements ReplyVersions {
     return List.of(versions);
   }
 
-  /** Returns the version numbers by segment name, in segment index order. */
-  public Map<String, Long> toMap() {
-    Map<String, Long> numbers = new LinkedHashMap<>();
-    for (SegmentVersion version : versions) {
-      numbers.put(version.segment(), version.version());
-    }
-    return numbers;
+  /** Returns the versions by segment name, in segment index order. */
+  public Map<String, TaggedVersion> toMap() {
+    return SegmentVersion.mapBySegment(toList());
   }
 
   boolean hasContent(SegmentVersion[] otherVersions, @Nullable Timestamp otherDeferredSince) {

@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -15,7 +16,6 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
-import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -190,14 +190,7 @@ public final class VersionResolver implements AutoCloseable {
     try {
       Arrival arrival = recordArrival();
       for (int i = 0; i < expression.getSegmentCount(); i++) {
-        CompletableFuture<SegmentVersion> version =
-            resolveConstraint(requested.getConstraint(expression, i), arrival);
-        for (VersionConstraint lower : requested.listLowerMinimums(expression, i)) {
-          version =
-              version.thenCompose(
-                  resolved -> resolveConstraint(lower, arrival).thenApply(_ -> resolved));
-        }
-        versions.add(version);
+        versions.add(resolveConstraint(requested.getConstraint(expression, i), arrival));
       }
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
@@ -324,16 +317,25 @@ public final class VersionResolver implements AutoCloseable {
       return CompletableFuture.completedFuture(known);
     }
     Pointer pointer = read.stored().pointer();
-    if (constraint.isExact() && constraint.version() <= pointer.getVersion()) {
-      return historyReads
-          .joinRead(constraint, () -> readHistory(read, constraint))
-          .thenApply(CatalogState::requireData);
+    if (constraint.isLatest()) {
+      return read.sequence() <= arrival.lastReadSequence
+          ? resolveFromStore(constraint, arrival)
+          : resolveAfterRead(constraint.withLatestVersion(pointer.getVersion()), arrival, read);
     }
-    if (VersionGaps.mayBeSkipped(constraint.version(), pointer.getVersion())) {
-      // A version after a restore has the changes of only those versions that the copy had.
-      return historyReads
-          .joinRead(constraint, () -> readHistory(read, constraint))
-          .thenCompose(_ -> resolveConstraint(constraint, arrival));
+    if (constraint.version() <= pointer.getVersion()) {
+      TaggedVersion saved = state.findUnprovenVersion(constraint, arrival.time);
+      if (saved != null) {
+        return joinHistoryRead(read, saved.number(), false)
+            .thenCompose(entry -> {
+              saved.checkTag(entry.segment(), entry.getTag());
+              state.addAncestor(read, saved);
+              return resolveAfterRead(constraint.withoutSavedVersion(saved), arrival, read);
+            });
+      }
+      if (constraint.isExact()) {
+        return joinHistoryRead(read, constraint.version(), true)
+            .thenApply(CatalogState::requireData);
+      }
     }
     if (read.sequence() <= arrival.lastReadSequence || !read.isVerified()) {
       // Only a verified read that was sent after the request arrived proves a version absent.
@@ -398,6 +400,12 @@ public final class VersionResolver implements AutoCloseable {
       Pointer pointer, CompletableFuture<Optional<VersionRecord>> archived) {
     StorageEnvironment.joinFuture(archived);
     return archived.join().filter(pointer.history().getLast()::equals).isPresent();
+  }
+
+  private CompletableFuture<CatalogEntry> joinHistoryRead(
+      PointerRead read, long version, boolean isExact) {
+    var key = new VersionConstraint(read.stored().pointer().segment(), version, isExact);
+    return historyReads.joinRead(key, () -> readHistory(read, key));
   }
 
   private CatalogEntry readHistory(PointerRead read, VersionConstraint constraint) {

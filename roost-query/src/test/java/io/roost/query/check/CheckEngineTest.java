@@ -42,6 +42,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,13 +196,20 @@ class CheckEngineTest {
 
   @Test
   void answersCachedChecksSynchronouslyWithoutAllocating() {
+    long[] tags =
+        Stream.of("a", "b")
+            .mapToLong(name -> fixture.resolver.findLatestVersion(name).nonce())
+            .toArray();
+    // The last-seen version of a is a replaced one, and that of b is the current one.
+    fixture.publishIds("a", 1, 2);
+    fixture.resolver.pollCatalog();
     checkIds("a XOR b", 1, 2);
     PreparedExpression prepared = engine.prepare("a EXCLUDING b");
-    RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1);
+    RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1).withTags(tags);
     int[] ids = {1, 2};
     assertThat(checker.check(this, prepared, lastSeen, ids, 2, true)).isNull();
     assertThat(checker.getMembers()).startsWith(true, false);
-    assertThat(checker.getVersions().toMap()).isEqualTo(Map.of("a", 1L, "b", 1L));
+    assertThat(checker.getVersions().toVersionNumbers()).containsExactly(2, 1);
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
@@ -362,7 +370,7 @@ class CheckEngineTest {
     ownerFailure.complete(true);
 
     assertThat(check.join().members()).containsExactly(true);
-    assertThat(check.join().versions().toMap()).isEqualTo(Map.of("a", 1L));
+    assertThat(check.join().versions().toVersionNumbers()).containsExactly(1);
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.roost.query.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.query.version.PreparedExpression;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExpressionCacheTest {
@@ -14,6 +17,27 @@ class ExpressionCacheTest {
   void findsAnExpressionByASliceOfAnyBuffer() {
     assertThat(cache.getExpression("..a OR b..".getBytes(UTF_8), 2, 6))
         .isSameAs(cache.getExpression("a OR bc".getBytes(UTF_8), 0, 6));
+  }
+
+  @Test
+  void risingMinimumsDoNotEvictOtherExpressions() {
+    var large = new ExpressionCache(1 << 20);
+    List<PreparedExpression> plain =
+        IntStream.range(0, 1000).mapToObj(index -> prepare(large, "segment" + index)).toList();
+
+    for (int version = 1; version <= 15_000; version++) {
+      prepare(large, "vip EXCLUDING opted-out@>=" + version + "~00000000000000ab");
+    }
+
+    assertThat(
+            plain.stream()
+                .filter(cached -> cached.equals(prepare(large, cached.getExpression().getText())))
+                .count())
+        .isGreaterThan(900);
+  }
+
+  private static PreparedExpression prepare(ExpressionCache target, String text) {
+    return target.getExpression(text.getBytes(UTF_8), 0, text.length());
   }
 
   @Test

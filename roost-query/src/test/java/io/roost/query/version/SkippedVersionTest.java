@@ -2,7 +2,6 @@ package io.roost.query.version;
 
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.RestoreGuard;
@@ -43,15 +42,15 @@ class SkippedVersionTest {
   }
 
   @Test
-  void minimumOfOneAcceptsASegmentThatStartsAtTheFloor() {
+  void latestFindsAnUnpolledSegmentThatStartsAtTheFloor() {
     fixture.publishIds("new", 1);
 
-    assertThat(fixture.pollAndResolve("new@>=1").version()).isEqualTo(floor);
+    assertThat(fixture.resolveExpression("new@latest", RequestedVersions.NONE).getVersionNumber(0))
+        .isEqualTo(floor);
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureMinimumOfOneIsRefusedIfTheRestoreLostTheWholeSegment() {
+  void minimumOfOneIsRefusedIfTheRestoreLostTheWholeSegment() {
     var restored = new ResolverFixture();
     restored.publishIds("vip", 1);
     Runnable restore = restored.createBackup("");
@@ -66,9 +65,7 @@ class SkippedVersionTest {
     restarted.publishIds("lost", 8);
     assertThat(restarted.pollAndResolve("lost").version()).isEqualTo(restoredFloor);
 
-    assertThatThrownBy(() ->
-            assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> restarted.pollAndResolve("lost@>=1")))
-        .isInstanceOf(AssertionError.class);
+    assertFailsWith(ErrorCode.VERSION_EXPIRED, () -> restarted.pollAndResolve("lost@>=1"));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.VersionStatistics;
@@ -218,6 +219,7 @@ public final class HttpApi {
   private static void writeSegment(SegmentVersion segment, JsonGenerator json) {
     json.writeStringProperty("segment", segment.segment());
     json.writeNumberProperty("version", segment.version());
+    json.writeStringProperty("version_tag", TaggedVersion.formatTag(segment.nonce()));
     json.writeNumberProperty("cardinality", segment.object().cardinality());
     json.writeNumberProperty("size_bytes", segment.object().length());
   }

@@ -1,5 +1,6 @@
 package io.roost.reader.http;
 
+import io.roost.protocol.TaggedVersion;
 import io.roost.server.HttpResponses;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -15,12 +16,14 @@ final class MemberPageEncoder implements Iterator<ByteBuffer> {
 
   private final PrimitiveIterator.OfLong ids;
   private final @Nullable String nextCursor;
-  private final Map<String, Long> versions;
+  private final Map<String, TaggedVersion> versions;
   private final ByteArrayOutputStream chunk = new ByteArrayOutputStream();
   private final JsonGenerator json = HttpResponses.createGenerator(chunk);
 
   MemberPageEncoder(
-      PrimitiveIterator.OfLong ids, @Nullable String nextCursor, Map<String, Long> versions) {
+      PrimitiveIterator.OfLong ids,
+      @Nullable String nextCursor,
+      Map<String, TaggedVersion> versions) {
     this.ids = ids;
     this.nextCursor = nextCursor;
     this.versions = versions;

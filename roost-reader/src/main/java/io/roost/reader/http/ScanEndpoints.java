@@ -10,7 +10,9 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.ResultPart;
+import io.roost.protocol.TaggedVersion;
 import io.roost.query.admission.Budget;
+import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportFormat;
 import io.roost.query.scan.result.ResultCursor;
 import io.roost.query.version.RequestedVersions;
@@ -19,6 +21,7 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** The HTTP endpoints that evaluate an expression over an id range. */
 final class ScanEndpoints {
@@ -145,14 +148,27 @@ final class ScanEndpoints {
                 getExpression(parameters),
                 RequestedVersions.NONE,
                 (scans, query) -> {
-                  byte[] versions =
-                      HttpResponses.encodeObject(
-                          json -> query.getVersionsBySegment().forEach(json::writeNumberProperty));
-                  head.headers().add("Roost-Versions", new String(versions, UTF_8).strip());
+                  addVersionHeaders(head, query);
                   return scans.export(
                       query, range, format, bytes -> exchange.writeChunk(head, bytes));
                 });
     exchange.awaitResult(Operation.SCAN, export, _ -> exchange.endStream(head));
+  }
+
+  /** The tags are a list, since a second copy of the names would exceed clients' header limits. */
+  private static void addVersionHeaders(HttpResponse head, ScanQuery query) {
+    byte[] versions =
+        HttpResponses.encodeObject(json ->
+            query
+                .versions()
+                .forEach(data -> json.writeNumberProperty(data.segment(), data.version())));
+    head.headers()
+        .add("Roost-Versions", new String(versions, UTF_8).strip())
+        .add(
+            "Roost-Version-Tags",
+            query.versions().stream()
+                .map(data -> TaggedVersion.formatTag(data.nonce()))
+                .collect(Collectors.joining(",")));
   }
 
   private Expression getExpression(QueryParameters parameters) {

@@ -32,7 +32,9 @@ record CountRouter(Peers peers) implements ScanFleet {
       ScanQuery query,
       List<IdRange> ranges,
       Supplier<CompletableFuture<long[]>> retry) {
-    var peerQuery = Query.forPeer(query.expression().getText(), query.getVersionNumbers());
+    // The exact versions replace the constraints, whose syntax an earlier release may lack.
+    String text = query.expression().formatWithConstraints(_ -> "");
+    var peerQuery = Query.forPeer(text, query.getVersionNumbers());
     var request = Requests.createCount(peerQuery, ranges);
     var call =
         new PeerCall<>(peers, query.versions(), request, _ -> retry.get()) {

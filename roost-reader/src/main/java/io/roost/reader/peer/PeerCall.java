@@ -25,7 +25,7 @@ abstract class PeerCall<T> extends HedgedCall<Reply<T>, T> {
   @Override
   protected final T convertReply(Reply<T> reply, Endpoint source, int epoch) {
     for (int i = 0; i < versions.size(); i++) {
-      reply.checkObjectId(i, versions.get(i).segment(), versions.get(i).nonce());
+      reply.checkTag(i, versions.get(i).segment(), versions.get(i).nonce());
     }
     return reply.getValue();
   }

@@ -9,6 +9,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import io.roost.query.check.CheckResult;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.ResolvedVersions;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The RESP queries that {@link CheckPipeline} does not answer. */
 final class QueryCommands {
@@ -38,15 +40,17 @@ final class QueryCommands {
       case "SMISMEMBER" ->
           replies.addPendingReply(
               Operation.CHECK,
-              checkIds(command, replies),
+              checkIds(command, replies, false),
               result -> encodeMembers(result.members()));
-      case "ROOST.CONTAINS" ->
-          replies.addPendingReply(
-              Operation.CHECK,
-              checkIds(command, replies),
-              result ->
-                  appendVersions(
-                      encodeMembers(result.members()), result.versions(), protocolVersion));
+      case "ROOST.CONTAINS" -> {
+        boolean hasTags = requestsTags(command);
+        replies.addPendingReply(
+            Operation.CHECK,
+            checkIds(command, replies, hasTags),
+            result ->
+                appendVersions(
+                    encodeMembers(result.members()), result.versions(), hasTags, protocolVersion));
+      }
       default -> {
         return false;
       }
@@ -67,12 +71,19 @@ final class QueryCommands {
               Operation.SCAN,
               countMembers(command, replies, 4),
               count -> encodeInteger(count.value()));
-      case "ROOST.COUNT" ->
-          replies.addPendingReply(
-              Operation.SCAN,
-              countMembers(command, replies, 1),
-              count ->
-                  appendVersions(encodeInteger(count.value()), count.versions(), protocolVersion));
+      case "ROOST.COUNT" -> {
+        boolean hasTags = requestsTags(command);
+        int argumentCount = hasTags ? 2 : 1;
+        command.checkArgumentCount(argumentCount, argumentCount);
+        replies.addPendingReply(
+            Operation.SCAN,
+            services
+                .scans()
+                .countMembers(replies, prepareKey(command, 1).getExpression(), IdRange.ALL),
+            count ->
+                appendVersions(
+                    encodeInteger(count.value()), count.versions(), hasTags, protocolVersion));
+      }
       case "SINTERCARD" -> startIntersection(command, replies);
       case "EXISTS" ->
           replies.addPendingReply(
@@ -90,9 +101,16 @@ final class QueryCommands {
         .prepare(command.getBytes(), command.getOffset(index), command.getLength(index));
   }
 
-  private CompletableFuture<CheckResult> checkIds(RespCommand command, ReplyQueue replies) {
-    command.checkArgumentCount(2, 1 + Ids.MAX_BATCH_SIZE);
-    int[] ids = new int[command.getArgumentCount() - 2];
+  private static boolean requestsTags(RespCommand command) {
+    int lastIndex = command.getArgumentCount() - 1;
+    return lastIndex > 1 && command.getKeyword(lastIndex).equals("WITHTAGS");
+  }
+
+  private CompletableFuture<CheckResult> checkIds(
+      RespCommand command, ReplyQueue replies, boolean hasOption) {
+    int optionCount = hasOption ? 1 : 0;
+    command.checkArgumentCount(2 + optionCount, 1 + Ids.MAX_BATCH_SIZE + optionCount);
+    int[] ids = new int[command.getArgumentCount() - 2 - optionCount];
     Arrays.setAll(ids, index -> CheckPipeline.parseId(command, index + 2));
     return services.checks().check(replies, prepareKey(command, 1), ids);
   }
@@ -175,12 +193,27 @@ final class QueryCommands {
   }
 
   private static byte[] appendVersions(
-      byte[] answer, ResolvedVersions versions, int protocolVersion) {
+      byte[] answer, ResolvedVersions versions, boolean hasTags, int protocolVersion) {
+    byte[] numbers =
+        encodeBySegment(versions, data -> encodeInteger(data.version()), protocolVersion);
+    if (!hasTags) {
+      return RespEncoding.encodeArray(answer, numbers);
+    }
+    byte[] tags =
+        encodeBySegment(
+            versions,
+            data -> RespEncoding.encodeString(TaggedVersion.formatTag(data.nonce())),
+            protocolVersion);
+    return RespEncoding.encodeArray(answer, numbers, tags);
+  }
+
+  private static byte[] encodeBySegment(
+      ResolvedVersions versions, Function<SegmentVersion, byte[]> encoder, int protocolVersion) {
     List<byte[]> entries = new ArrayList<>();
     for (SegmentVersion version : versions.toList()) {
       entries.add(RespEncoding.encodeString(version.segment()));
-      entries.add(encodeInteger(version.version()));
+      entries.add(encoder.apply(version));
     }
-    return RespEncoding.encodeArray(answer, RespEncoding.encodeMap(entries, protocolVersion));
+    return RespEncoding.encodeMap(entries, protocolVersion);
   }
 }

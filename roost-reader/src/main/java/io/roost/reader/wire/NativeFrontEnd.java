@@ -3,6 +3,7 @@ package io.roost.reader.wire;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import io.roost.query.check.Checker;
@@ -20,7 +21,7 @@ public final class NativeFrontEnd {
   final ReaderServices services;
   final Checker checker;
   final ReplyWriter replies;
-  final ReplyWriter repliesWithObjectIds;
+  final ReplyWriter repliesWithTags;
   final RequestFrame frame = new RequestFrame();
   final int[] singleId = new int[1];
 
@@ -29,14 +30,17 @@ public final class NativeFrontEnd {
 
   private final byte[] expressionBytes = new byte[Expression.MAX_LENGTH];
   private final long[] versions = new long[Expression.MAX_OPERANDS];
-  private final RequestedVersions exactVersions = RequestedVersions.exactly(versions);
-  private final RequestedVersions minimumVersions = RequestedVersions.atLeast(versions);
+  private final long[] tags = new long[Expression.MAX_OPERANDS];
+  private final RequestedVersions exactVersions =
+      RequestedVersions.exactly(versions).withTags(tags);
+  private final RequestedVersions minimumVersions =
+      RequestedVersions.atLeast(versions).withTags(tags);
 
   public NativeFrontEnd(ReaderServices services, Checker checker) {
     this.services = services;
     this.checker = checker;
     this.replies = new ReplyWriter(() -> services.fleet().getAssignment().getAssignment().epoch());
-    this.repliesWithObjectIds = replies.withObjectIds();
+    this.repliesWithTags = replies.withTags();
   }
 
   public Session createSession(Connection connection) {
@@ -53,6 +57,7 @@ public final class NativeFrontEnd {
   RequestedVersions readVersions(PreparedExpression prepared) {
     for (int index = 0; index < prepared.getExpression().getSegmentCount(); index++) {
       versions[index] = Arguments.checkRange("version", frame.getVersion(index), 0, Long.MAX_VALUE);
+      tags[index] = versions[index] == 0 ? TaggedVersion.NO_TAG : frame.getTag(index);
     }
     return frame.hasExactVersions() ? exactVersions : minimumVersions;
   }

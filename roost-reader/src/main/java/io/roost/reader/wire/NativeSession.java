@@ -192,7 +192,7 @@ final class NativeSession implements Session {
   }
 
   private ReplyWriter selectWriter(RequestFrame frame) {
-    return frame.requestsObjectIds() ? frontEnd.repliesWithObjectIds : replies;
+    return frame.requestsTags() ? frontEnd.repliesWithTags : replies;
   }
 
   private void checkIds(RequestFrame frame, PreparedExpression prepared) {

@@ -4,6 +4,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.CircuitBreakerStore;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.RestoreGuard;
@@ -80,6 +81,9 @@ public final class StoreInspector {
       notes.remove(SendTime.STORE_TIME_NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());
+      if (!record.isLost()) {
+        fields.put("version_tag", TaggedVersion.formatTag(record.getTag()));
+      }
       fields.put("state", state.name().toLowerCase(Locale.ROOT));
       fields.put("cardinality", record.getCardinality());
       fields.put("published_at", record.publishedAt().toString());

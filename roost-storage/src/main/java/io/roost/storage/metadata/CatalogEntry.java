@@ -2,6 +2,7 @@ package io.roost.storage.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public record CatalogEntry(
   /** Returns the entry of a segment that a complete catalog does not hold. */
   public static CatalogEntry createAbsent(String segment) {
     return new CatalogEntry(segment, 0, null, 0);
+  }
+
+  /** Returns the version's {@link TaggedVersion#tag}. */
+  public long getTag() {
+    return data == null ? TaggedVersion.TOMBSTONE_TAG : data.nonce();
   }
 
   /** Returns whether only the segment's pointer tells its version, until the next rebuild. */

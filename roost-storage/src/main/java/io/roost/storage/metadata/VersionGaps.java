@@ -54,10 +54,10 @@ public record VersionGaps(List<Range> ranges) {
 
   /**
    * Returns false if a segment at {@code currentVersion} cannot have skipped {@code version}, which
-   * is at most that, or 0 for none. A minimum of 1 only requires that the segment exists.
+   * is at most that, or 0 for none.
    */
   public static boolean mayBeSkipped(long version, long currentVersion) {
-    return version > 1 && version < getContiguousStart(currentVersion);
+    return version > 0 && version < getContiguousStart(currentVersion);
   }
 
   public boolean containsVersion(long version) {

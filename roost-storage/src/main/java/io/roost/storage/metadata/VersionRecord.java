@@ -2,6 +2,7 @@ package io.roost.storage.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -95,6 +96,11 @@ public record VersionRecord(
    */
   public boolean mayHaveUnrecordedSuccessor() {
     return !notes.containsKey(HistoryLinks.NOTE) && !source.equals(REPAIR_SOURCE);
+  }
+
+  /** Returns the version's {@link TaggedVersion#tag}. */
+  public long getTag() {
+    return data == null ? TaggedVersion.TOMBSTONE_TAG : data.nonce();
   }
 
   public boolean isDeleted() {

@@ -1,8 +1,8 @@
 package io.roost.query.scan.plan;
 
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -43,11 +43,9 @@ public record ScanQuery(
     return byteCount;
   }
 
-  /** Returns the version numbers by segment name, in order of first appearance. */
-  public Map<String, Long> getVersionsBySegment() {
-    var versionsBySegment = new LinkedHashMap<String, Long>();
-    versions.forEach(version -> versionsBySegment.put(version.segment(), version.version()));
-    return versionsBySegment;
+  /** Returns the versions by segment name, in order of first appearance. */
+  public Map<String, TaggedVersion> getVersionsBySegment() {
+    return SegmentVersion.mapBySegment(versions);
   }
 
   public long sumDirectoryLengths() {
