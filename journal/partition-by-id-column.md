@@ -34,7 +34,7 @@ the date, a person's name takes no prefix, and small values are exempt.
 partitionings and 5 column names, two are newly refused: the stores 101 and 102 above dates, with the column `number`. They have the form of the wrong export, and need `--column`.
 Tests: `aNumericPartitionMayBeTheIdColumn` and `anOrdinaryPartitionNeedsNoOption`.
 
-**Still open.** `tools/known-issues/test_inputs.py` shows each of these. Each has the form of an ordinary export that loads today.
+**Open until [one rule replaced these](inputs-never-choose-a-reading.md).** Each has the form of an ordinary export that loaded.
 
 | Ids in the path | Ordinary export |
 | --- | --- |

@@ -1,4 +1,4 @@
-"""The README's known issues of input files."""
+"""The assumptions about input files in docs/guarantees.md."""
 
 import re
 import subprocess
@@ -8,7 +8,7 @@ import pytest
 
 from cluster import LAUNCHER, BrokenPromiseError, Cluster, check_promise
 
-# These results do not depend on timing, so a pass means that the README is outdated.
+# These results do not depend on timing, so a pass means that an assumption is outdated.
 known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 
 
@@ -45,51 +45,6 @@ def test_a_total_with_an_unknown_label_is_refused(
     (tmp_path / name).write_text(content)
 
     check_refusal(cluster, [str(tmp_path / name), "--column=user_id"], wrong_id, "--no-totals")
-
-
-@pytest.mark.parametrize(
-    "partitions",
-    [
-        "101/2027-01-08 102/2027-01-08",
-        pytest.param("kunde=7", marks=known_issue),
-        pytest.param("kunde=7 kunde=8", marks=known_issue),
-        pytest.param("101/2027-01-08", marks=known_issue),
-        pytest.param("101/DE 102/DE", marks=known_issue),
-        pytest.param("101/1/2027-01-08 102/1/2027-01-08", marks=known_issue),
-    ],
-)
-def test_a_partition_of_an_id_column_with_any_name_is_refused(
-    cluster: Cluster, tmp_path: Path, partitions: str
-) -> None:
-    for partition in partitions.split():
-        part = tmp_path / "export" / partition / "part-0.csv"
-        part.parent.mkdir(parents=True)
-        part.write_text("age\n42\n")
-
-    check_refusal(cluster, [str(tmp_path / "export")], 42, "the ids could be the part's column")
-
-
-@pytest.mark.parametrize("suffix", ["2027-01-08", pytest.param("", marks=known_issue)])
-def test_an_id_partition_above_headerless_parts_is_refused(
-    cluster: Cluster, tmp_path: Path, suffix: str
-) -> None:
-    for user_id in ["101", "102"]:
-        part = tmp_path / "export" / user_id / suffix / "part-0.csv"
-        part.parent.mkdir(parents=True)
-        part.write_text("42\n")
-
-    check_refusal(cluster, [str(tmp_path / "export")], 42, "the ids could be the part's column")
-
-
-@known_issue
-@pytest.mark.parametrize("content", ['",",7,8\n', 'a\\,"b,7,8\n'])
-def test_ambiguous_literal_quotes_are_refused(
-    cluster: Cluster, tmp_path: Path, content: str
-) -> None:
-    # psql -A writes this for four fields, of which the third is 7.
-    (tmp_path / "vip.csv").write_text(content)
-
-    check_refusal(cluster, [str(tmp_path / "vip.csv"), "--column=3"], 8, "--quoting")
 
 
 @known_issue

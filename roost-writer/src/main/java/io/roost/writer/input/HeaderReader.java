@@ -39,6 +39,8 @@ final class HeaderReader {
   /** Set by an option or by a line such as {@code sep=;}. */
   private @Nullable Character declaredDelimiter;
 
+  private @Nullable List<AlternativeReading> alternativeReadings;
+
   HeaderReader(
       RowBuffer rows,
       InputFormat format,
@@ -85,6 +87,18 @@ final class HeaderReader {
       checkBlankLine(line);
     }
     return null;
+  }
+
+  /** Returns the other ways to read the table, positioned at its first row that is no header. */
+  List<AlternativeReading> listAlternativeReadings(TableLayout layout) {
+    if (alternativeReadings == null) {
+      alternativeReadings =
+          options.listAlternativeQuotings().stream()
+              .filter(_ -> layout.columnCount() > 1)
+              .map(quoting -> new AlternativeReading(layout, quoting, options.quoting() != null))
+              .toList();
+    }
+    return alternativeReadings;
   }
 
   /** Throws if {@code line} could be the empty fields before a CR within MySQL's first row. */
@@ -190,8 +204,6 @@ final class HeaderReader {
           0, Fields.describeInvalidLine(value) + "; if the line is a title, pass --skip-lines N");
     }
     if (!isHeader && !delimiters.isEmpty()) {
-      checkEscapedDelimiters(row, delimiters.charAt(0), columnIndex);
-      checkLiteralQuotes(row, delimiters.charAt(0), columnIndex);
       checkRowEnd(row, nextOffset, delimiters.charAt(0), columnIndex);
     }
     boolean isConfirmed = declaredHeader != null || Fields.isIdName(value);
@@ -222,60 +234,6 @@ final class HeaderReader {
       consumeHeader(0, row, layout);
     }
     return layout;
-  }
-
-  /**
-   * Without a header, {@code row} fixes the number of fields, which then rules out the conventions
-   * that split it differently. Throws if one of those has another id in the id column.
-   */
-  private void checkEscapedDelimiters(Row row, char delimiter, int columnIndex) throws IOException {
-    for (Quoting quoting : options.listQuotings()) {
-      Row other =
-          quoting.hasEscapes() && rows.hasBackslash(row.end())
-              ? rows.peekRow(0, delimiter, quoting, columnIndex + 1)
-              : null;
-      if (other != null) {
-        List<String> fields = other.fields();
-        // Equal ids in shifted columns would differ in a later row.
-        if (fields.size() > columnIndex
-            && Fields.isId(fields.get(columnIndex))
-            && !fields.equals(row.fields().subList(0, columnIndex + 1))) {
-          throw rows.createError(
-              0,
-              "the id could be %s or %s; %s"
-                  .formatted(
-                      Arguments.quoteValue(row.fields().get(columnIndex)),
-                      Arguments.quoteValue(fields.get(columnIndex)),
-                      TableReader.QUOTING_HINT));
-        }
-        return;
-      }
-    }
-  }
-
-  /**
-   * Throws if the lines of the first row are rows with another field count when quotes are ordinary
-   * characters.
-   */
-  private void checkLiteralQuotes(Row row, char delimiter, int columnIndex) throws IOException {
-    Row first = rows.peekRow(0, delimiter, Quoting.NONE, Integer.MAX_VALUE);
-    if (options.quoting() != null || first == null || first.end() >= row.end()) {
-      return;
-    }
-    int fieldCount = first.fields().size();
-    if (fieldCount <= columnIndex || fieldCount == row.fields().size()) {
-      return;
-    }
-    for (int offset = 0; offset < row.end(); offset = rows.findNextLine(offset)) {
-      Row line = rows.peekRow(offset, delimiter, Quoting.NONE, Integer.MAX_VALUE);
-      if (line == null
-          || line.fields().size() != fieldCount
-          || !Fields.isId(line.fields().get(columnIndex))) {
-        return;
-      }
-    }
-    throw rows.createError(
-        0, "a field includes lines that could be rows; " + TableReader.QUOTING_HINT);
   }
 
   /**
@@ -425,13 +383,11 @@ final class HeaderReader {
   private void consumeHeader(int offset, Row header, TableLayout layout) throws IOException {
     if (options.quoting() == null) {
       layout.checkSpannedLines(rows, header.end(), Fields.NO_ID);
-    } else if (options.quoting() == Quoting.BACKSLASH && layout.columnCount() > 1) {
-      // UnquotedEscapeChecker requires that both readings have the same header.
-      Row other =
-          rows.peekRow(offset, layout.delimiter(), Quoting.QUOTED_OR_ESCAPED, Integer.MAX_VALUE);
-      if (other != null && !other.fields().equals(header.fields())) {
-        throw rows.createError(offset, UnquotedEscapeChecker.AMBIGUOUS_BACKSLASH);
-      }
+    }
+    boolean isNamed = column != null && !Columns.isIndex(column);
+    for (AlternativeReading reading : listAlternativeReadings(layout)) {
+      reading.readHeader(
+          rows, offset, header.end(), isNamed ? header.fields().get(layout.columnIndex()) : null);
     }
     rows.consumeLines(header.end());
   }

@@ -6,9 +6,9 @@ import io.roost.protocol.Ids;
  * Reads the ids of plain CSV rows without creating strings. Not thread-safe.
  *
  * <p>A plain row is one line that ends in LF or CRLF, uses quotes as RFC 4180 requires and has no
- * backslash before a quote or the line break. Its id has only digits and is neither a total nor the
- * column's name, and no field names a statistic. Invariant: the scanner consumes whole plain rows
- * only, and reports no errors. {@link TableReader} reads every other row.
+ * backslash before a quote, a delimiter or the line break. Its id has only digits and is neither a
+ * total nor the column's name, and no field names a statistic. Invariant: the scanner consumes
+ * whole plain rows only, and reports no errors. {@link TableReader} reads every other row.
  */
 final class PlainRowScanner {
   private static final int MAX_DIGIT_COUNT = 10;
@@ -27,6 +27,9 @@ final class PlainRowScanner {
   private int limit;
   private int fieldCount;
 
+  /** The delimiter if a quoted one ends a scan, and otherwise a quote. */
+  private byte quotedTextTerminator = '"';
+
   /** The last scanned row's id, or -1 if it is not plain. */
   private long id;
 
@@ -37,6 +40,11 @@ final class PlainRowScanner {
     columnCount = layout.columnCount();
     headerId = layout.findHeaderId();
     hasRowIndex = layout.otherColumns() == TableLayout.OtherColumns.ROW_INDEX;
+  }
+
+  /** Sets whether a row with a delimiter within quotes is plain. */
+  void setQuotedDelimitersAllowed(boolean isAllowed) {
+    quotedTextTerminator = isAllowed ? (byte) '"' : delimiter;
   }
 
   /** Selects the bytes to scan, and overwrites the one at {@code limit}. */
@@ -81,7 +89,7 @@ final class PlainRowScanner {
       int start = end + 1;
       boolean isQuoted = buffer[start] == '"';
       end = isQuoted ? skipQuotedField(start) : skipText(start, delimiter);
-      if (end < 0) {
+      if (end < 0 || (end > start && buffer[end - 1] == '\\')) {
         return -1;
       }
       if (count++ == columnIndex) {
@@ -91,9 +99,6 @@ final class PlainRowScanner {
       }
     } while (buffer[end] == delimiter);
     fieldCount = count;
-    if (end > position && buffer[end - 1] == '\\') {
-      return -1;
-    }
     if (buffer[end] == '\r') {
       end++;
     }
@@ -104,7 +109,7 @@ final class PlainRowScanner {
   private int skipQuotedField(int start) {
     int end = start;
     while (buffer[end] == '"') {
-      end = skipText(end + 1, (byte) '"');
+      end = skipText(end + 1, quotedTextTerminator);
       if (buffer[end] != '"' || buffer[end - 1] == '\\') {
         return -1;
       }

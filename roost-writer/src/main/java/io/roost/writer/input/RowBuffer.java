@@ -167,6 +167,11 @@ final class RowBuffer {
     return false;
   }
 
+  /** Returns whether the bytes before {@code end} are one row under every {@link Quoting}. */
+  boolean isPlainLine(int end) throws IOException {
+    return isLineFeed(end) && findByte(0, '"', '\\', '\n') >= end;
+  }
+
   /** Consumes all lines up to and including the one that contains {@code offset}. */
   void consumeLines(int offset) throws IOException {
     int length = findNextLine(offset);

@@ -5,9 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.writer.input.RowBuffer.Row;
 import io.roost.writer.input.TableLayout.OtherColumns;
 import java.io.IOException;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * convention that reads it as a valid row finds the same id, and none of them joins lines that are
  * rows by themselves. The first convention that can split the row must not find another id, even
  * among too few or too many fields: another one could make a damaged row valid by shifting its
- * columns.
+ * columns. The whole table is also compared with each {@link AlternativeReading}.
  */
 final class TableReader {
   static final String QUOTING_HINT = "pass --quoting standard, backslash, none or escaped";
@@ -45,7 +43,7 @@ final class TableReader {
   private final List<Quoting> quotings;
   private final boolean hasNoTotals;
   private final IdCollector collector;
-  private final @Nullable UnquotedEscapeChecker escapeChecker;
+  private final List<AlternativeReading> alternativeReadings;
   private final ColumnTotal total = new ColumnTotal();
   private final int[] ids = new int[IdSetBuilder.BATCH_SIZE];
   private @Nullable SuspectedTotal suspectedTotal;
@@ -53,38 +51,23 @@ final class TableReader {
   /** A mean or an unlabelled count. It is a total if only summary rows follow it in its table. */
   private @Nullable SuspectedTotal suspectedFooter;
 
-  /**
-   * Without a header, MySQL's or Spark's convention may give every row another field count than the
-   * layout's. This has that count while all rows so far have it.
-   */
-  private final Map<Quoting, Integer> otherColumnCounts = new EnumMap<>(Quoting.class);
-
-  TableReader(TableLayout layout, TextOptions options, IdCollector collector) {
+  TableReader(
+      TableLayout layout,
+      TextOptions options,
+      List<AlternativeReading> alternativeReadings,
+      IdCollector collector) {
     this.layout = layout;
     this.headerId = layout.findHeaderId();
     this.quotings = options.listQuotings();
     this.hasNoTotals = options.hasNoTotals();
     this.collector = collector;
-    this.escapeChecker =
-        options.quoting() == Quoting.BACKSLASH ? new UnquotedEscapeChecker(layout) : null;
+    this.alternativeReadings = alternativeReadings;
   }
 
   void readRows(RowBuffer rows) throws IOException {
     var scanner = new PlainRowScanner(layout, total);
     boolean canScan =
         quotings.contains(Quoting.STANDARD) && layout.otherColumns() != OtherColumns.EMPTY;
-    if (layout.header() == null && quotings.size() > 1) {
-      for (Quoting quoting : List.of(Quoting.ESCAPED, Quoting.BACKSLASH)) {
-        Row first = rows.peekRow(0, layout.delimiter(), quoting, Integer.MAX_VALUE);
-        if (first != null
-            && rows.hasBackslash(first.end())
-            && (quoting.hasQuotes()
-                ? first.fields().size() != layout.columnCount()
-                : first.fields().size() < layout.columnCount())) {
-          otherColumnCounts.put(quoting, first.fields().size());
-        }
-      }
-    }
     int idCount = 0;
     while (rows.hasByte(0)) {
       long id = readRow(rows);
@@ -94,7 +77,9 @@ final class TableReader {
       if (canScan
           && suspectedTotal == null
           && suspectedFooter == null
-          && otherColumnCounts.isEmpty()) {
+          && alternativeReadings.stream().allMatch(AlternativeReading::isAligned)) {
+        scanner.setQuotedDelimitersAllowed(
+            alternativeReadings.stream().noneMatch(AlternativeReading::splitsQuotedFields));
         idCount += rows.consumePlainRows(scanner, ids, idCount);
       }
       if (idCount == ids.length) {
@@ -102,9 +87,7 @@ final class TableReader {
         idCount = 0;
       }
     }
-    if (escapeChecker != null) {
-      escapeChecker.checkPart();
-    }
+    alternativeReadings.forEach(AlternativeReading::checkTable);
     checkTableEnd(rows);
     collector.addIds(ids, idCount);
   }
@@ -113,15 +96,13 @@ final class TableReader {
   private long readRow(RowBuffer rows) throws IOException {
     Row row = rows.peekRow(0, layout.delimiter(), quotings.getFirst(), Integer.MAX_VALUE);
     long id = findId(row);
-    if (row != null && escapeChecker != null) {
-      escapeChecker.compareRow(rows, row, id);
-    }
     if (row != null
         && id == Fields.NO_ID
         && (row.countValues() == 0 || layout.isRepeatedHeader(row.fields()))) {
       if (row.countValues() > 0) {
         checkTableEnd(rows); // It ends one of several concatenated tables.
       }
+      compareReadings(rows, row, id);
       rows.consumeLines(row.end());
       return id;
     }
@@ -136,11 +117,7 @@ final class TableReader {
       // Without a backslash, another valid reading can differ only by ending at a line break.
       layout.checkSpannedLines(rows, row.end(), id);
     }
-    if (!otherColumnCounts.isEmpty()) {
-      for (Quoting quoting : List.copyOf(otherColumnCounts.keySet())) {
-        checkEscapedRow(rows, quoting, row.end(), id);
-      }
-    }
+    compareReadings(rows, row, id);
     checkOtherColumns(rows, row);
     if (id == headerId && layout.isRepeatedHeader(row.fields())) {
       throw rows.createError(0, Header.AMBIGUOUS_REPEAT);
@@ -161,38 +138,13 @@ final class TableReader {
     return id;
   }
 
-  /** Throws if the reading in {@link #otherColumnCounts} has another id or other rows. */
-  private void checkEscapedRow(RowBuffer rows, Quoting quoting, int end, long id)
-      throws IOException {
-    Row row = peekEscapedRow(rows, quoting, 0);
-    if (row != null && (row.end() < end || (row.end() > end && quoting.hasQuotes()))) {
-      int nextOffset = rows.findNextLine(row.end());
-      if (peekEscapedRow(rows, quoting, nextOffset) != null
-          || (row.end() > end && !rows.hasByte(nextOffset))) {
-        throw rows.createError(0, "a field includes lines that could be rows; " + QUOTING_HINT);
+  private void compareReadings(RowBuffer rows, Row row, long id) throws IOException {
+    boolean isPlain = rows.isPlainLine(row.end());
+    for (AlternativeReading reading : alternativeReadings) {
+      if (!isPlain || !reading.isAligned()) {
+        reading.compareRows(rows, row.end(), id);
       }
     }
-    if (row == null || row.end() < end) {
-      otherColumnCounts.remove(quoting);
-      return;
-    }
-    long otherId = Fields.findId(row.fields().get(layout.columnIndex()));
-    if (otherId != id) {
-      throw rows.createError(
-          0, "the id could be %d or %d; %s".formatted(id, otherId, QUOTING_HINT));
-    }
-  }
-
-  /** Returns null unless the row has an id and the field count in {@link #otherColumnCounts}. */
-  private @Nullable Row peekEscapedRow(RowBuffer rows, Quoting quoting, int offset)
-      throws IOException {
-    Row row = rows.peekRow(offset, layout.delimiter(), quoting, Integer.MAX_VALUE);
-    return row != null
-            && row.fields().size() == otherColumnCounts.getOrDefault(quoting, 0)
-            && layout.columnIndex() < row.fields().size()
-            && Fields.isId(row.fields().get(layout.columnIndex()))
-        ? row
-        : null;
   }
 
   private void checkTotal(RowBuffer rows, Row row, long id) {

@@ -59,6 +59,14 @@ public record TextOptions(
     return quoting == null ? List.of(Quoting.values()) : List.of(quoting);
   }
 
+  /** Returns the conventions under which the whole table must be invalid or have the same ids. */
+  List<Quoting> listAlternativeQuotings() {
+    // MySQL's ENCLOSED BY shares the option with Spark, but also has escapes outside quotes.
+    return quoting == null
+        ? listQuotings()
+        : quoting == Quoting.BACKSLASH ? List.of(Quoting.QUOTED_OR_ESCAPED) : List.of();
+  }
+
   private static char parseDelimiter(String text) {
     if (text.length() == 1) {
       return text.charAt(0);

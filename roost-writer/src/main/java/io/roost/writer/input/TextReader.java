@@ -36,8 +36,8 @@ final class TextReader {
           "the body is form data without a line break, as `curl -d` sends after joining all lines;"
               + " use `curl -T FILE`, end the line with a line break, or send Content-Type: text/plain");
     }
-    TableLayout layout =
-        new HeaderReader(rows, options.getFormat(part), options, firstRowConsumer).readLayout();
+    var headerReader = new HeaderReader(rows, options.getFormat(part), options, firstRowConsumer);
+    TableLayout layout = headerReader.readLayout();
     if (layout == null) {
       return null;
     }
@@ -49,7 +49,9 @@ final class TextReader {
               && !InputReader.GENERATED_PART_PATH.matcher(part.getName()).matches();
       LineReader.readIds(rows, layout, canHaveTotal, collector);
     } else {
-      new TableReader(layout, options.text(), collector).readRows(rows);
+      new TableReader(
+              layout, options.text(), headerReader.listAlternativeReadings(layout), collector)
+          .readRows(rows);
     }
     return layout.header();
   }

@@ -193,7 +193,13 @@ class InputReaderTest {
   @ParameterizedTest
   @CsvSource({
     "customer=7, day=1, order_id",
-    "kunde=7, kunde=801, age",
+    "kunde=7, kunde=8, age",
+    "kunde=7, kunde=7, order_id",
+    "campaign=7/a, campaign=7/b, number",
+    "101/2027-01-08, 101/2027-01-09, number",
+    "101/DE, 102/DE, age",
+    "101/1/2027-01-08, 102/1/2027-01-08, age",
+    "user_id=7, user_id=8, uid",
     "101/20270108, 102/20270109, age",
     "101/2027, 102/2027, age",
     "101/2027-01-08, 102/2027-01-08, age",
@@ -216,10 +222,11 @@ class InputReaderTest {
     "2027-01-09/13, 2027-01-09/14, number",
     "2026/2026-12-31, 2027/2027-01-01, number",
     "2026/12/2026-12-31, 2027/01/2027-01-01, number",
-    "101/2027-01-08, 101/2027-01-09, number",
     "101/2027-01-08, 102/2027-01-08, customer_id",
     "store=7, store=8, customer_id",
-    "campaign=7/a, campaign=7/b, number"
+    "campaign_id=7, campaign_id=8, customer_id",
+    "account_id=7, account_id=8, user_id",
+    "country=DE, country=FR, number"
   })
   void anOrdinaryPartitionNeedsNoOption(String first, String second, String column)
       throws IOException {
@@ -227,10 +234,18 @@ class InputReaderTest {
     assertThat(readDirectory()).containsExactly(42);
   }
 
-  @Test
-  void aNumberAboveADateMayBeTheIdColumnOfHeaderlessParts() throws IOException {
-    writePartitions("41", "101/2027-01-08", "102/2027-01-08");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/2027-01-08", "/DE"})
+  void aNumberMayBeTheIdColumnOfHeaderlessParts(String suffix) throws IOException {
+    writePartitions("41", "101" + suffix, "102" + suffix);
     assertInvalid(this::readDirectory, "--column 1,");
+    assertInvalid(
+        () -> InputReader.readPath(directory, new InputOptions(null, "user_id")), "--column 1,");
+    assertInvalid(
+        () -> countRows(directory.resolve("101" + suffix), directory.resolve("102" + suffix)),
+        "--column 1,");
+    assertThat(InputReader.readPath(directory, new InputOptions(null, "1")).rowCount())
+        .isEqualTo(4);
   }
 
   @Test

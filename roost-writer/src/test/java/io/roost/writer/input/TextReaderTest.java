@@ -466,8 +466,7 @@ class TextReaderTest {
   @ParameterizedTest
   @ValueSource(strings = {"Doe\\, J,42,1\nRoe\\, J,35,2\n", "Doe\\, J,1,1\nRoe\\, J,35,2\n"})
   void anEscapedDelimiterInEveryRowIsAmbiguous(String table) throws IOException {
-    assertInvalid(
-        () -> TestInputs.readTable(table, "3", TextOptions.DEFAULT), "line 1: the id could be");
+    assertInvalid(() -> TestInputs.readTable(table, "3", TextOptions.DEFAULT), ": the id could be");
     assertThat(TestInputs.readTable(table, "3", ESCAPED_OPTIONS)).containsExactly(1, 2);
   }
 
