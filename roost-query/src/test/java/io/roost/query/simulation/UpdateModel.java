@@ -5,10 +5,12 @@ import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -102,13 +104,18 @@ final class UpdateModel {
             .filter(commit -> Objects.equals(commit.data(), baseData))
             .findAny()
             .orElseThrow();
-    idsAfterAdditions.put(
-        record.data(),
-        IntStream.concat(
-                IntStream.of(checker.getIds(base)), additions.stream().mapToInt(AddedId::id))
-            .filter(id -> additions.stream().noneMatch(update -> update.removedId() == id))
-            .distinct()
-            .toArray());
+    Set<Integer> ids = new HashSet<>(IntStream.of(checker.getIds(base)).boxed().toList());
+    Set<Integer> addedIds = new HashSet<>();
+    for (AddedId update : additions) {
+      checker.check(
+          !addedIds.contains(update.removedId()),
+          "updates",
+          record + " removed an id that one of its earlier loads added");
+      addedIds.add(update.id());
+      ids.add(update.id());
+      ids.remove(update.removedId());
+    }
+    idsAfterAdditions.put(record.data(), ids.stream().mapToInt(id -> id).toArray());
   }
 
   /** Omits the suffix of an addition that was applied again. */

@@ -245,7 +245,7 @@ public final class PointerVerifier {
     return settings.precedesPointer(pointer)
         ? Optional.empty()
         : Optional.of(
-            "its revision %d lacks the epoch or policy of revision %d in %s"
+            "its revision %d lacks the epoch, policy or aborts of revision %d in %s"
                 .formatted(
                     pointer.revision(),
                     settings.revision(),

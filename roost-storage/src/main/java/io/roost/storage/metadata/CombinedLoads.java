@@ -6,8 +6,9 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The note that lists the additions of a combined version. Each is a line feed, its load id, a tab
- * and the summary of its ids. Load ids have no control characters, so the note is unambiguous.
+ * The note that lists, in order, the updates of a combined version. Each is a line feed, its load
+ * id, a tab and the summary of its ids. Load ids have no control characters, so the note is
+ * unambiguous.
  */
 public final class CombinedLoads {
   public static final String NOTE = "roost.combined_loads";
@@ -18,6 +19,11 @@ public final class CombinedLoads {
 
   public static String formatEntry(String loadId, String summary) {
     return "\n" + loadId + "\t" + summary;
+  }
+
+  /** Returns whether one of the loads that {@code record} combines has ids to add. */
+  static boolean hasAddition(VersionRecord record) {
+    return record.notes().getOrDefault(NOTE, "").contains("\t+");
   }
 
   /** Returns the summary of {@code loadId}, or empty if {@code record} does not combine it. */

@@ -23,6 +23,7 @@ enum Format {
   CHANGE_SET("RCHG"),
   START("RSTA"),
   UPDATE_IDS("RUPD"),
+  ABORT("RABT"),
   SNAPSHOT_BLOCK("RSNP");
 
   static final int VERSION = 1;

@@ -87,13 +87,15 @@ public final class HistoryLinks {
 
   /**
    * Returns whether {@code version} is no ancestor of {@code pointer}'s version. A rollback's
-   * parent is its target, and any other version's is its predecessor.
+   * parents are its target and the updates that it applied again, and any other version's is its
+   * predecessor.
    */
   public boolean isUndone(Pointer pointer, long version) {
     long ancestor = pointer.getVersion();
     while (ancestor > version) {
       ancestor =
           findInRange(pointer, version, ancestor, metadata::readRecordOrLost, VersionKind.ROLLBACK)
+              .filter(rollback -> !VersionKind.isReapplied(rollback, version))
               .map(rollback -> VersionKind.findRollbackTarget(rollback).orElseThrow())
               .orElse(version);
     }
@@ -104,6 +106,18 @@ public final class HistoryLinks {
   public boolean mayHaveAdditions(Pointer pointer) {
     return findInRange(
             pointer, 0, pointer.getVersion(), this::readOrAssumeLost, VersionKind.ADDITION)
+        .isPresent();
+  }
+
+  /** Returns false only if no version has {@link CombinedLoads}. */
+  boolean mayHaveCombinedLoads(Pointer pointer) {
+    return findInRange(
+            pointer,
+            0,
+            pointer.getVersion(),
+            this::readOrAssumeLost,
+            VersionKind.ADDITION,
+            VersionKind.COMBINED_REMOVALS)
         .isPresent();
   }
 
@@ -190,9 +204,12 @@ public final class HistoryLinks {
 
   private static long getLink(VersionRecord record, VersionKind kind) {
     String note = record.notes().get(NOTE);
-    return note == null
-        ? record.version() - 1
-        : Long.parseLong(note.split(" ", -1)[getIndex(kind)]);
+    if (note == null) {
+      return record.version() - 1;
+    }
+    // A release that wrote fewer links published no version of the later kinds.
+    String[] links = note.split(" ", -1);
+    return getIndex(kind) < links.length ? Long.parseLong(links[getIndex(kind)]) : 0;
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is part of the format.

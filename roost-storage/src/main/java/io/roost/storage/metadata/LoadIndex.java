@@ -164,7 +164,7 @@ public final class LoadIndex {
   }
 
   private List<Long> listCandidateVersions(Pointer pointer, String loadId) {
-    if (!links.mayHaveAdditions(pointer)) {
+    if (!links.mayHaveCombinedLoads(pointer)) {
       return List.of();
     }
     long hash = LoadIndexBlock.computeHash(loadId);

@@ -50,10 +50,12 @@ public record PointerSettings(
 
   /** Returns whether {@code pointer} has this epoch, policy and abort filter. */
   public boolean matchesPointer(Pointer pointer) {
-    PointerSettings other = pointer.settings();
-    return epoch == other.epoch
-        && revisedPolicy.equals(other.revisedPolicy)
-        && aborts.equals(other.aborts);
+    return epoch == pointer.epoch() && hasSameGuards(pointer.settings());
+  }
+
+  /** Returns whether no policy change and no abort lies between this and {@code other}. */
+  public boolean hasSameGuards(PointerSettings other) {
+    return revisedPolicy.equals(other.revisedPolicy) && aborts.equals(other.aborts);
   }
 
   /** Returns whether {@code pointer} can be this revision or a successor of it. */

@@ -13,13 +13,15 @@ import java.util.stream.IntStream;
 
 /**
  * The ids that an update's requests named, whether or not their membership changed. They are stored
- * before the pointer's compare-and-swap, under the nonce of the version's object.
+ * before the pointer's compare-and-swap, under the nonce of the version's object. An id that one
+ * load of a combined version removed and a later one added is listed only as added.
+ *
+ * @param added empty if the list was not kept
+ * @param removed the same; they are removed after the others are added
  */
-public final class UpdateIds {
+public record UpdateIds(Optional<int[]> added, Optional<int[]> removed) {
   /** A longer list of added or removed ids is not kept. */
   public static final int MAX_ID_COUNT = 1 << 20;
-
-  private UpdateIds() {}
 
   public static String getKey(String segment, long version, long nonce) {
     return VersionRecord.getUpdatePrefix(segment)
@@ -36,37 +38,33 @@ public final class UpdateIds {
     return encoder.finish();
   }
 
-  /** Returns the ids that the update of {@code record} added, or empty if they were not kept. */
-  public static Optional<int[]> readAddedIds(MetadataReader metadata, VersionRecord record) {
-    return readIds(metadata, record, false);
-  }
-
-  /** As {@link #readAddedIds}, for the removed ids. */
-  public static Optional<int[]> readRemovedIds(MetadataReader metadata, VersionRecord record) {
-    return readIds(metadata, record, true);
-  }
-
-  private static Optional<int[]> readIds(
-      MetadataReader metadata, VersionRecord record, boolean selectsRemoved) {
+  /** Returns the ids of the update that {@code record} describes. */
+  public static UpdateIds readIds(MetadataReader metadata, VersionRecord record) {
     if (!record.notes().containsKey(HistoryLinks.NOTE)) {
-      return Optional.empty(); // Release b4ced8b wrote neither.
+      return new UpdateIds(Optional.empty(), Optional.empty()); // Release b4ced8b wrote neither.
     }
     String key = getKey(record.segment(), record.version(), requireNonNull(record.data()).nonce());
     return metadata
-        .readObject(key, object -> decodeIds(key, object.content(), selectsRemoved))
+        .readObject(key, object -> decodeIds(key, object.content()))
         .orElseThrow(() -> RecordDecoder.createCorruptionError(key, "it is missing"));
   }
 
-  private static Optional<int[]> decodeIds(String key, byte[] bytes, boolean selectsRemoved) {
+  public static Optional<int[]> readAddedIds(MetadataReader metadata, VersionRecord record) {
+    return readIds(metadata, record).added;
+  }
+
+  public static Optional<int[]> readRemovedIds(MetadataReader metadata, VersionRecord record) {
+    return readIds(metadata, record).removed;
+  }
+
+  private static UpdateIds decodeIds(String key, byte[] bytes) {
     return RecordDecoder.decode(
         Format.UPDATE_IDS,
         key,
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
-          Optional<int[]> added = readList(decoder);
-          Optional<int[]> removed = readList(decoder);
-          return selectsRemoved ? removed : added;
+          return new UpdateIds(readList(decoder), readList(decoder));
         });
   }
 
@@ -82,7 +80,8 @@ public final class UpdateIds {
     }
   }
 
-  private static int[] listIds(IdSet ids) {
+  /** Returns {@code ids} in ascending unsigned order. */
+  public static int[] listIds(IdSet ids) {
     IntStream.Builder list = IntStream.builder();
     try {
       ids.writeTo(

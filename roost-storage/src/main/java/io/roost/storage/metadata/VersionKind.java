@@ -17,7 +17,9 @@ public enum VersionKind {
   /** A rollback, or a version that may have been one before its record was lost. */
   ROLLBACK,
   /** A tombstone, or a version that may have been one before its record was lost. */
-  DELETION;
+  DELETION,
+  /** A version with {@link CombinedLoads} that is no {@link #ADDITION}. */
+  COMBINED_REMOVALS;
 
   /** The count and checksum of an update's added and removed ids. */
   public static final String UPDATE_NOTE = "update";
@@ -30,13 +32,16 @@ public enum VersionKind {
    */
   public static final String ROLLBACK_NOTE = "rollback_of";
 
+  /** A rollback with this note has applied again all updates after the version that it names. */
+  public static final String REAPPLIED_NOTE = "roost.reapplied_after";
+
   private static final Pattern UPDATE_SUMMARY = Pattern.compile("([+-]\\d+:\\p{XDigit}{8} ?){1,2}");
   private static final Pattern VERSION = Pattern.compile("0|[1-9]\\d{0,17}");
 
   public boolean matchesRecord(VersionRecord record) {
     return switch (this) {
       case ADDITION ->
-          record.notes().containsKey(CombinedLoads.NOTE)
+          CombinedLoads.hasAddition(record)
               || getUpdateSummary(record).startsWith("+")
               || (record.isReconstructed() && !record.isSkipped());
       case OVERWRITE -> getUpdateSummary(record).isEmpty();
@@ -46,6 +51,8 @@ public enum VersionKind {
               && record.notes().containsKey(HistoryLinks.NOTE);
       case ROLLBACK -> findRollbackTarget(record).isPresent();
       case DELETION -> record.isDeleted() && !record.isSkipped();
+      case COMBINED_REMOVALS ->
+          record.notes().containsKey(CombinedLoads.NOTE) && !ADDITION.matchesRecord(record);
     };
   }
 
@@ -64,6 +71,14 @@ public enum VersionKind {
     return VERSION.matcher(note).matches() && Long.parseLong(note) < record.version()
         ? OptionalLong.of(Long.parseLong(note))
         : OptionalLong.empty();
+  }
+
+  /**
+   * Returns whether {@code rollback} has applied the update of the earlier {@code version} again.
+   */
+  public static boolean isReapplied(VersionRecord rollback, long version) {
+    String note = rollback.notes().getOrDefault(REAPPLIED_NOTE, "");
+    return VERSION.matcher(note).matches() && Long.parseLong(note) < version;
   }
 
   /** Returns an empty string unless {@code record} is an update. */

@@ -5,9 +5,12 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
+import io.roost.storage.ObjectUploader;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -17,22 +20,35 @@ import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to replace a fixed base version, with the publish guards. Not thread-safe. */
 public final class Load {
+  /** The failures that another attempt may not have, because they depend on the segment's state. */
+  private static final Set<ErrorCode> REFUSAL_CODES =
+      Set.of(ErrorCode.GUARD_REFUSED, ErrorCode.VERSION_NOT_FOUND);
+
   private final PointerTransaction transaction;
   private final ObjectLoader loader;
   private final ObjectVerifier verifier;
   private final MetadataReader metadata;
   private final HistoryLinks links;
+  private final AbortLog aborts;
+  private final RebaseRules rules;
   private final LoadOptions options;
   private Consumer<SegmentVersion> beforeBaseDownload = _ -> {};
   private @Nullable SegmentObject base;
   private @Nullable Long protectedVersion;
+  private long startVersion;
+
+  /** The policy whose guards this load has passed. */
+  private @Nullable SegmentPolicy passedPolicy;
 
   Load(
       SegmentPublisher publisher,
@@ -44,7 +60,15 @@ public final class Load {
     this.verifier = publisher.verifier;
     this.metadata = publisher.metadata;
     this.links = publisher.links;
+    this.aborts = publisher.aborts;
+    this.rules = publisher.rules;
     this.options = options;
+    this.startVersion = transaction.getBaseVersion();
+  }
+
+  /** Declares that the caller had seen only {@code version}, and that only updates follow it. */
+  void setStartVersion(long version) {
+    startVersion = version;
   }
 
   public String getLoadId() {
@@ -130,11 +154,23 @@ public final class Load {
   /** Publishes the base version with {@code update} applied. A repeat needs no base object. */
   public VersionRecord publishUpdate(IdUpdate update) {
     return publishUpdate(
-        update, Map.of(), record -> update.matchesLoad(record, transaction.getLookup().storedId()));
+        update, record -> update.matchesLoad(record, transaction.getLookup().storedId()));
   }
 
-  VersionRecord publishUpdate(
-      IdUpdate update, Map<String, String> notes, Predicate<VersionRecord> hasSameContent) {
+  /**
+   * Publishes the sum of several updates, each of which has passed its own guards.
+   *
+   * @param guard runs on the first pointer, and again after a policy change or an abort
+   */
+  VersionRecord publishCombined(IdUpdate update, String combinedLoads, Consumer<Pointer> guard) {
+    IdSet ids = applyUpdate(update);
+    Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
+    notes.put(VersionKind.UPDATE_NOTE, update.summary());
+    notes.put(CombinedLoads.NOTE, combinedLoads);
+    return transaction.publishVersion(ids, notes, () -> guard.accept(getPointer()), _ -> true);
+  }
+
+  VersionRecord publishUpdate(IdUpdate update, Predicate<VersionRecord> hasSameContent) {
     checkUpdateBase();
     IdSet ids = null;
     try {
@@ -144,20 +180,18 @@ public final class Load {
         throw failure;
       }
     }
-    return ids == null ? repeatVersion(hasSameContent) : publishVersion(ids, notes, hasSameContent);
+    return ids == null
+        ? repeatVersion(hasSameContent)
+        : publishVersion(ids, Map.of(), hasSameContent);
   }
 
-  /** Fails if {@link #publishIds} would refuse {@code ids}. It writes nothing. */
+  /**
+   * Fails if {@link #publishIds} would refuse {@code ids}. It writes nothing, so it is not final.
+   */
   public void checkGuards(IdSet ids) {
     IdUpdate update = findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null);
     transaction.getLookup().checkReplay(update);
-    if (ids.getCardinality() == 0 && !options.allowEmpty()) {
-      throw new RoostException(
-          ErrorCode.GUARD_REFUSED,
-          (update == null ? "the input for " : "the result for ")
-              + getSegment()
-              + " has no ids; use --allow-empty to publish an empty set");
-    }
+    new PublishGuards(getPointer(), options).checkNotEmpty(ids.getCardinality(), update != null);
     checkRemovedCount(ids, _ -> computeDiff(ids).removedCount());
     if (update == null) {
       checkAdditionsKept(ids);
@@ -218,7 +252,47 @@ public final class Load {
     if (options.allowRemovals()) {
       notes.put(VersionKind.ALLOW_REMOVALS_NOTE, "true");
     }
-    return transaction.publishVersion(ids, notes, () -> checkGuards(ids), hasSameContent);
+    Supplier<String> content =
+        () ->
+            findUpdatedSet(ids)
+                .map(updated -> updated.getUpdate().summary())
+                .orElseGet(() -> ObjectUploader.computeDescriptor(ids).toString());
+    return transaction.publishVersion(
+        ids, notes, () -> runGuard(content, () -> checkGuards(ids)), hasSameContent);
+  }
+
+  /**
+   * Fails if the load was aborted or {@code guard} refuses it, once no attempt can commit. It
+   * returns instead if another attempt has won, and the load {@link #isRepeated} then.
+   *
+   * @param content as in {@link LoadOptions#describeRequest}
+   */
+  private void runGuard(Supplier<String> content, Runnable guard) {
+    Optional<AbortRecord> found = aborts.findAbort(getPointer(), getLoadId(), options, content);
+    if (found.isPresent()) {
+      abortLoad(found.get(), found.get().createError());
+    } else if (!getPolicy().equals(passedPolicy)) {
+      try {
+        guard.run();
+        passedPolicy = getPolicy();
+      } catch (RoostException error) {
+        // A generated load id has no other attempt, and version 0 has no policy that could change.
+        if (!REFUSAL_CODES.contains(error.getCode())
+            || options.loadId() == null
+            || getBaseVersion() == 0) {
+          throw error;
+        }
+        String request = options.describeRequest(content.get());
+        abortLoad(AbortLog.createRefusal(getLoadId(), request, error), error);
+      }
+    }
+  }
+
+  private void abortLoad(AbortRecord record, RoostException error) {
+    if (aborts.abortLoad(record).committed() == null) {
+      throw error;
+    }
+    transaction.refreshPointer();
   }
 
   /** Returns whether this load id has already won a version. */
@@ -238,13 +312,17 @@ public final class Load {
   }
 
   /**
-   * Publishes a copy of the retained {@code version}.
+   * Publishes a copy of the retained {@code version}, with the updates after the load's start.
    *
    * @param beforeDownload may reserve memory for that version's object
    */
   public VersionRecord publishRollback(long version, Consumer<SegmentVersion> beforeDownload) {
     if (getPointer().getVersion() == 0) {
       throw MetadataReader.createNotFoundError(getSegment());
+    }
+    Supplier<String> content = () -> "rollback " + version;
+    if (version > getPointer().getVersion() && !isRepeated()) {
+      runGuard(content, () -> metadata.readRecord(getPointer(), version));
     }
     SegmentVersion data = metadata.readRecord(getPointer(), version).data();
     if (data == null) {
@@ -257,39 +335,50 @@ public final class Load {
             record.notes().containsKey(VersionKind.ROLLBACK_NOTE)
                 && record.version() > version
                 && record.data() != null
-                && record.data().object().equals(data.object());
+                && (record.data().object().equals(data.object())
+                    || VersionKind.findRollbackTarget(record).equals(OptionalLong.of(version)));
     if (isRepeated()) {
       return repeatVersion(isCopy);
     }
     transaction.getLookup().checkReplay(null);
+    long seenVersion = Math.max(startVersion, version);
+    IdUpdate laterUpdates = rules.readUpdates(getPointer(), seenVersion);
     beforeDownload.accept(data);
-    SegmentObject ids = loader.loadObject(data);
+    var ids = new UpdatedSet(loader.loadObject(data), laterUpdates);
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
     notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(version));
-    return transaction.publishVersion(
-        ids,
-        notes,
-        () -> checkRemovedCount(ids, current -> SetDiff.countRemovedIds(verifier, current, ids)),
-        isCopy);
+    if (seenVersion < getBaseVersion()) {
+      notes.put(VersionKind.REAPPLIED_NOTE, Long.toString(seenVersion));
+    }
+    Runnable guard =
+        () ->
+            checkRemovedCount(
+                ids, current -> SetDiff.countRemovedIds(verifier, current, ids::decodeChunk));
+    return transaction.publishVersion(ids, notes, () -> runGuard(content, guard), isCopy);
   }
 
   /** Deletes the segment. Its policy treats that as removing every id. */
   public VersionRecord publishTombstone() {
     transaction.getLookup().checkReplay(null);
+    if (startVersion < getBaseVersion()) {
+      throw rules.createConflict(startVersion, "was updated at version " + getBaseVersion());
+    }
     return transaction.publishVersion(
         null,
         collectNotes(false),
-        () -> {
-          if (getBaseData() == null) {
-            throw new RoostException(
-                ErrorCode.SEGMENT_NOT_FOUND,
-                "segment "
-                    + getSegment()
-                    + (getBaseVersion() == 0 ? " does not exist" : " is already deleted"));
-          }
-          checkRemovedCount(IdSet.of(), current -> current.object().cardinality());
-        },
+        () -> runGuard(() -> "deletion", this::checkDeletion),
         VersionRecord::isDeleted);
+  }
+
+  private void checkDeletion() {
+    if (getBaseData() == null) {
+      throw new RoostException(
+          ErrorCode.SEGMENT_NOT_FOUND,
+          "segment "
+              + getSegment()
+              + (getBaseVersion() == 0 ? " does not exist" : " is already deleted"));
+    }
+    checkRemovedCount(IdSet.of(), current -> current.object().cardinality());
   }
 
   private Pointer getPointer() {
@@ -337,23 +426,12 @@ public final class Load {
 
   private void checkRemovedCount(IdSet ids, ToLongFunction<SegmentVersion> removedIdCounter) {
     SegmentVersion data = getBaseData();
-    long baseCount = data == null ? 0 : data.object().cardinality();
-    long maxRemovedCount = getPolicy().getMaxRemovedCount(baseCount);
-    if (data == null || options.overridePolicy() || maxRemovedCount == baseCount) {
-      return;
-    }
-    long removedCount = ids.getCardinality() == 0 ? baseCount : removedIdCounter.applyAsLong(data);
-    if (removedCount > maxRemovedCount) {
-      throw new RoostException(
-          ErrorCode.GUARD_REFUSED,
-          "the load would remove %d of the %d ids of %s@%d, but the policy's max-removed-share of %s allows %d; use --override-policy to publish anyway"
-              .formatted(
-                  removedCount,
-                  baseCount,
-                  getSegment(),
-                  getBaseVersion(),
-                  getPolicy().maxRemovedShare(),
-                  maxRemovedCount));
+    if (data != null) {
+      long baseCount = data.object().cardinality();
+      new PublishGuards(getPointer(), options)
+          .checkRemovedCount(
+              baseCount,
+              () -> ids.getCardinality() == 0 ? baseCount : removedIdCounter.applyAsLong(data));
     }
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowRemovals whether a replacement may drop ids although the segment has had an addition
  *     since the last load with this option
  * @param origin the call or request of the load, or null for the call of the {@link Publisher}
+ * @param requestKey identifies the request for {@link Publisher#refuseLoad}, or is empty
  */
 public record LoadOptions(
     @Nullable Long baseVersion,
@@ -36,7 +37,8 @@ public record LoadOptions(
     boolean allowEmpty,
     boolean overridePolicy,
     boolean allowRemovals,
-    @Nullable LoadOrigin origin) {
+    @Nullable LoadOrigin origin,
+    String requestKey) {
   public static final int MAX_LOAD_ID_LENGTH = 256;
 
   /** The limit on the source and the notes together, in characters. */
@@ -49,6 +51,7 @@ public record LoadOptions(
           SendTime.NOTE,
           SendTime.STORE_TIME_NOTE,
           VersionKind.ALLOW_REMOVALS_NOTE,
+          VersionKind.REAPPLIED_NOTE,
           VersionKind.ROLLBACK_NOTE);
 
   public static final LoadOptions DEFAULT =
@@ -62,13 +65,8 @@ public record LoadOptions(
     if (startVersion != null && startVersion < 0) {
       throw Arguments.createError("start_version must not be negative: " + startVersion);
     }
-    if (loadId != null && (loadId.isEmpty() || loadId.length() > MAX_LOAD_ID_LENGTH)) {
-      throw Arguments.createError(
-          "load_id must have 1 to " + MAX_LOAD_ID_LENGTH + " characters, not " + loadId.length());
-    }
-    if (loadId != null && !loadId.matches("[^\\p{Cc}\\p{Cs}]*")) {
-      throw Arguments.createError(
-          "load_id must not contain control characters or unpaired surrogates");
+    if (loadId != null) {
+      checkLoadId(loadId);
     }
     for (String name : RESERVED_NOTES) {
       if (notes.containsKey(name)) {
@@ -86,6 +84,44 @@ public record LoadOptions(
     }
   }
 
+  /** Creates options without a {@code requestKey}. */
+  public LoadOptions(
+      @Nullable Long baseVersion,
+      @Nullable Long startVersion,
+      @Nullable String loadId,
+      String source,
+      Map<String, String> notes,
+      boolean allowEmpty,
+      boolean overridePolicy,
+      boolean allowRemovals,
+      @Nullable LoadOrigin origin) {
+    this(
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin,
+        "");
+  }
+
+  public LoadOptions withRequestKey(String value) {
+    return new LoadOptions(
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        overridePolicy,
+        allowRemovals,
+        origin,
+        value);
+  }
+
   public LoadOptions withBaseVersion(@Nullable Long value) {
     return new LoadOptions(
         value,
@@ -96,7 +132,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withStartVersion(@Nullable Long value) {
@@ -109,7 +146,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withLoadId(@Nullable String value) {
@@ -122,7 +160,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withSource(String value) {
@@ -135,7 +174,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withNote(String name, String value) {
@@ -150,7 +190,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withAllowEmpty(boolean value) {
@@ -163,12 +204,22 @@ public record LoadOptions(
         value,
         overridePolicy,
         allowRemovals,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withOverridePolicy(boolean value) {
     return new LoadOptions(
-        baseVersion, startVersion, loadId, source, notes, allowEmpty, value, allowRemovals, origin);
+        baseVersion,
+        startVersion,
+        loadId,
+        source,
+        notes,
+        allowEmpty,
+        value,
+        allowRemovals,
+        origin,
+        requestKey);
   }
 
   public LoadOptions withAllowRemovals(boolean value) {
@@ -181,7 +232,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         value,
-        origin);
+        origin,
+        requestKey);
   }
 
   public LoadOptions withOrigin(LoadOrigin value) {
@@ -194,7 +246,8 @@ public record LoadOptions(
         allowEmpty,
         overridePolicy,
         allowRemovals,
-        value);
+        value,
+        requestKey);
   }
 
   /** Returns options with which a load begins without writing anything. */
@@ -202,9 +255,30 @@ public record LoadOptions(
     return withOrigin(resolveOrigin(System.nanoTime()).markDryRun());
   }
 
+  static void checkLoadId(String loadId) {
+    if (loadId.isEmpty() || loadId.length() > MAX_LOAD_ID_LENGTH) {
+      throw Arguments.createError(
+          "load_id must have 1 to " + MAX_LOAD_ID_LENGTH + " characters, not " + loadId.length());
+    }
+    if (!loadId.matches("[^\\p{Cc}\\p{Cs}]*")) {
+      throw Arguments.createError(
+          "load_id must not contain control characters or unpaired surrogates");
+    }
+  }
+
   /** Returns the origin, or else one that arrives at {@code nowNanos}. */
   LoadOrigin resolveOrigin(long nowNanos) {
     return origin == null ? new LoadOrigin(nowNanos, false) : origin;
+  }
+
+  /**
+   * Returns what a refusal applies to, so that a repeat with an override or another input works.
+   *
+   * @param content identifies the operation and its input
+   */
+  String describeRequest(String content) {
+    return "base=%s allow_empty=%b override_policy=%b allow_removals=%b %s"
+        .formatted(baseVersion, allowEmpty, overridePolicy, allowRemovals, content);
   }
 
   /** Base 0 fits every tombstone, so it does not name one version. */

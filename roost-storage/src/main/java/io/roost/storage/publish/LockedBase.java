@@ -26,7 +26,8 @@ final class LockedBase implements AutoCloseable {
   private final CompletableFuture<VerifiedPointer> earlyRead;
 
   private @Nullable VerifiedPointer verified;
-  private @Nullable SegmentObject prefetched;
+  private @Nullable SegmentVersion objectData;
+  private @Nullable SegmentObject object;
 
   /** Waits for the lock. */
   LockedBase(SegmentPublisher publisher) {
@@ -53,12 +54,21 @@ final class LockedBase implements AutoCloseable {
     return requireNonNull(verified).getPointer();
   }
 
+  /** Returns the ids of the verified pointer's version. */
+  SegmentObject readObject() {
+    Load load = createLoad(LoadOptions.DEFAULT, LoadLookup.createUnused(""));
+    object = load.readBase();
+    objectData = load.getBaseData();
+    return object;
+  }
+
   Load createLoad(LoadOptions options, LoadLookup lookup) {
     Load load = new Load(publisher, requireNonNull(verified), options, lookup);
-    if (prefetched != null && Objects.equals(load.getBaseData(), lease.getPointer().getData())) {
-      load.setBase(prefetched);
+    if (object != null && Objects.equals(load.getBaseData(), objectData)) {
+      load.setBase(object);
+    } else {
+      object = null;
     }
-    prefetched = null;
     return load;
   }
 
@@ -89,8 +99,9 @@ final class LockedBase implements AutoCloseable {
 
   private void prefetchObject() {
     SegmentVersion data = lease.getPointer().getData();
+    objectData = data;
     try {
-      prefetched =
+      object =
           data == null
               ? null
               : new ObjectLoader(publisher.store, publisher.environment).loadObject(data);

@@ -2,10 +2,11 @@ package io.roost.storage.publish;
 
 import static java.util.Objects.requireNonNull;
 
-import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -35,13 +36,19 @@ public final class PendingUpdate {
   private final @Nullable SegmentVersion startData;
 
   /** No version after the start and up to this one conflicts with the removal. */
-  private long checkedVersion;
+  long checkedVersion;
+
+  /** The filter as of which {@code abort} holds. */
+  private AbortFilter checkedAborts = AbortFilter.EMPTY;
+
+  private @Nullable AbortRecord abort;
 
   private @Nullable IdUpdate change;
 
   PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
     this.segment = pointer.segment();
     this.startVersion = startVersion;
+    this.checkedVersion = startVersion;
     this.searchedVersion = pointer.getVersion();
     this.startData = pointer.getData();
     this.lookup = lookup;
@@ -71,18 +78,31 @@ public final class PendingUpdate {
     return requireNonNull(change, "setChange was not called");
   }
 
-  /** Fails unless this update, which has not committed, may be applied to {@code pointer}. */
+  /** Applies the rules of every uncommitted update. See {@link RebaseRules#checkUpdates}. */
   void checkBase(Pointer pointer, RebaseRules rules) {
     lookup.checkReplay(getChange());
     rules.checkNoDeletion(pointer, startVersion);
     if (startData == null || pointer.getData() == null) {
       throw Load.createMissingBaseError(segment);
     }
-    if (getChange().hasRemoval()) {
-      rules.checkRemoval(pointer, startVersion, checkedVersion, getChange().removed());
-      checkedVersion = pointer.getVersion();
-      options.checkCaller();
+  }
+
+  /** Looks for a record that aborts this update on {@code pointer}. */
+  void refreshAbort(Pointer pointer, AbortLog aborts) {
+    if (!pointer.settings().aborts().equals(checkedAborts)) {
+      abort =
+          aborts.findAbort(pointer, lookup.loadId(), options, getChange()::summary).orElse(null);
+      checkedAborts = pointer.settings().aborts();
     }
+  }
+
+  @Nullable AbortRecord getAbort() {
+    return abort;
+  }
+
+  AbortRecord createRefusal(RoostException error) {
+    return AbortLog.createRefusal(
+        lookup.loadId(), options.describeRequest(getChange().summary()), error);
   }
 
   /** Runs the origin's {@link LoadOrigin.AdditionCheck}, which may read the store. */
@@ -100,21 +120,8 @@ public final class PendingUpdate {
     }
   }
 
-  /** Both need equal notes. A removal needs the other to be an addition of other ids. */
-  boolean canShareVersion(PendingUpdate other) {
-    if (!getSharedNotes().equals(other.getSharedNotes())) {
-      return false;
-    }
-    if (!getChange().hasRemoval()) {
-      return !other.getChange().hasRemoval() || other.canShareVersion(this);
-    }
-    SegmentObject added = other.getChange().added();
-    return !other.getChange().hasRemoval()
-        && SetDiff.compute(getChange().removed(), added).addedCount() == added.getCardinality();
-  }
-
   /** Omits a writer's {@code mode}, which the summary of each load's change shows too. */
-  private Map<String, String> getSharedNotes() {
+  Map<String, String> getSharedNotes() {
     Map<String, String> notes = new HashMap<>(options.notes());
     notes.remove("mode");
     return notes;

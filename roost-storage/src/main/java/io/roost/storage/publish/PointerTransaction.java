@@ -21,7 +21,7 @@ import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
-import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
@@ -46,11 +46,11 @@ import org.slf4j.LoggerFactory;
  * in the history, announce.
  *
  * <p>Invariant: every CAS replaces a pointer at the base version, and names an object that was
- * uploaded under that pointer's epoch and passed that pointer's policy. A failed CAS proves
- * nothing: it may have been applied, or be applied later, and a 412 may come from this load's own
- * earlier attempt. Only the history's record of the base's successor decides between won and
- * conflict. Until it does, every failure after a CAS is an unknown outcome. Nothing is ever deleted
- * here.
+ * uploaded under that pointer's epoch and passed that pointer's policy and abort filter. A failed
+ * CAS proves nothing: it may have been applied, or be applied later, and a 412 may come from this
+ * load's own earlier attempt. Only the history's record of the base's successor decides between won
+ * and conflict. Until it does, every failure after a CAS is an unknown outcome. Nothing is ever
+ * deleted here.
  *
  * <p>A CAS also succeeds on a restored copy of the pointer that this load read. The record that
  * follows it then fails, because the number has one, so that version is never announced.
@@ -151,7 +151,7 @@ final class PointerTransaction {
   /**
    * Commits and announces {@code ids}, or a tombstone if they are null.
    *
-   * @param guard throws to refuse the load; it runs again whenever the policy changes
+   * @param guard throws to refuse the load; it runs again after a policy change or an abort
    * @param hasSameContent tests the version that this load id has won
    */
   VersionRecord publishVersion(
@@ -250,7 +250,8 @@ final class PointerTransaction {
           "%s moved backward from version %d to %d"
               .formatted(Pointer.getKey(segment), baseVersion, getPointer().getVersion()));
     } else if (getPointer().revision() > swappedRevision) {
-      hasUnresolvedWrite = false; // A fence or policy change ended the ETag that the CAS needs.
+      hasUnresolvedWrite =
+          false; // A fence, abort or policy change ended the ETag that the CAS needs.
     }
   }
 
@@ -274,16 +275,17 @@ final class PointerTransaction {
 
   private VersionRecord commitVersion(
       @Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
-    SegmentPolicy checkedPolicy = null;
+    PointerSettings checkedSettings = null;
     Map<String, String> markedNotes = null;
     Backoff backoff = null;
     CompletableFuture<Long> originCheck = null;
     while (committed == null) {
       getPointer().settings().checkWritable();
-      if (!getPointer().policy().equals(checkedPolicy)) {
-        checkedPolicy = getPointer().policy();
+      if (checkedSettings == null || !checkedSettings.hasSameGuards(getPointer().settings())) {
+        checkedSettings = getPointer().settings();
         guard.run();
         store.checkConditions();
+        continue;
       }
       if (originCheck == null) {
         timeline.storeClock.verifyBounds();
@@ -304,7 +306,10 @@ final class PointerTransaction {
             CompletableFuture.runAsync(
                 () -> environment.runInParallel(this::archiveHistory, loadIndex::saveBlocks),
                 environment.executor());
-        uploadObject(ids);
+        uploadObject(
+            ids,
+            notes.containsKey(VersionKind.UPDATE_NOTE)
+                && !notes.containsKey(VersionKind.ROLLBACK_NOTE));
         StorageEnvironment.joinFuture(archive);
         backoff = null;
         continue;
@@ -343,7 +348,6 @@ final class PointerTransaction {
     if (getPointer().getNextVersion() >= floor) {
       return false;
     }
-    options.checkCaller(); // The new settings will hide the time of a policy change.
     Pointer next = getPointer().withVersionFloor(floor);
     try {
       observed = new VerifiedPointer(retrier.call(() -> writePointer(next)), true, false);
@@ -422,7 +426,7 @@ final class PointerTransaction {
   }
 
   /** Sets {@code upload}, or refreshes the pointer if a collector aborted the multipart upload. */
-  private void uploadObject(IdSet ids) {
+  private void uploadObject(IdSet ids, boolean isUpdate) {
     if (++uploadCount > MAX_UPLOAD_COUNT) {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE,
@@ -435,7 +439,7 @@ final class PointerTransaction {
             getPointer().epoch(),
             environment.random().nextLong());
     try {
-      upload = new VersionUploader(store, environment).uploadVersion(key, ids, baseData);
+      upload = new VersionUploader(store, environment).uploadVersion(key, ids, baseData, isUpdate);
     } catch (StoreException failure) {
       if (failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
@@ -484,8 +488,7 @@ final class PointerTransaction {
     if (lookup.undone() != null && successor.containsLoad(lookup.loadId())) {
       return lookup.createUndoneError(successor);
     }
-    return new RoostException(
-        ErrorCode.CONFLICT,
+    return new AttemptLostException(
         "base version %d of %s was replaced by %s; the segment is now at version %d. A load replaces only versions that provably precede its first attempt, so use a new load id to publish it anyway"
             .formatted(
                 base,

@@ -16,6 +16,8 @@ import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,8 +28,9 @@ import java.util.function.UnaryOperator;
  *
  * <p>A method that returns has been acknowledged: within 2 s every reader serves that version or a
  * newer one. Otherwise it throws a {@link RoostException}. After an {@link OutcomeUnknownException}
- * the version may exist; after any other error, such as {@code conflict}, {@code guard_refused} or
- * {@code store_unavailable}, this call has published nothing and never will.
+ * the version may exist; after any other error, such as {@code store_unavailable}, this call has
+ * published nothing and never will. After {@code conflict} or {@code guard_refused}, no other
+ * attempt of the same request will either.
  */
 public final class Publisher implements AutoCloseable {
   private static final int MAX_CACHED_SEGMENT_COUNT = 256;
@@ -103,7 +106,12 @@ public final class Publisher implements AutoCloseable {
   public void checkUpdate(PendingUpdate update) {
     SegmentPublisher segment = getSegment(update.getSegment());
     if (update.lookup.committed() == null) {
-      update.checkBase(segment.readPointer().getPointer(), segment.rules);
+      segment.rules.checkUpdates(
+          segment.readPointer().getPointer(),
+          List.of(update),
+          (_, failure) -> {
+            throw failure;
+          });
     }
   }
 
@@ -143,7 +151,8 @@ public final class Publisher implements AutoCloseable {
   /**
    * Runs the rollback or deletion {@code publish} so that a stream of updates cannot starve it. It
    * takes the updates' advisory lock, and unless {@code options} name a base, it is repeated on
-   * newer bases while only updates follow its start version.
+   * newer bases while only updates follow its start version. A rollback applies those updates
+   * again, and a deletion conflicts with them.
    */
   public VersionRecord publishAfterUpdates(
       String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
@@ -167,6 +176,38 @@ public final class Publisher implements AutoCloseable {
   /** Publishes a copy of the retained {@code version} as a new version. */
   public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
     return beginLoad(segment, options).publishRollback(version, _ -> {});
+  }
+
+  /**
+   * Settles a load. Returns its version, which is then acknowledged, if {@code loadId} has won one.
+   * Otherwise no attempt of it will ever commit, in any process.
+   *
+   * @throws RoostException {@code conflict} if it had won a version that a rollback has undone. It
+   *     will not be applied again.
+   */
+  public Optional<VersionRecord> cancelLoad(String segment, String loadId) {
+    LoadOptions.checkLoadId(loadId);
+    return getSegment(segment).abortLoad(AbortLog.createCancellation(loadId));
+  }
+
+  /**
+   * Makes a refusal final that the caller has found itself, and that another attempt may not find.
+   * It binds the attempts whose options have the same load id and {@code requestKey}. Refusals of
+   * the publish methods are final already.
+   *
+   * @return the version that the load id has won, whose content the caller must compare
+   * @throws RoostException {@code refusal} if it has not won
+   */
+  public VersionRecord refuseLoad(String segment, LoadOptions options, RoostException refusal) {
+    if (options.loadId() == null) {
+      throw refusal;
+    }
+    if (options.requestKey().isEmpty()) {
+      throw new IllegalArgumentException("options.requestKey must not be empty");
+    }
+    return getSegment(segment)
+        .abortLoad(AbortLog.createRefusal(options.loadId(), options.requestKey(), refusal))
+        .orElseThrow(() -> refusal);
   }
 
   /** Returns a segment's policy. Writes nothing. */

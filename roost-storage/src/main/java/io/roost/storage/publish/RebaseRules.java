@@ -1,6 +1,6 @@
 package io.roost.storage.publish;
 
-import io.roost.bitmap.SegmentObject;
+import io.roost.bitmap.IdSet;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -8,6 +8,14 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
 
 /**
  * Decides whether a load may be built on a later version than its start version. Thread-safe.
@@ -20,7 +28,7 @@ import io.roost.storage.metadata.VersionRecord;
 final class RebaseRules {
   private static final int MAX_ATTEMPT_COUNT = 64;
 
-  /** Bounds the reads of a removal, for which the later updates of its segment wait. */
+  /** Bounds the reads of a removal or rollback, for which the later updates of its segment wait. */
   private static final int MAX_SKIPPED_VERSION_COUNT = 1024;
 
   private final SegmentPublisher publisher;
@@ -71,45 +79,124 @@ final class RebaseRules {
   }
 
   /**
-   * Fails if a version after {@code startVersion} may have added one of the {@code removed} ids.
+   * Reports each of the uncommitted {@code updates} that may not be applied to {@code pointer}. A
+   * removal conflicts with a version after its start that may have added one of its ids. All
+   * removals share one read of such a version.
    *
-   * @param checkedVersion the base of an earlier attempt that passed this check, or 0
+   * @param onFailure is thread-safe, and may be called several times for an update
    */
-  void checkRemoval(
-      Pointer pointer, long startVersion, long checkedVersion, SegmentObject removed) {
-    checkOnlyUpdates(pointer, startVersion);
+  void checkUpdates(
+      Pointer pointer,
+      List<PendingUpdate> updates,
+      BiConsumer<PendingUpdate, RoostException> onFailure) {
+    List<PendingUpdate> removals = new ArrayList<>();
+    for (PendingUpdate update : updates) {
+      try {
+        update.checkBase(pointer, this);
+        if (update.getChange().hasRemoval()) {
+          checkOnlyUpdates(pointer, update.startVersion);
+          checkVersionCount(pointer, update.startVersion);
+          update.options.checkCaller();
+          removals.add(update);
+        }
+      } catch (RoostException failure) {
+        onFailure.accept(update, failure);
+      }
+    }
+    long checkedVersion =
+        removals.stream()
+            .mapToLong(removal -> removal.checkedVersion)
+            .reduce(pointer.getVersion(), Math::min);
+    publisher.environment.forEachInParallel(
+        listVersions(pointer, checkedVersion),
+        SegmentPublisher.HISTORY_READ_PARALLELISM,
+        version ->
+            checkAddedIds(
+                pointer,
+                version,
+                removals.stream().filter(removal -> removal.checkedVersion < version).toList(),
+                onFailure));
+    removals.forEach(removal -> removal.checkedVersion = pointer.getVersion());
+  }
+
+  /** Returns the sum of the versions after {@code startVersion}, all of which are updates. */
+  IdUpdate readUpdates(Pointer pointer, long startVersion) {
+    checkVersionCount(pointer, startVersion);
+    var fold = new UpdateFold();
+    listVersions(pointer, startVersion).stream()
+        .gather(Gatherers.windowFixed(SegmentPublisher.HISTORY_READ_PARALLELISM))
+        .forEachOrdered(versions -> {
+          Map<Long, UpdateIds> updates = new ConcurrentSkipListMap<>();
+          publisher.environment.forEachInParallel(
+              versions,
+              versions.size(),
+              version -> updates.put(version, readUpdateIds(pointer, version)));
+          updates.forEach((version, ids) -> {
+            if (ids.added().isEmpty() || ids.removed().isEmpty()) {
+              throw createConflict(
+                  startVersion, "had an update of unrecorded ids at version " + version);
+            }
+            fold.appendUpdate(IdSet.of(ids.added().get()), IdSet.of(ids.removed().get()));
+          });
+        });
+    return fold.buildUpdate();
+  }
+
+  RoostException createAdditionConflict(PendingUpdate removal, int id, long version) {
+    return createConflict(
+        removal.startVersion,
+        "had an addition of id " + Integer.toUnsignedString(id) + " at version " + version);
+  }
+
+  private static List<Long> listVersions(Pointer pointer, long startVersion) {
+    return pointer.gaps().streamVersions(startVersion, pointer.getVersion()).boxed().toList();
+  }
+
+  private UpdateIds readUpdateIds(Pointer pointer, long version) {
+    return UpdateIds.readIds(
+        publisher.metadata, publisher.metadata.readRecordOrLost(pointer, version));
+  }
+
+  private void checkVersionCount(Pointer pointer, long startVersion) {
     if (pointer.gaps().countVersions(startVersion, pointer.getVersion())
         > MAX_SKIPPED_VERSION_COUNT) {
       throw createConflict(startVersion, "had over " + MAX_SKIPPED_VERSION_COUNT + " updates");
     }
-    publisher.environment.forEachInParallel(
-        pointer
-            .gaps()
-            .streamVersions(Math.max(startVersion, checkedVersion), pointer.getVersion())
-            .boxed()
-            .toList(),
-        SegmentPublisher.HISTORY_READ_PARALLELISM,
-        version -> {
-          VersionRecord record = publisher.metadata.readRecordOrLost(pointer, version);
-          if (VersionKind.ADDITION.matchesRecord(record)) {
-            checkAddedIds(record, startVersion, removed);
-          }
-        });
   }
 
-  private void checkAddedIds(VersionRecord addition, long startVersion, SegmentObject removed) {
-    String event = "had an addition of %s at version " + addition.version();
-    int[] addedIds =
-        UpdateIds.readAddedIds(publisher.metadata, addition)
-            .orElseThrow(() -> createConflict(startVersion, event.formatted("unrecorded ids")));
-    for (int id : addedIds) {
-      if (removed.contains(id)) {
-        throw createConflict(startVersion, event.formatted("id " + Integer.toUnsignedString(id)));
+  private void checkAddedIds(
+      Pointer pointer,
+      long version,
+      List<PendingUpdate> removals,
+      BiConsumer<PendingUpdate, RoostException> onFailure) {
+    Optional<int[]> addedIds;
+    try {
+      VersionRecord record = publisher.metadata.readRecordOrLost(pointer, version);
+      if (!VersionKind.ADDITION.matchesRecord(record)) {
+        return;
+      }
+      addedIds = UpdateIds.readIds(publisher.metadata, record).added();
+    } catch (RoostException failure) {
+      removals.forEach(removal -> onFailure.accept(removal, failure));
+      return;
+    }
+    for (PendingUpdate removal : removals) {
+      if (addedIds.isEmpty()) {
+        onFailure.accept(
+            removal,
+            createConflict(
+                removal.startVersion, "had an addition of unrecorded ids at version " + version));
+      } else {
+        Arrays.stream(addedIds.get())
+            .filter(removal.getChange().removed()::contains)
+            .findFirst()
+            .ifPresent(
+                id -> onFailure.accept(removal, createAdditionConflict(removal, id, version)));
       }
     }
   }
 
-  private RoostException createConflict(long startVersion, String event) {
+  RoostException createConflict(long startVersion, String event) {
     return new RoostException(
         ErrorCode.CONFLICT,
         "segment %s %s, after this load started at version %d"

@@ -1,7 +1,5 @@
 package io.roost.storage.publish;
 
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SingleFlight;
@@ -10,6 +8,7 @@ import io.roost.storage.catalog.Announcer;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
@@ -18,6 +17,7 @@ import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -44,6 +44,7 @@ final class SegmentPublisher {
   final LoadIndex loadIndex;
   final TicketLock lock;
   final RebaseRules rules;
+  final AbortLog aborts;
   final VersionTimeline timeline;
   private final StartSelector starts;
   private final Semaphore unsharedReads = new Semaphore(MAX_UNSHARED_READ_COUNT);
@@ -77,6 +78,7 @@ final class SegmentPublisher {
     this.lock = new TicketLock(store, environment, segment);
     this.startPointer = Pointer.createInitial(segment);
     this.rules = new RebaseRules(this);
+    this.aborts = new AbortLog(this);
   }
 
   long getNanoTime() {
@@ -185,17 +187,36 @@ final class SegmentPublisher {
           options.checkCaller();
         }
         try {
-          LoadOptions attempt = isRebased ? options.withStartVersion(null) : options;
-          VersionRecord record = publish.apply(new Load(this, observed, attempt, lookup));
+          Load load =
+              new Load(
+                  this, observed, isRebased ? options.withStartVersion(null) : options, lookup);
+          if (isRebased) {
+            load.setStartVersion(Objects.requireNonNull(options.startVersion()));
+          }
+          VersionRecord record = publish.apply(load);
           lease.recordResult(record);
           return record;
-        } catch (RoostException failure) {
-          if (!isRebased || failure.getCode() != ErrorCode.CONFLICT) {
-            throw failure;
+        } catch (AttemptLostException loss) {
+          if (!isRebased) {
+            throw loss;
           }
         }
       }
     }
+  }
+
+  /** Returns empty once no attempt of the load can commit, or else the version that it has won. */
+  Optional<VersionRecord> abortLoad(AbortRecord abort) {
+    LoadLookup lookup = lookUpLoad(readPointer().getPointer(), abort.loadId());
+    if (lookup.committed() == null) {
+      lookup = aborts.abortLoad(abort);
+    }
+    if (lookup.committed() == null) {
+      lookup.checkReplay(null);
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Load(this, readPointer(), LoadOptions.DEFAULT, lookup).repeatVersion(_ -> true));
   }
 
   /** Returns the result of a read that is sent after this call began. Many calls share one. */

@@ -13,10 +13,15 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The numbers of ids that a new set adds to and removes from its base. */
 public record SetDiff(long addedCount, long removedCount) {
+  /** As {@link SegmentObject#decodeChunk}. Thread-safe. */
+  interface ChunkDecoder {
+    boolean decodeChunk(int key, long[] words);
+  }
+
   /**
    * Counts the ids of {@code base} that {@code ids} lacks, without holding {@code base} in memory.
    */
-  static long countRemovedIds(ObjectVerifier verifier, SegmentVersion base, SegmentObject ids) {
+  static long countRemovedIds(ObjectVerifier verifier, SegmentVersion base, ChunkDecoder ids) {
     var sharedCount = new LongAdder();
     verifier.verifyObject(
         base,
@@ -34,7 +39,7 @@ public record SetDiff(long addedCount, long removedCount) {
 
   /** Compares {@code ids} with {@code base} in one pass over {@code ids}. */
   public static SetDiff compute(SegmentObject base, IdSet ids) {
-    OverlapCounter counter = new OverlapCounter(base);
+    OverlapCounter counter = new OverlapCounter(base::decodeChunk);
     try {
       ids.writeTo(counter);
     } catch (IOException failure) {
@@ -45,12 +50,12 @@ public record SetDiff(long addedCount, long removedCount) {
   }
 
   private static final class OverlapCounter implements ChunkSink {
-    private final SegmentObject base;
+    private final ChunkDecoder base;
     private final long[] baseWords = new long[Chunks.WORD_COUNT];
     private long totalCount;
     private long sharedCount;
 
-    OverlapCounter(SegmentObject base) {
+    OverlapCounter(ChunkDecoder base) {
       this.base = base;
     }
 

@@ -2,35 +2,31 @@ package io.roost.storage.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.roost.bitmap.IdSet;
-import io.roost.bitmap.IdSetBuilder;
-import io.roost.protocol.ErrorCode;
+import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
-import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
-import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.roost.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes additions to one segment, and at most one removal, as one version. Not thread-safe.
+ * Publishes additions to and removals from one segment as one version. Each gets the outcome that
+ * it would get if they were published one by one, in order. Not thread-safe.
  *
  * <p>Each attempt is an ordinary load on a fixed base. The updates move to a newer base, as far as
- * {@link RebaseRules} allow, only after a conflict, which proves that the attempt lost and can
- * never commit. The removal shares no id with the additions, so their order does not matter and the
- * version shows each.
+ * {@link RebaseRules} allow, only after proof that the attempt lost and can never commit.
  *
  * <p>Invariant: an attempt includes an update only if no version up to its base has its {@linkplain
  * LoadLookup stored id}. {@link Publisher#beginUpdate} searches the versions that exist then, and
@@ -70,7 +66,7 @@ public final class UpdateBatch {
             && (sources.contains(update.options.source())
                 || annotationLength + update.options.source().length()
                     <= LoadOptions.MAX_ANNOTATION_LENGTH)
-            && updates.stream().allMatch(update::canShareVersion);
+            && update.getSharedNotes().equals(updates.getFirst().getSharedNotes());
     if (isAccepted) {
       appendUpdate(update);
     }
@@ -111,36 +107,36 @@ public final class UpdateBatch {
     // A repeat needs no base object.
     boolean needsObject =
         listPending().stream().anyMatch(update -> update.lookup.committed() == null);
+    Map<PendingUpdate, BatchPlan.Refusal> refusals = Map.of();
     try (LockedBase base = new LockedBase(publisher)) {
       base.readBase(needsObject);
       beforeAttempt.run();
       base.requireVersion(
           updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow());
-      List<PendingUpdate> selected = selectUpdates(base.getPointer());
-      Map<String, VersionRecord> versions = new HashMap<>(repeats);
-      if (!selected.isEmpty()) {
-        VersionRecord record = tryPublishVersion(base, selected);
-        if (record == null) {
-          return;
-        }
-        base.recordResult(record);
-        selected.forEach(update -> versions.put(update.lookup.storedId(), record));
-      } else if (!repeats.isEmpty()) {
+      List<PendingUpdate> candidates = selectCandidates(base.getPointer());
+      if (candidates.size() == 1) {
+        publishAlone(base, candidates.getFirst());
+      } else if (!candidates.isEmpty()) {
+        refusals = publishPlan(base, candidates);
+      }
+      if (listPending().stream().anyMatch(this::isRepeat)) {
         VersionRecord record = repeats.values().iterator().next();
         LoadLookup lookup = LoadLookup.createUnused(record.loadId()).withCommitted(record);
         var _ = base.createLoad(LoadOptions.DEFAULT, lookup).repeatVersion(_ -> true);
+        acknowledgeUpdates(null);
       }
-      for (PendingUpdate update : updates) {
-        // If another run of the removal's load id won, its version lacks this batch's additions.
-        Optional.ofNullable(versions.get(update.lookup.storedId()))
-            .filter(record -> record.containsLoad(update.lookup.storedId()))
-            .ifPresent(update::acknowledgeVersion);
-      }
+    } catch (AttemptLostException _) {
+      return;
     }
+    reportRefusals(refusals);
   }
 
-  /** Finds the repeats, fails what the base does not allow, and returns one update per other id. */
-  private List<PendingUpdate> selectUpdates(Pointer pointer) {
+  private boolean isRepeat(PendingUpdate update) {
+    return repeats.containsKey(update.lookup.storedId());
+  }
+
+  /** Finds the repeats, fails what the base does not allow, and returns the other updates. */
+  private List<PendingUpdate> selectCandidates(Pointer pointer) {
     List<PendingUpdate> pending = listPending();
     new LookupRefresher(publisher, pointer).refreshLookups(pending);
     publisher.environment.forEachInParallel(
@@ -148,87 +144,145 @@ public final class UpdateBatch {
         SegmentPublisher.HISTORY_READ_PARALLELISM,
         update -> update.checkOrigin(pointer, publisher.rules));
     repeats.clear();
-    Map<String, PendingUpdate> selected = new LinkedHashMap<>();
     for (PendingUpdate update : listPending()) {
-      VersionRecord committed = update.lookup.committed();
-      if (committed != null) {
-        repeats.put(update.lookup.storedId(), committed);
-        continue;
-      }
-      try {
-        update.checkBase(pointer, publisher.rules);
-        selected.putIfAbsent(update.lookup.storedId(), update);
-      } catch (RoostException failure) {
-        update.result.completeExceptionally(failure);
-      }
+      Optional.ofNullable(update.lookup.committed())
+          .ifPresent(record -> repeats.put(update.lookup.storedId(), record));
     }
-    return List.copyOf(selected.values());
+    publisher.rules.checkUpdates(
+        pointer,
+        listUncommitted(),
+        (update, failure) -> update.result.completeExceptionally(failure));
+    return listUncommitted();
   }
 
-  /** Returns null if the attempt has provably lost, or if its removal was refused or dropped. */
-  private @Nullable VersionRecord tryPublishVersion(LockedBase base, List<PendingUpdate> selected) {
-    PendingUpdate removal =
-        selected.stream().filter(update -> update.getChange().hasRemoval()).findAny().orElse(null);
+  private List<PendingUpdate> listUncommitted() {
+    return listPending().stream().filter(update -> update.lookup.committed() == null).toList();
+  }
+
+  /** Publishes a version with the load id of {@code update}. Returns false if that was refused. */
+  private boolean publishAlone(LockedBase base, PendingUpdate update) {
+    Load load = base.createLoad(update.options.withStartVersion(null), update.lookup);
     try {
-      return publishVersion(base, selected, selected.size() == 1 ? selected.getFirst() : removal);
+      // The update compares the content itself, so a reused load id fails only its own request.
+      acceptVersion(base, load.publishUpdate(update.getChange(), _ -> true));
+      return true;
     } catch (RoostException failure) {
-      if (removal != null
-          && (failure.getCode() == ErrorCode.GUARD_REFUSED
-              || failure instanceof LoadDroppedException)) {
-        removal.result.completeExceptionally(failure);
-      } else if (failure.getCode() != ErrorCode.CONFLICT) {
+      if (failure instanceof AttemptLostException
+          || failure instanceof OutcomeUnknownException
+          || failure instanceof StoreException) {
         throw failure;
       }
-      return null;
+      update.result.completeExceptionally(failure);
+      return false;
     }
   }
 
-  /** The version has the load id and options of {@code owner}, or else a generated load id. */
-  private VersionRecord publishVersion(
-      LockedBase base, List<PendingUpdate> selected, @Nullable PendingUpdate owner) {
-    Map<String, String> notes = new HashMap<>();
-    IdUpdate change = selected.getFirst().getChange();
-    if (selected.size() > 1) {
-      publisher.loadIndex.createMarker();
-      change =
-          IdUpdate.of(uniteAdditions(selected), owner == null ? null : owner.getChange().removed());
-      notes.put(
-          CombinedLoads.NOTE,
-          selected.stream()
-              .filter(update -> !update.equals(owner))
-              .map(PendingUpdate::formatEntry)
-              .collect(Collectors.joining()));
+  /** Publishes the updates that pass their guards, and returns the refusals of the others. */
+  private Map<PendingUpdate, BatchPlan.Refusal> publishPlan(
+      LockedBase base, List<PendingUpdate> candidates) {
+    SegmentObject baseIds = base.readObject();
+    BatchPlan plan = createPlan(base.getPointer(), baseIds, candidates);
+    List<PendingUpdate> accepted = plan.listAccepted();
+    if (accepted.size() == 1) {
+      // Another attempt of its load id may win instead, with other ids or further updates. So the
+      // next attempt finds the conflicts, in the version that has committed.
+      return publishAlone(base, accepted.getFirst()) ? plan.getRefusals() : Map.of();
     }
-    notes.put(VersionKind.UPDATE_NOTE, (owner == null ? change : owner.getChange()).summary());
-    String source =
-        selected.stream()
-            .map(update -> update.options.source())
-            .distinct()
-            .collect(Collectors.joining(" "));
-    LoadOptions options =
-        (owner == null ? selected.getFirst() : owner)
-            .options
-            .withStartVersion(null)
-            .withSource(source);
-    // Each update compares the content itself, so a reused load id fails only its own request.
-    Load load =
-        owner == null
-            ? base.createLoad(
-                options.withAllowEmpty(true), publisher.lookUpLoad(base.getPointer(), null))
-            : base.createLoad(options, owner.lookup);
-    return load.publishUpdate(change, notes, _ -> true);
+    if (!accepted.isEmpty()) {
+      Consumer<Pointer> guard =
+          pointer -> {
+            if (!pointer.settings().hasSameGuards(plan.getPointer().settings())
+                && !createPlan(pointer, baseIds, candidates).listAccepted().equals(accepted)) {
+              throw new AttemptLostException("an abort or a policy change concerns the batch");
+            }
+          };
+      VersionRecord record = publishCombined(base, accepted, guard);
+      acceptVersion(base, record);
+      reportConflicts(plan, record);
+    }
+    return plan.getRefusals();
   }
 
-  private static IdSet uniteAdditions(List<PendingUpdate> selected) {
-    IdSetBuilder union = new IdSetBuilder();
-    try {
-      for (PendingUpdate update : selected) {
-        union.addAll(update.getChange().added());
+  private BatchPlan createPlan(
+      Pointer pointer, SegmentObject baseIds, List<PendingUpdate> candidates) {
+    AbortFilter filter = pointer.settings().aborts();
+    publisher.environment.forEachInParallel(
+        candidates.stream()
+            .filter(update -> filter.mayContainLoad(update.lookup.loadId()))
+            .toList(),
+        AbortLog.PARALLELISM,
+        update -> update.refreshAbort(pointer, publisher.aborts));
+    return new BatchPlan(pointer, baseIds, candidates);
+  }
+
+  /** The version has a generated load id, and the sources and notes of {@code accepted}. */
+  private VersionRecord publishCombined(
+      LockedBase base, List<PendingUpdate> accepted, Consumer<Pointer> guard) {
+    publisher.loadIndex.createMarker();
+    var fold = new UpdateFold();
+    accepted.forEach(
+        update -> fold.appendUpdate(update.getChange().added(), update.getChange().removed()));
+    List<LoadOptions> allOptions = accepted.stream().map(update -> update.options).toList();
+    boolean hasOneMode = allOptions.stream().map(LoadOptions::notes).distinct().count() == 1;
+    var options =
+        new LoadOptions(
+            null,
+            null,
+            null,
+            allOptions.stream()
+                .map(LoadOptions::source)
+                .distinct()
+                .collect(Collectors.joining(" ")),
+            hasOneMode ? allOptions.getFirst().notes() : accepted.getFirst().getSharedNotes(),
+            true,
+            allOptions.stream().anyMatch(LoadOptions::overridePolicy),
+            false,
+            null);
+    return base.createLoad(options, publisher.lookUpLoad(base.getPointer(), null))
+        .publishCombined(
+            fold.buildUpdate(),
+            accepted.stream().map(PendingUpdate::formatEntry).collect(Collectors.joining()),
+            guard);
+  }
+
+  /** The announcement of {@code record} covers the versions of the repeats too. */
+  private void acceptVersion(LockedBase base, VersionRecord record) {
+    base.recordResult(record);
+    acknowledgeUpdates(record);
+  }
+
+  /** Acknowledges the repeats, and the loads of {@code record}. */
+  private void acknowledgeUpdates(@Nullable VersionRecord record) {
+    for (PendingUpdate update : listPending()) {
+      VersionRecord won = repeats.getOrDefault(update.lookup.storedId(), record);
+      if (won != null && won.containsLoad(update.lookup.storedId())) {
+        update.acknowledgeVersion(won);
       }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
-    return union.build();
+  }
+
+  private void reportConflicts(BatchPlan plan, VersionRecord record) {
+    plan.getConflictingIds()
+        .forEach((removal, id) ->
+            removal.result.completeExceptionally(
+                publisher.rules.createAdditionConflict(removal, id, record.version())));
+  }
+
+  /** A load that another attempt has committed stays pending, and becomes a repeat. */
+  private void reportRefusals(Map<PendingUpdate, BatchPlan.Refusal> refusals) {
+    // A generated load id has no other attempt.
+    List<AbortRecord> records =
+        refusals.entrySet().stream()
+            .filter(refusal -> refusal.getKey().options.loadId() != null)
+            .map(refusal -> refusal.getValue().record())
+            .toList();
+    Map<String, LoadLookup> lookups =
+        records.isEmpty() ? Map.of() : publisher.aborts.abortLoads(records);
+    refusals.forEach((update, refusal) -> {
+      if (lookups.getOrDefault(update.lookup.loadId(), update.lookup).committed() == null) {
+        update.result.completeExceptionally(refusal.error());
+      }
+    });
   }
 
   /** Gives an unknown outcome the update's own load id. */

@@ -77,6 +77,15 @@ public final class UpdatedSet implements IdSet {
     merger.writeChangesBefore(Chunks.KEY_COUNT);
   }
 
+  /** As {@link SegmentObject#decodeChunk}. */
+  boolean decodeChunk(int key, long[] words) {
+    if (!changedKeys.get(key)) {
+      return base.decodeChunk(key, words);
+    }
+    computeChunk(key, words, new long[Chunks.WORD_COUNT]);
+    return true;
+  }
+
   private void computeChunk(int key, long[] words, long[] scratchWords) {
     decodeOrClear(base, key, words);
     if (update.added().decodeChunk(key, scratchWords)) {

@@ -29,8 +29,9 @@ final class VersionUploader {
     this.retrier = environment.createRetrier();
   }
 
-  SegmentVersion uploadVersion(ObjectKey key, IdSet ids, @Nullable SegmentVersion base) {
-    if (!(ids instanceof UpdatedSet updated)) {
+  SegmentVersion uploadVersion(
+      ObjectKey key, IdSet ids, @Nullable SegmentVersion base, boolean isUpdate) {
+    if (!isUpdate || !(ids instanceof UpdatedSet updated)) {
       return ObjectUploader.uploadObject(store, retrier, key, ids);
     }
     CompletableFuture<Void> idUpload =

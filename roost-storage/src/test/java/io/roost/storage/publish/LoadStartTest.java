@@ -363,9 +363,10 @@ class LoadStartTest extends StorageFixture {
   }
 
   @Test
-  void removalWhoseCallerLeavesDuringTheUploadIsDroppedFromItsBatch() {
+  void removalWhoseCallerLeavesDuringTheWaitIsDroppedFromItsBatch() {
     var isCallerGone = new AtomicBoolean();
-    var target = new Publisher(stallFirstPut("data/", () -> isCallerGone.set(true)), environment);
+    var target =
+        new Publisher(stallFirstPut("catalog/tickets/", () -> isCallerGone.set(true)), environment);
     LoadOrigin origin =
         new LoadOrigin(time.nanoTime(), false)
             .withCallerCheck(() -> {

@@ -57,15 +57,46 @@ class UpdateBatchTest extends StorageFixture {
 
     assertThat(addAll(publisher, 3, -1, 4)).containsExactly(3L, 3L, 3L);
     assertThat(addAll(publisher, -1, 4, 5)).containsExactly(3L, 3L, 4L);
-    assertThat(metadata.findLoad(metadata.readPointer("a").pointer(), "add--1")).isPresent();
     assertContent("a", 0, 2, 3, 4, 5);
+  }
+
+  @Test
+  void eachUpdateOfAVersionGetsTheOutcomeOfItsPosition() {
+    addAll(publisher, 1, 2, 3);
+    publisher.updatePolicy("a", _ -> new SegmentPolicy(0.25, Duration.ZERO));
+
+    List<PendingUpdate> updates = publishBatch(publisher, -1, -2, 4, -4, 5, -3);
+
+    assertFails(ErrorCode.GUARD_REFUSED, updates.get(1)::awaitResult);
+    assertFails(ErrorCode.CONFLICT, updates.get(3)::awaitResult);
+    assertThat(IntStream.of(0, 2, 4, 5))
+        .allMatch(index -> updates.get(index).awaitResult().version() == 3);
+    assertContent("a", 0, 2, 4, 5);
+  }
+
+  @Test
+  void anAdditionAfterARemovalOfItsIdWinsInOneVersion() {
+    publisher.publishSegment("a", IdSet.of(1, 2));
+
+    assertThat(addAll(publisher, -1, 1, -2)).containsOnly(3L);
+    assertContent("a", 1);
+  }
+
+  @Test
+  void combinedRemovalsAreFoundByLoadIdAndAreNoAddition() {
+    publisher.publishSegment("a", IdSet.of(1, 2, 3));
+    assertThat(addAll(publisher, -1, -2)).containsOnly(3L);
+    IntStream.range(0, 20).forEach(index -> publisher.publishSegment("a", IdSet.of(1, 10 + index)));
+
+    assertThat(addAll(new Publisher(store, environment), -2, -1)).containsOnly(3L);
+    assertContent("a", 1, 29);
   }
 
   @Test
   void aWritersRemovalSharesAVersionWithItsAdditions() {
     PendingUpdate removal =
         publisher.beginUpdate("a", LoadOptions.DEFAULT.withNote("mode", "remove"));
-    removal.setChange(IdUpdate.of(null, IdSet.of(0)));
+    removal.setChange(IdUpdate.of(null, IdSet.of(9)));
     UpdateBatch batch = publisher.createBatch(removal);
     PendingUpdate addition = beginAddition(LoadOptions.DEFAULT.withNote("mode", "add"));
 
@@ -78,7 +109,7 @@ class UpdateBatchTest extends StorageFixture {
   @Test
   void aCombinedVersionKeepsEverySourceAndNote() {
     PendingUpdate removal = publisher.beginUpdate("a", LoadOptions.DEFAULT.withSource("support"));
-    removal.setChange(IdUpdate.of(null, IdSet.of(0)));
+    removal.setChange(IdUpdate.of(null, IdSet.of(9)));
     UpdateBatch batch = publisher.createBatch(removal);
     List<String> sources = new ArrayList<>(List.of("support"));
     assertThat(batch.tryAdd(beginAddition(LoadOptions.DEFAULT.withNote("ticket", "1")))).isFalse();

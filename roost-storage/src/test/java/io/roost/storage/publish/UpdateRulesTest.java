@@ -165,12 +165,15 @@ class UpdateRulesTest extends StorageFixture {
   }
 
   @Test
-  void aQueuedDeletionMovesPastUpdatesButNotPastAReplacement() {
+  void aQueuedDeletionConflictsWithEveryVersionAfterItsStart() {
     Runnable addition = () -> publisher.addIds("a", IdSet.of(3), DEFAULT);
     var stalled = new Publisher(stallFirstPut("pointers/", addition), environment);
-    assertThat(stalled.publishAfterUpdates("a", FROM_VERSION_1, Load::publishTombstone).version())
-        .isEqualTo(3);
+    assertFails(
+        ErrorCode.CONFLICT,
+        () -> stalled.publishAfterUpdates("a", FROM_VERSION_1, Load::publishTombstone));
+    assertContent("a", 1, 2, 3);
 
+    publisher.publishAfterUpdates("a", DEFAULT.withStartVersion(2L), Load::publishTombstone);
     publisher.publishSegment("a", IdSet.of(7));
     assertFails(
         ErrorCode.CONFLICT,
@@ -180,6 +183,37 @@ class UpdateRulesTest extends StorageFixture {
     assertFails(
         ErrorCode.SEGMENT_NOT_FOUND, () -> publisher.addIds("a", IdSet.of(4), FROM_VERSION_1));
     assertContent("a", 7);
+  }
+
+  @Test
+  void aQueuedRollbackAppliesTheUpdatesAfterItsStartAgain() {
+    publisher.addIds("a", IdSet.of(3), DEFAULT.withLoadId("seen"));
+    Runnable updates =
+        () -> {
+          removeId(publisher, 1, DEFAULT);
+          removeId(publisher, 2, DEFAULT.withLoadId("removal"));
+          publisher.addIds("a", IdSet.of(1, 4), DEFAULT.withLoadId("unseen"));
+        };
+    var stalled = new Publisher(stallFirstPut("pointers/", updates), environment);
+    LoadOptions options = DEFAULT.withStartVersion(2L).withLoadId("rollback");
+
+    assertThat(rollBack(stalled, options).version()).isEqualTo(6);
+
+    assertContent("a", 1, 4);
+    assertThat(rollBack(publisher, options).version()).isEqualTo(6);
+    assertThat(removeId(publisher, 2, DEFAULT.withLoadId("removal")).version()).isEqualTo(4);
+    assertThat(publisher.addIds("a", IdSet.of(1, 4), DEFAULT.withLoadId("unseen")).version())
+        .isEqualTo(5);
+    assertThat(publisher.addIds("a", IdSet.of(3), DEFAULT.withLoadId("seen")).version())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void aRollbackNeverPassesAnUpdateWhoseIdsAreUnknown() {
+    publisher.addIds(
+        "a", IdSet.of(IntStream.rangeClosed(0, UpdateIds.MAX_ID_COUNT).toArray()), DEFAULT);
+
+    assertFails(ErrorCode.CONFLICT, () -> rollBack(publisher, FROM_VERSION_1));
   }
 
   @Test
@@ -237,6 +271,10 @@ class UpdateRulesTest extends StorageFixture {
 
     assertThatThrownBy(() -> publisher.publishSegment("a", IdSet.of(5, 6), options))
         .hasMessageContaining("load id replace published a@2, which a rollback has undone");
+  }
+
+  private static VersionRecord rollBack(Publisher target, LoadOptions options) {
+    return target.publishAfterUpdates("a", options, load -> load.publishRollback(1, _ -> {}));
   }
 
   private static VersionRecord removeId(Publisher target, int id, LoadOptions options) {

@@ -106,7 +106,7 @@ class UpdateStarvationTest extends StorageFixture {
     slow.publishAfterUpdates("a", LoadOptions.DEFAULT, load -> load.publishRollback(1, _ -> {}));
 
     assertThat(uploadCount).hasValue(3);
-    assertContent("a", 0, 7);
+    assertContent("a", 0, 7, 1001, 1002);
   }
 
   /** Advances the clock by {@code duration}, in which another process adds an id if it may. */

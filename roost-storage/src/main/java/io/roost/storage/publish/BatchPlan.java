@@ -1,0 +1,119 @@
+package io.roost.storage.publish;
+
+import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.RoostException;
+import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.UpdateIds;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What each update of a batch would get if they were published one by one, in order, on a base.
+ * Every outcome is provisional until the version of the accepted updates has committed.
+ */
+final class BatchPlan {
+  /** The {@code error} of an update, which may be reported after the abort of {@code record}. */
+  record Refusal(AbortRecord record, RoostException error) {}
+
+  /** By stored id, in order. A second copy of an accepted load is in no collection. */
+  private final Map<String, PendingUpdate> accepted = new LinkedHashMap<>();
+
+  private final Map<PendingUpdate, Refusal> refusals = new LinkedHashMap<>();
+
+  /** By removal, one of its ids that an earlier update of the batch adds. */
+  private final Map<PendingUpdate, Integer> conflictingIds = new LinkedHashMap<>();
+
+  private final Pointer pointer;
+
+  /** The ids that any update names, in signed order. The bit sets have the same indexes. */
+  private final int[] namedIds;
+
+  private final BitSet members = new BitSet();
+  private final BitSet addedIds = new BitSet();
+  private long cardinality;
+
+  /** Applies the guards. {@link PendingUpdate#refreshAbort} must have run for {@code pointer}. */
+  BatchPlan(Pointer pointer, SegmentObject base, List<PendingUpdate> updates) {
+    this.pointer = pointer;
+    this.cardinality = base.getCardinality();
+    this.namedIds =
+        updates.stream()
+            .map(PendingUpdate::getChange)
+            .flatMapToInt(
+                change -> IntStream.concat(streamIds(change.added()), streamIds(change.removed())))
+            .sorted()
+            .toArray();
+    Arrays.stream(namedIds).filter(base::contains).map(this::findIndex).forEach(members::set);
+    for (PendingUpdate update : updates) {
+      if (!accepted.containsKey(update.lookup.storedId())) {
+        planUpdate(update);
+      }
+    }
+  }
+
+  Pointer getPointer() {
+    return pointer;
+  }
+
+  List<PendingUpdate> listAccepted() {
+    return List.copyOf(accepted.values());
+  }
+
+  Map<PendingUpdate, Refusal> getRefusals() {
+    return refusals;
+  }
+
+  Map<PendingUpdate, Integer> getConflictingIds() {
+    return conflictingIds;
+  }
+
+  private void planUpdate(PendingUpdate update) {
+    AbortRecord abort = update.getAbort();
+    if (abort != null) {
+      refusals.put(update, new Refusal(abort, abort.createError()));
+      return;
+    }
+    IdUpdate change = update.getChange();
+    int[] added = streamIds(change.added()).map(this::findIndex).toArray();
+    int[] removed = streamIds(change.removed()).map(this::findIndex).toArray();
+    for (int index : removed) {
+      if (addedIds.get(index)) {
+        conflictingIds.put(update, namedIds[index]);
+        return;
+      }
+    }
+    long removedCount = Arrays.stream(removed).filter(members::get).count();
+    long addedCount =
+        Arrays.stream(added)
+            .filter(index -> !members.get(index) && !change.removed().contains(namedIds[index]))
+            .count();
+    long resultCount = cardinality + addedCount - removedCount;
+    try {
+      var guards = new PublishGuards(pointer, update.options);
+      guards.checkNotEmpty(resultCount, true);
+      guards.checkRemovedCount(cardinality, () -> removedCount);
+    } catch (RoostException error) {
+      refusals.put(update, new Refusal(update.createRefusal(error), error));
+      return;
+    }
+    Arrays.stream(added).forEach(members::set);
+    Arrays.stream(added).forEach(addedIds::set);
+    Arrays.stream(removed).forEach(members::clear);
+    cardinality = resultCount;
+    accepted.put(update.lookup.storedId(), update);
+  }
+
+  /** A repeated id always gets the same one of its indexes. */
+  private int findIndex(int id) {
+    return Arrays.binarySearch(namedIds, id);
+  }
+
+  private static IntStream streamIds(SegmentObject ids) {
+    return Arrays.stream(UpdateIds.listIds(ids));
+  }
+}
