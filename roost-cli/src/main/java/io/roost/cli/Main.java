@@ -71,6 +71,8 @@ public final class Main {
               "policy",
               "verify",
               "repair",
+              "backup",
+              "restore",
               "gc",
               "rebuild-catalog",
               "check-store"),

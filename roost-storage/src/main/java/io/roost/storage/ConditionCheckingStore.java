@@ -1,6 +1,7 @@
 package io.roost.storage;
 
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
@@ -12,7 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Sends no conditional write until the store has rejected a wrong {@code If-Match} and a wrong
- * {@code If-None-Match}. Every component that writes a pointer or the catalog head wraps its store.
+ * {@code If-None-Match}, nor during a restore. Every component that writes a pointer or the catalog
+ * head wraps its store.
  */
 public final class ConditionCheckingStore extends InterceptingObjectStore {
   /** Empty and never deleted, so that a check takes one round trip and no delete permission. */
@@ -25,10 +27,13 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
   private final StorageEnvironment environment;
   private final SingleFlight probe = new SingleFlight();
   private final RestoreGuard restoreGuard;
+  private final boolean allowsRestore;
   private volatile boolean isChecked;
 
-  private ConditionCheckingStore(ObjectStore store, StorageEnvironment environment) {
+  private ConditionCheckingStore(
+      ObjectStore store, StorageEnvironment environment, boolean allowsRestore) {
     super(store);
+    this.allowsRestore = allowsRestore;
     this.store = store;
     this.environment = environment;
     this.restoreGuard = new RestoreGuard(store, environment.createRetrier());
@@ -39,13 +44,22 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
       ObjectStore store, StorageEnvironment environment) {
     return store instanceof ConditionCheckingStore checking
         ? checking
-        : new ConditionCheckingStore(store, environment);
+        : new ConditionCheckingStore(store, environment, false);
+  }
+
+  /** Returns the view of a restore, which alone may write to a store that is being restored. */
+  public static ConditionCheckingStore wrapForRestore(
+      ObjectStore store, StorageEnvironment environment) {
+    return new ConditionCheckingStore(store, environment, true);
   }
 
   /** Fails with {@code REJECTED} if the store ignores a condition. A success is remembered. */
   public void checkConditions() {
     if (!isChecked) {
-      probe.runOrJoin(this::probeStore);
+      probe.runOrJoin(() -> {
+        environment.runInParallel(this::probeStore, this::checkNoRunningRestore);
+        isChecked = true;
+      });
     }
   }
 
@@ -77,7 +91,13 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
           "the store accepted a PUT of %s with an unmet %s condition; Roost writes only to stores that enforce conditional writes"
               .formatted(PROBE_KEY, String.join(" and ", ignored)));
     }
-    isChecked = true;
+  }
+
+  /** Once is enough, because a restore starts only in an empty store. */
+  private void checkNoRunningRestore() {
+    if (!allowsRestore) {
+      restoreGuard.checkNoRunningRestore();
+    }
   }
 
   private Set<String> findAcceptedHeaders() {

@@ -7,6 +7,10 @@ import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -18,6 +22,7 @@ import java.util.stream.IntStream;
 public final class ObjectVerifier {
   private static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
   private static final int MAX_RANGE_COUNT = 16;
+  private static final int COPY_RANGE_COUNT = 8;
 
   private final ObjectStore store;
   private final ObjectLoader loader;
@@ -45,27 +50,57 @@ public final class ObjectVerifier {
   public void verifyObject(SegmentVersion version, Consumer<MemorySegment> pageConsumer) {
     PageDirectory directory = verifyDirectory(version);
     environment.forEachInParallel(
-        IntStream.iterate(
-                0,
-                index -> index == 0 || index < directory.getPageCount(),
-                index -> index + PAGES_PER_RANGE)
-            .boxed()
-            .toList(),
+        listRanges(directory),
         MAX_RANGE_COUNT,
         firstIndex -> verifyRange(version, directory, firstIndex, pageConsumer));
   }
 
+  /** Passes the whole object to {@code output} in order, and no byte before it is verified. */
+  public void copyObject(SegmentVersion version, Consumer<byte[]> output) {
+    ObjectDescriptor object = version.object();
+    if (object.length() <= PAGES_PER_RANGE * Page.MAX_LENGTH) {
+      output.accept(loader.loadObject(version).getBytes().toArray(ValueLayout.JAVA_BYTE));
+      return;
+    }
+    MemorySegment tail = loadTail(version);
+    PageDirectory directory = PageDirectory.parse(object, tail);
+    List<Integer> ranges = listRanges(directory);
+    for (int start = 0; start < ranges.size(); start += COPY_RANGE_COUNT) {
+      SortedMap<Integer, MemorySegment> window = new ConcurrentSkipListMap<>();
+      environment.forEachInParallel(
+          ranges.subList(start, Math.min(ranges.size(), start + COPY_RANGE_COUNT)),
+          COPY_RANGE_COUNT,
+          firstIndex -> window.put(firstIndex, loadPages(version, directory, firstIndex)));
+      window.values().forEach(range -> output.accept(range.toArray(ValueLayout.JAVA_BYTE)));
+    }
+    output.accept(tail.toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  /** Returns the index of each range's first page. */
+  private static List<Integer> listRanges(PageDirectory directory) {
+    return IntStream.iterate(
+            0,
+            index -> index == 0 || index < directory.getPageCount(),
+            index -> index + PAGES_PER_RANGE)
+        .boxed()
+        .toList();
+  }
+
   /** Verifies the end of the object with one request, which fails if it is missing or truncated. */
   public PageDirectory verifyDirectory(SegmentVersion version) {
+    return PageDirectory.parse(version.object(), loadTail(version));
+  }
+
+  private MemorySegment loadTail(SegmentVersion version) {
     ObjectDescriptor object = version.object();
     return loader.loadRange(
         version,
         object.directoryOffset(),
         object.length() - object.directoryOffset(),
         bytes -> {
-          PageDirectory directory = PageDirectory.parse(object, bytes);
+          var _ = PageDirectory.parse(object, bytes);
           SegmentObject.verifyFooter(object, bytes);
-          return directory;
+          return bytes;
         });
   }
 
@@ -94,39 +129,51 @@ public final class ObjectVerifier {
     }
   }
 
-  /** The first range includes the object's header. */
   private void verifyRange(
       SegmentVersion version,
       PageDirectory directory,
       int firstIndex,
       Consumer<MemorySegment> pageConsumer) {
-    int endIndex = Math.min(firstIndex + PAGES_PER_RANGE, directory.getPageCount());
-    int offset = firstIndex == 0 ? 0 : directory.getOffset(firstIndex);
+    int offset = getRangeOffset(directory, firstIndex);
     rangePermits.acquireUninterruptibly();
     try {
-      MemorySegment range =
-          loader.loadRange(
-              version,
-              offset,
-              directory.getOffset(endIndex) - offset,
-              bytes -> {
-                if (firstIndex == 0) {
-                  SegmentObject.verifyHeader(bytes);
-                }
-                for (int index = firstIndex; index < endIndex; index++) {
-                  Page.verify(
-                      bytes,
-                      directory.getOffset(index) - offset,
-                      directory.getLength(index),
-                      directory.getChecksum(index));
-                }
-                return bytes;
-              });
-      for (int index = firstIndex; index < endIndex; index++) {
+      MemorySegment range = loadPages(version, directory, firstIndex);
+      for (int index = firstIndex; index < getEndIndex(directory, firstIndex); index++) {
         pageConsumer.accept(range.asSlice(directory.getOffset(index) - offset));
       }
     } finally {
       rangePermits.release();
     }
+  }
+
+  private MemorySegment loadPages(SegmentVersion version, PageDirectory directory, int firstIndex) {
+    int endIndex = getEndIndex(directory, firstIndex);
+    int offset = getRangeOffset(directory, firstIndex);
+    return loader.loadRange(
+        version,
+        offset,
+        directory.getOffset(endIndex) - offset,
+        bytes -> {
+          if (firstIndex == 0) {
+            SegmentObject.verifyHeader(bytes);
+          }
+          for (int index = firstIndex; index < endIndex; index++) {
+            Page.verify(
+                bytes,
+                directory.getOffset(index) - offset,
+                directory.getLength(index),
+                directory.getChecksum(index));
+          }
+          return bytes;
+        });
+  }
+
+  /** The first range includes the object's header. */
+  private static int getRangeOffset(PageDirectory directory, int firstIndex) {
+    return firstIndex == 0 ? 0 : directory.getOffset(firstIndex);
+  }
+
+  private static int getEndIndex(PageDirectory directory, int firstIndex) {
+    return Math.min(firstIndex + PAGES_PER_RANGE, directory.getPageCount());
   }
 }

@@ -1,5 +1,7 @@
 package io.roost.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionGaps;
@@ -31,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreGuard {
   static final String ORIGIN_KEY = "guard/origin";
 
-  /** Holds the lowest number for a new version. It exists only after a restore. */
+  /**
+   * Holds the lowest number for a new version after a restore. During {@code roost restore} it
+   * holds the restore's id instead, which every release's publishers refuse.
+   */
   static final String FLOOR_KEY = "guard/version-floor";
 
   private static final String RECORD_PREFIX = "guard/origin-times/";
   private static final String CONFIRMATION_SUFFIX = "confirmed";
+  private static final String RUNNING_RESTORE_PREFIX = "restoring ";
   private static final int MAX_READ_COUNT = 4;
 
   /** A key's content and modification time, both as 16 hexadecimal digits. */
@@ -71,9 +77,55 @@ public final class RestoreGuard {
 
   /** Fails as {@link #checkOrigin} does, but writes nothing. */
   public void checkNoUnconfirmedRestore() {
+    checkNoRunningRestore();
     if (hasUnconfirmedRestore()) {
       throw createRestoreError();
     }
+  }
+
+  /** Fails with {@code store_unavailable} from {@link #beginRestore} until {@link #endRestore}. */
+  public void checkNoRunningRestore() {
+    if (findRunningRestore().isPresent()) {
+      throw createRunningRestoreError();
+    }
+  }
+
+  /** Returns the id of the restore that has begun and not ended. */
+  public Optional<String> findRunningRestore() {
+    return readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeRestoreId);
+  }
+
+  /** Marks an empty store as being restored. {@code restoreId} is 16 hexadecimal digits. */
+  public void beginRestore(String restoreId) {
+    byte[] content =
+        (RUNNING_RESTORE_PREFIX + restoreId + " " + StoreIdentity.computeChecksum(restoreId))
+            .getBytes(UTF_8);
+    if (!store.tryPut(FLOOR_KEY, content, WriteCondition.IF_ABSENT, retrier)
+        && !findRunningRestore().equals(Optional.of(restoreId))) {
+      throw new RoostException(
+          ErrorCode.CONFLICT, "another restore to " + store.getUrl() + " started first");
+    }
+  }
+
+  /**
+   * Opens a restored store to servers and publishers, and returns the lowest number for a new
+   * version.
+   *
+   * @param originalFloor that of the store that was backed up
+   * @param originalNonces those of that store's ids, which its running servers must not keep
+   */
+  public long endRestore(
+      long originalFloor, List<String> originalNonces, StorageEnvironment environment) {
+    StoredObject mark =
+        readObject(FLOOR_KEY).filter(object -> decodeRestoreId(object).isPresent()).orElse(null);
+    if (mark != null) {
+      StoreIdentity.retireNonces(
+          store, retrier, readOrCreateOrigin(environment.random()), originalNonces);
+      verifyOrigin(environment.random());
+      byte[] content = encodeFloor(computeFloor(environment.time(), originalFloor));
+      var _ = store.tryPut(FLOOR_KEY, content, WriteCondition.ifMatch(mark.etag()), retrier);
+    }
+    return readVersionFloor();
   }
 
   /**
@@ -83,13 +135,18 @@ public final class RestoreGuard {
    * @return the lowest number for a new version, or empty if there is no restore to confirm
    */
   public OptionalLong finishRestore(boolean isRestored, StorageEnvironment environment) {
+    checkNoRunningRestore();
     boolean replacesOriginal = isRestored || hasUnconfirmedRestore();
     OptionalLong floor =
         replacesOriginal || isUnusedCopy()
             ? OptionalLong.of(raiseVersionFloor(environment.time()))
             : OptionalLong.empty();
     if (replacesOriginal) {
-      StoreIdentity.retireStoredNonces(store, retrier, readOrCreateOrigin(environment.random()));
+      StoreIdentity.retireNonces(
+          store,
+          retrier,
+          readOrCreateOrigin(environment.random()),
+          StoreIdentity.readStoredNonces(store, retrier));
     }
     confirmRestore();
     return floor;
@@ -119,27 +176,53 @@ public final class RestoreGuard {
 
   /** Makes every segment skip the numbers that the restored copy may lack. */
   private long raiseVersionFloor(TimeSource time) {
+    long floor =
+        computeFloor(time, readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeFloor).orElse(0L));
+    retrier.run(() -> store.put(FLOOR_KEY, encodeFloor(floor), WriteCondition.NONE));
+    return floor;
+  }
+
+  private long computeFloor(TimeSource time, long previousFloor) {
     long epochSecond =
         Math.max(
             retrier.call(store::getStoreTime).getEpochSecond(), time.currentTimeMillis() / 1000);
-    long floor =
-        VersionGaps.computeFloor(
-            epochSecond, readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeFloor).orElse(0L));
-    byte[] content = StoreIdentity.encodeNonces(List.of(HexFormat.of().toHexDigits(floor)));
-    retrier.run(() -> store.put(FLOOR_KEY, content, WriteCondition.NONE));
-    return floor;
+    return VersionGaps.computeFloor(epochSecond, previousFloor);
   }
 
   /** Returns 0 if the store was never restored. */
   public long readVersionFloor() {
-    return readObject(FLOOR_KEY)
-        .map(object ->
-            decodeFloor(object)
-                .orElseThrow(() ->
-                    new RoostException(
-                        ErrorCode.CORRUPT_DATA,
-                        FLOOR_KEY + " is corrupt; run `roost rebuild-catalog --restored`")))
-        .orElse(0L);
+    StoredObject object = readObject(FLOOR_KEY).orElse(null);
+    if (object == null) {
+      return 0;
+    }
+    if (decodeRestoreId(object).isPresent()) {
+      throw createRunningRestoreError();
+    }
+    return decodeFloor(object)
+        .orElseThrow(() ->
+            new RoostException(
+                ErrorCode.CORRUPT_DATA,
+                FLOOR_KEY + " is corrupt; run `roost rebuild-catalog --restored`"));
+  }
+
+  private static byte[] encodeFloor(long floor) {
+    return StoreIdentity.encodeNonces(List.of(HexFormat.of().toHexDigits(floor)));
+  }
+
+  private static Optional<String> decodeRestoreId(StoredObject object) {
+    String text = new String(object.content(), UTF_8);
+    return text.startsWith(RUNNING_RESTORE_PREFIX)
+        ? StoreIdentity.decodeNonces(
+                text.substring(RUNNING_RESTORE_PREFIX.length()).getBytes(UTF_8))
+            .stream()
+            .findFirst()
+        : Optional.empty();
+  }
+
+  static RoostException createRunningRestoreError() {
+    return new RoostException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "the restore of this store has not finished; if `roost restore` was interrupted, run it again");
   }
 
   private static Optional<Long> decodeFloor(StoredObject object) {
@@ -207,7 +290,7 @@ public final class RestoreGuard {
     return new RoostException(
         ErrorCode.CORRUPT_DATA,
         ("the modification time of %s has changed, so %s was restored from a copy and may lack acknowledged versions;"
-                + " follow \"Restoring a bucket\" in docs/storage.md, where `roost rebuild-catalog --restored` confirms the restore")
+                + " follow \"Copies by other tools\" in docs/backup.md, where `roost rebuild-catalog --restored` confirms the restore")
             .formatted(ORIGIN_KEY, store.getUrl()));
   }
 
@@ -247,7 +330,10 @@ public final class RestoreGuard {
   private Optional<StoredObject> readObject(String key) {
     for (int count = 1; ; count++) {
       Optional<StoredObject> object = retrier.call(() -> store.get(key));
-      if (object.isEmpty() || decodeMarker(object.get()).isPresent() || count == MAX_READ_COUNT) {
+      if (object.isEmpty()
+          || decodeMarker(object.get()).isPresent()
+          || decodeRestoreId(object.get()).isPresent()
+          || count == MAX_READ_COUNT) {
         return object;
       }
     }

@@ -64,6 +64,7 @@ public final class StoreIdentity implements AutoCloseable {
   private volatile RestoreGuard.@Nullable Marker lastOrigin;
   private volatile Map.@Nullable Entry<RestoreGuard.Marker, List<String>> lastRecordedNonces;
   private volatile boolean wasRejected;
+  private volatile boolean isRestoreRunning;
   private volatile boolean isClosed;
 
   public StoreIdentity(ObjectStore store) {
@@ -80,16 +81,19 @@ public final class StoreIdentity implements AutoCloseable {
   }
 
   /**
-   * Returns whether the ids are unknown only because of transient failures. Meanwhile a server must
-   * refuse queries and loads, because an answer without an id leaves its client unbound.
+   * Returns whether the ids are unknown only because of transient failures or a running restore.
+   * Meanwhile a server must refuse queries and loads, because an answer without an id leaves its
+   * client unbound.
    */
   public boolean isPending() {
-    return ids.isEmpty() && !wasRejected;
+    return isRestoreRunning || (ids.isEmpty() && !wasRejected);
   }
 
   /** Returns the refusal for a request that arrives while {@link #isPending}. */
   public static RoostException createPendingError() {
-    return new RoostException(ErrorCode.STORE_UNAVAILABLE, "This server has not read " + KEY);
+    return new RoostException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "This server has not read " + KEY + ", or `roost restore` has not finished");
   }
 
   /** Returns the ids, of which new clients get the first. Empty until a refresh has succeeded. */
@@ -125,6 +129,7 @@ public final class StoreIdentity implements AutoCloseable {
    * Reads the key, and creates or restores it if necessary. Blocks, and fails if the store does.
    */
   public void refreshIds() {
+    checkNoRunningRestore();
     for (int attempt = 0; attempt < MAX_WRITE_COUNT; attempt++) {
       if (tryRefresh()) {
         return;
@@ -139,6 +144,19 @@ public final class StoreIdentity implements AutoCloseable {
   public void close() {
     isClosed = true;
     refreshThread.interrupt();
+  }
+
+  private void checkNoRunningRestore() {
+    try {
+      if (new RestoreGuard(store, StoreRetrier.NONE).findRunningRestore().isPresent()) {
+        isRestoreRunning = true;
+        throw RestoreGuard.createRunningRestoreError();
+      }
+    } catch (StoreException failure) {
+      if (failure.isTransient()) {
+        throw failure;
+      }
+    }
   }
 
   /** Returns false if another server changed the key meanwhile. */
@@ -257,19 +275,27 @@ public final class StoreIdentity implements AutoCloseable {
     shareRetiredNonces(getOriginKey(RETIRED_PREFIX, origin));
   }
 
-  /** Makes every server drop the nonces in {@link #KEY}, which a restore may have left in place. */
-  static void retireStoredNonces(
-      ObjectStore store, StoreRetrier retrier, RestoreGuard.Marker origin) {
+  /** Returns the random parts of the ids in {@link #KEY}. */
+  public static List<String> readStoredNonces(ObjectStore store, StoreRetrier retrier) {
+    return readRandomNonces(store, retrier, KEY);
+  }
+
+  /** Makes every server drop {@code nonces}, which it may have kept through a restore. */
+  static void retireNonces(
+      ObjectStore store, StoreRetrier retrier, RestoreGuard.Marker origin, List<String> nonces) {
     String retiredKey = getOriginKey(RETIRED_PREFIX, origin);
-    List<String> nonces =
-        Stream.of(retiredKey, KEY)
-            .flatMap(key -> retrier.call(() -> store.get(key)).stream())
-            .flatMap(object -> selectRandomNonces(decodeNonces(object)).stream())
-            .distinct()
-            .toList();
-    if (!nonces.isEmpty()) {
-      retrier.run(() -> store.put(retiredKey, encodeNonces(nonces), WriteCondition.NONE));
+    List<String> retired = mergeNonces(readRandomNonces(store, retrier, retiredKey), nonces);
+    if (!retired.isEmpty()) {
+      retrier.run(() -> store.put(retiredKey, encodeNonces(retired), WriteCondition.NONE));
     }
+  }
+
+  private static List<String> readRandomNonces(
+      ObjectStore store, StoreRetrier retrier, String key) {
+    return retrier
+        .call(() -> store.get(key))
+        .map(object -> selectRandomNonces(decodeNonces(object)))
+        .orElse(List.of());
   }
 
   private static String getOriginKey(String prefix, RestoreGuard.Marker origin) {
@@ -326,6 +352,7 @@ public final class StoreIdentity implements AutoCloseable {
             .map(nonce -> nonce + "-" + urlHash)
             .toList();
     lastFingerprint = fingerprint;
+    isRestoreRunning = false;
   }
 
   private static List<String> selectRandomNonces(List<String> nonces) {
@@ -391,11 +418,15 @@ public final class StoreIdentity implements AutoCloseable {
 
   /** Returns no nonces if {@code object} is corrupt. */
   static List<String> decodeNonces(StoredObject object) {
+    return decodeNonces(object.content());
+  }
+
+  static List<String> decodeNonces(byte[] content) {
     List<String> nonces =
-        Stream.of(new String(object.content(), UTF_8).split(" "))
+        Stream.of(new String(content, UTF_8).split(" "))
             .filter(field -> field.matches("[0-9a-f]{" + NONCE_LENGTH + "}"))
             .toList();
-    return Arrays.equals(encodeNonces(nonces), object.content()) ? nonces : List.of();
+    return Arrays.equals(encodeNonces(nonces), content) ? nonces : List.of();
   }
 
   static String computeChecksum(String text) {

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,19 @@ public final class CatalogWriter {
   public CatalogHead rebuildCatalog() {
     CatalogTable.preserveEvidence(store, environment);
     return restartIncarnation(updater.updateHead(head -> head).incarnation());
+  }
+
+  /**
+   * Gives a restored store its first catalog without scanning the pointers.
+   *
+   * @param isCurrent whether nothing has been published since {@code entries}, which are in name
+   *     order
+   */
+  public void createCatalog(Collection<CatalogEntry> entries, BooleanSupplier isCurrent) {
+    CatalogHead head = updater.updateHead(current -> current);
+    if (head.isRebuilding() && isCurrent.getAsBoolean()) {
+      var _ = installSnapshot(head, entries::forEach);
+    }
   }
 
   /** Returns whether {@link #writeSnapshot} is worth its cost. */

@@ -54,12 +54,22 @@ public final class EvidenceWriter {
       environment.forEachInParallel(
           earlier, earlier.size(), record -> recordVersion(pointer, record));
       recordCurrentVersion(pointer);
-      if (pointer.history().getLast().mayHaveUnrecordedSuccessor()) {
-        String key = getUpgradeMarkerKey(pointer.segment());
-        retrier.run(() -> store.put(key, new byte[0], WriteCondition.NONE));
-      }
+      markUpgraded(pointer);
     }
     return new VerifiedPointer(verified.stored(), true, true);
+  }
+
+  /** As {@link #recordPointer}, for a restore, which has written all records itself. */
+  public void recordRestoredPointer(Pointer pointer) {
+    recordSettings(pointer);
+    markUpgraded(pointer);
+  }
+
+  private void markUpgraded(Pointer pointer) {
+    if (pointer.getVersion() > 0 && pointer.history().getLast().mayHaveUnrecordedSuccessor()) {
+      String key = getUpgradeMarkerKey(pointer.segment());
+      retrier.run(() -> store.put(key, new byte[0], WriteCondition.NONE));
+    }
   }
 
   /** Records the version of a committed {@code pointer} whose earlier versions are recorded. */

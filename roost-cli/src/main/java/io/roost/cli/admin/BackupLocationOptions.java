@@ -1,0 +1,50 @@
+package io.roost.cli.admin;
+
+import io.roost.cli.options.StoreOptions;
+import io.roost.protocol.Arguments;
+import io.roost.storage.backup.DirectoryStore;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin that opens the LOCATION of a backup. */
+final class BackupLocationOptions {
+  @Option(
+      names = "--backup-endpoint",
+      paramLabel = "URL",
+      description =
+          "The endpoint of an s3:// LOCATION, or '' for Amazon S3. Default: the store's."
+              + " ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY give it its own credentials.")
+  @Nullable String endpointList;
+
+  ObjectStore openLocation(String location, StoreOptions storeOptions) {
+    if (!location.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
+      if (location.isBlank() || endpointList != null) {
+        throw Arguments.createError(
+            location.isBlank()
+                ? "LOCATION is empty; pass an s3:// prefix or a directory"
+                : "--backup-endpoint needs an s3:// LOCATION");
+      }
+      return new DirectoryStore(Path.of(location));
+    }
+    StoreLocation parsed = StoreLocation.parse(location, endpointList);
+    if (endpointList == null) {
+      StoreLocation store = storeOptions.getLocation();
+      parsed =
+          new StoreLocation(
+              parsed.bucket(), parsed.prefix(), store.endpoints(), store.credentials());
+    }
+    String accessKeyId = System.getenv("ROOST_BACKUP_ACCESS_KEY_ID");
+    String secretAccessKey = System.getenv("ROOST_BACKUP_SECRET_ACCESS_KEY");
+    if (accessKeyId == null && secretAccessKey == null) {
+      return parsed.open();
+    }
+    if (accessKeyId == null || secretAccessKey == null) {
+      throw Arguments.createError(
+          "set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY, or neither");
+    }
+    return parsed.withCredentials(accessKeyId, secretAccessKey).open();
+  }
+}

@@ -1,0 +1,37 @@
+package io.roost.storage.backup;
+
+import io.roost.storage.metadata.Pointer;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+
+/** Small objects of one segment in one {@link Blob}. */
+record Pack(List<Entry> entries) {
+  /** One key of the source store. Only an auxiliary key has an {@code etag}. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  record Entry(String key, String etag, byte[] content) {}
+
+  /** Decodes the pointer of a tail pack, which is its last entry. */
+  Pointer decodePointer(String segment) {
+    return Pointer.decode(segment, entries.getLast().content());
+  }
+
+  byte[] encode() {
+    return BackupCodec.encode(output -> {
+      output.writeInt(entries.size());
+      for (Entry entry : entries) {
+        output.writeUTF(entry.key());
+        output.writeUTF(entry.etag());
+        BackupCodec.writeBytes(output, entry.content());
+      }
+    });
+  }
+
+  static Pack read(DataInputStream input) throws IOException {
+    return new Pack(
+        BackupCodec.readList(
+            input,
+            fields ->
+                new Entry(fields.readUTF(), fields.readUTF(), BackupCodec.readBytes(fields))));
+  }
+}

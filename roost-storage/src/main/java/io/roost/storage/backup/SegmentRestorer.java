@@ -1,0 +1,177 @@
+package io.roost.storage.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.evidence.EvidenceWriter;
+import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.LoadIndex;
+import io.roost.storage.metadata.LoadKeyRange;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.WriteCondition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Writes segments of a backup to a store that is being restored. Blocking and thread-safe.
+ *
+ * <p>Invariant: a segment's pointer is written last, and every key that a publisher can change is
+ * written only if it is absent. So a stalled second run harms no store that has come into use.
+ */
+final class SegmentRestorer {
+  private static final int PARALLELISM = 128;
+  private static final int PACK_PARALLELISM = 8;
+
+  private final ObjectStore store;
+  private final BackupLocation location;
+  private final StorageEnvironment environment;
+  private final TransferProgress progress;
+  private final StoreRetrier retrier;
+  private final MetadataReader metadata;
+  private final ObjectCopier objectCopier;
+  private final Semaphore scanPermits = HistoryLinks.createScanPermits();
+
+  SegmentRestorer(
+      ObjectStore store,
+      BackupLocation location,
+      StorageEnvironment environment,
+      TransferProgress progress) {
+    this.store = store;
+    this.location = location;
+    this.environment = environment;
+    this.progress = progress;
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(store, retrier);
+    this.objectCopier = new ObjectCopier(environment);
+  }
+
+  /**
+   * Returns the restored pointer.
+   *
+   * @param hasPointer whether an interrupted run has finished this segment
+   */
+  StoredPointer restoreSegment(SegmentCopy copy, boolean hasPointer) {
+    Pack tail = location.readPack(copy.tailPack());
+    Pointer pointer = tail.decodePointer(copy.segment());
+    if (hasPointer) {
+      return readRestoredPointer(pointer);
+    }
+    // Nothing is written of a segment that is damaged in the backup, so it can be created again.
+    environment.forEachInParallel(
+        copy.listPacks().stream().filter(blob -> !blob.equals(copy.tailPack())).toList(),
+        PACK_PARALLELISM,
+        location::readPack);
+    restoreObject(copy, pointer);
+    restoreHistory(copy, tail, pointer);
+    try {
+      return new StoredPointer(
+          pointer,
+          retrier.call(() ->
+              store.put(
+                  Pointer.getKey(copy.segment()),
+                  tail.entries().getLast().content(),
+                  WriteCondition.IF_ABSENT)));
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      return readRestoredPointer(pointer);
+    }
+  }
+
+  private StoredPointer readRestoredPointer(Pointer expected) {
+    StoredPointer stored = metadata.readPointer(expected.segment());
+    if (!stored.pointer().equals(expected)) {
+      throw new RoostException(
+          ErrorCode.CONFLICT,
+          "another process wrote %s during the restore; restore to another empty prefix"
+              .formatted(Pointer.getKey(expected.segment())));
+    }
+    return stored;
+  }
+
+  private void restoreObject(SegmentCopy copy, Pointer pointer) {
+    SegmentVersion data = pointer.getData();
+    if (data != null) {
+      ObjectStore source = location.createObjectView(requireNonNull(copy.object()));
+      objectCopier.copyObject(source, data, store, data.getObjectKey());
+      progress.writtenBytes.addAndGet(data.object().length());
+    }
+  }
+
+  private void restoreHistory(SegmentCopy copy, Pack tail, Pointer pointer) {
+    List<Pack.Entry> tailEntries = tail.entries().subList(0, tail.entries().size() - 1);
+    boolean hasCombinedLoads = restoreEntries(tailEntries, pointer);
+    // Newest first, because the first write of an auxiliary key wins.
+    for (Blob blob : copy.listPacks().reversed()) {
+      if (!blob.equals(copy.tailPack())) {
+        hasCombinedLoads |= restoreEntries(location.readPack(blob).entries(), pointer);
+      }
+    }
+    for (VersionGaps.Range gap : pointer.gaps().ranges()) {
+      if (gap.lastVersion() < pointer.getVersion()) {
+        VersionRecord skipped = VersionRecord.createSkipped(copy.segment(), gap.firstVersion());
+        createObject(skipped.getKey(), skipped.encode());
+      }
+    }
+    new EvidenceWriter(store, environment).recordRestoredPointer(pointer);
+    if (hasCombinedLoads) {
+      restoreLoadIndex(pointer);
+    }
+  }
+
+  /** Writes {@code entries} and their load keys. Returns whether a record has combined loads. */
+  private boolean restoreEntries(List<Pack.Entry> entries, Pointer pointer) {
+    Map<String, byte[]> objects = new LinkedHashMap<>();
+    boolean hasCombinedLoads = false;
+    for (Pack.Entry entry : entries) {
+      objects.put(entry.key(), entry.content());
+      if (HistoryKeys.isRecordKey(entry.key())) {
+        VersionRecord record = VersionRecord.decode(entry.key(), entry.content());
+        if (!record.isReconstructed() && pointer.findRecord(record.version()).isEmpty()) {
+          objects.put(VersionRecord.getLoadKey(record.segment(), record.loadId()), entry.content());
+        }
+        for (VersionRecord load : CombinedLoads.splitRecord(record)) {
+          objects.put(VersionRecord.getAdditionKey(load.segment(), load.loadId()), load.encode());
+          hasCombinedLoads = true;
+        }
+      }
+    }
+    environment.forEachInParallel(
+        objects.entrySet(),
+        PARALLELISM,
+        object -> createObject(object.getKey(), object.getValue()));
+    return hasCombinedLoads;
+  }
+
+  /** Builds the blocks now, for which the segment's first addition would otherwise wait. */
+  private void restoreLoadIndex(Pointer pointer) {
+    String segment = pointer.segment();
+    String rangeKey = LoadKeyRange.getKey(segment);
+    createObject(rangeKey, new LoadKeyRange(0, pointer.getVersion()).encode(rangeKey));
+    var index =
+        new LoadIndex(
+            store, environment, new HistoryLinks(metadata, environment, scanPermits), segment);
+    index.createMarker();
+    var _ = index.listDamage(pointer);
+    index.saveBlocks();
+  }
+
+  private void createObject(String key, byte[] content) {
+    var _ = store.tryPut(key, content, WriteCondition.IF_ABSENT, retrier);
+    progress.writtenBytes.addAndGet(content.length);
+  }
+}
