@@ -391,6 +391,37 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Published"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/loads/{load_id}:
+    delete:
+      tags: [writer]
+      operationId: cancelLoad
+      summary: Return a load's version, or else ensure that it never publishes one
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - name: load_id
+          in: path
+          required: true
+          description: The load's id, percent-encoded.
+          schema: {type: string, minLength: 1, maxLength: 256}
+      responses:
+        "200":
+          description: The load's outcome. Unless it is cancelled, the fields of its publish follow.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [segment, cancelled]
+                properties:
+                  segment: {type: string}
+                  cancelled: {type: boolean}
+                  version: {$ref: "#/components/schemas/Version"}
+                  version_tag: {$ref: "#/components/schemas/VersionTag"}
+                  cardinality: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/version:
     get:
       tags: [writer]
@@ -486,6 +517,11 @@ paths:
         - publishToken: []
       parameters:
         - {$ref: "#/components/parameters/name"}
+        - name: revision
+          in: query
+          required: true
+          description: The policy revision to replace. Another one gets conflict.
+          schema: {type: integer, format: int64, minimum: 0}
         - name: max_removed_share
           in: query
           description: The largest share of ids that one version may remove.
@@ -582,12 +618,12 @@ components:
     base:
       name: base
       in: query
-      description: The version to replace, or 0 for a new or deleted segment. It waives the guard of allow_removals.
+      description: The version to replace, or 0 for a new segment. With load_id or start_version, 0 fits a deleted one too. It waives the guard of allow_removals.
       schema: {type: integer, format: int64, minimum: 0}
     start_version:
       name: start_version
       in: query
-      description: The version before the caller read its input. Retries must repeat it. Default is the version at the request's arrival.
+      description: The version before the caller read its input. Retries must repeat it. Without it or base, only an addition with load_id and the creation of a segment are accepted.
       schema: {type: integer, format: int64, minimum: 0}
     allow_removals:
       name: allow_removals
@@ -597,7 +633,7 @@ components:
     load_id:
       name: load_id
       in: query
-      description: Repeating a load id that won returns its original version, unless a rollback has undone that. Any other repeat, except an addition's, keeps the first start version.
+      description: Repeating a load id that won returns its original version, unless a rollback has undone that. Any other repeat, except an addition's, keeps the first start version. The default is a digest of the request.
       schema: {type: string, minLength: 1, maxLength: 256}
     expect_rows:
       name: expect_rows
@@ -686,10 +722,11 @@ components:
     Published:
       type: object
       additionalProperties: false
-      required: [segment, version, cardinality]
+      required: [segment, version, version_tag, cardinality]
       properties:
         segment: {type: string}
         version: {$ref: "#/components/schemas/Version"}
+        version_tag: {$ref: "#/components/schemas/VersionTag"}
         cardinality: {$ref: "#/components/schemas/Count"}
     Preview:
       type: object
@@ -730,11 +767,12 @@ components:
     Policy:
       type: object
       additionalProperties: false
-      required: [segment, max_removed_share, retention_seconds]
+      required: [segment, max_removed_share, retention_seconds, revision]
       properties:
         segment: {type: string}
         max_removed_share: {type: number}
         retention_seconds: {type: integer}
+        revision: {type: integer, format: int64, minimum: 0}
     Part:
       type: object
       additionalProperties: false

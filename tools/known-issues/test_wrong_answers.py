@@ -3,11 +3,9 @@
 import os
 import re
 import shutil
-import signal
 import subprocess
 from pathlib import Path
 
-import httpx
 import pytest
 
 from cluster import Cluster, Service, check_promise, known_issue, wait_until
@@ -95,21 +93,3 @@ def test_a_client_that_names_no_store_gets_no_answer_from_another(cluster: Clust
     wait_until(successor.is_ready)
 
     check_opted_out(successor, "opted-out")
-
-
-@known_issue
-def test_a_repeat_keeps_the_start_of_an_attempt_that_never_reached_the_store(
-    cluster: Cluster,
-) -> None:
-    cluster.publish_ids("opted-out", [1, 7])
-    first, second = (cluster.launch_service("writer") for _ in range(2))
-    wait_until(lambda: first.is_ready() and second.is_ready())
-    target = "/v1/segments/opted-out?mode=remove&load_id=removal"
-    first.process.send_signal(signal.SIGSTOP)
-    with pytest.raises(httpx.TimeoutException):
-        first.http.put(target, content="7\n", timeout=1)
-    first.process.kill()
-    cluster.publish_ids("opted-out", [7], "--add")
-    second.http.put(target, content="7\n")
-
-    check_opted_out(cluster.start_readers(1)[0], "opted-out")

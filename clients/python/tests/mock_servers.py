@@ -70,6 +70,9 @@ class MockServers:
         self.current_version = 7
         self.versions: list[Outcome] = []
         self.version_requests: list[Request] = []
+        self.cancellations: list[Outcome] = []
+        """The script of requests that cancel a load. After it, they get no response."""
+        self.cancelled_load_ids: list[str] = []
         self._client_type: Any = BlockingAdapter if uses_asyncio else roost.Client
         self._resources = ExitStack()
         self.urls = [self._start_server() for _ in range(2)]
@@ -87,6 +90,9 @@ class MockServers:
         if path.endswith("/version"):
             self.version_requests.append(request)
             return self.versions.pop(0) if self.versions else create_version(self.current_version)
+        if "/loads/" in path:
+            self.cancelled_load_ids.append(path.partition("/loads/")[2])
+            return self.cancellations.pop(0) if self.cancellations else None
         self.requests.append(request)
         return self.outcomes.pop(0) if self.outcomes else create_error(400, "unscripted")
 
@@ -119,7 +125,7 @@ class MockServers:
                     self.end_headers()
                     self.wfile.write(response.content)
 
-            do_GET = do_PUT = do_POST = do_DELETE = handle_request
+            do_GET = do_PUT = do_POST = do_PATCH = do_DELETE = handle_request
 
         server = self._resources.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=[0.005]).start()

@@ -14,7 +14,8 @@ from ._base import BaseClient
 from ._call import Call, Service
 from ._exchange import Attempt, Operation
 from ._load import Load
-from .results import Page, SegmentVersion
+from ._policy import PolicyChange
+from .results import Page, Policy, SegmentVersion
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -40,6 +41,17 @@ def _bind_load(
 
     execute_load.__doc__ = create.__doc__
     return execute_load
+
+
+def _bind_policy_change(
+    create: Callable[P, PolicyChange],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, Policy]]:
+    async def execute_change(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> Policy:
+        change = create(*args, **kwargs)
+        return await self._run_operation("writer", change.run_change(self._begin_exchange))
+
+    execute_change.__doc__ = create.__doc__
+    return execute_change
 
 
 def _bind_pager(
@@ -74,9 +86,10 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
     freeze_query = _bind_load(_segments.freeze_query)
     roll_back_segment = _bind_load(_segments.roll_back_segment)
     delete_segment = _bind_load(_segments.delete_segment)
+    cancel_load = _bind_call(_segments.cancel_load)
     get_history = _bind_call(_segments.get_history)
     get_policy = _bind_call(_segments.get_policy)
-    update_policy = _bind_call(_segments.update_policy)
+    update_policy = _bind_policy_change(_segments.update_policy)
 
     async def aclose(self) -> None:
         """Close the connections."""
@@ -106,10 +119,15 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
                 try:
                     step = next(operation)
                     while True:
-                        if isinstance(step, Attempt):
-                            step = operation.send(await pool.send_attempt(step))
+                        outcome = None
+                        try:
+                            if isinstance(step, Attempt):
+                                outcome = await pool.send_attempt(step)
+                            else:
+                                await asyncio.sleep(step)
+                        except asyncio.CancelledError as cancellation:
+                            step = operation.throw(cancellation)
                         else:
-                            await asyncio.sleep(step)
-                            step = next(operation)
+                            step = operation.send(outcome)
                 except StopIteration as stop:
                     return cast(T, stop.value)

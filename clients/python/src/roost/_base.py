@@ -66,4 +66,5 @@ class BaseClient(ABC, Generic[Connections]):
     def _begin_exchange(self, call: Call[T]) -> Exchange[T]:
         timeout = self._check_timeout if call.uses_check_timeout else self._timeout
         servers = self._servers[call.service]
-        return Exchange(call, servers, self._store, self.last_seen, timeout, self._retry_timeout)
+        retry_timeout = self._retry_timeout if call.is_retried else 0
+        return Exchange(call, servers, self._store, self.last_seen, timeout, retry_timeout)

@@ -1,7 +1,7 @@
 """The description of one request, without I/O, and the validation of its response."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field, fields, is_dataclass
+from dataclasses import dataclass, field, fields, is_dataclass, replace
 from typing import Any, Generic, Literal, TypeVar, cast, get_args, get_origin
 
 T = TypeVar("T")
@@ -29,6 +29,11 @@ class Call(Generic[T]):
     uses_check_timeout: bool = False
     is_large_batch: bool = False
     """Whether a reader may need longer than the check timeout to load the data."""
+    is_retried: bool = True
+
+    def as_cleanup(self) -> "Call[T]":
+        """Return the call with one short attempt, because its caller has already given up."""
+        return replace(self, uses_check_timeout=True, is_retried=False)
 
 
 def parse_value(expected: type[T], value: Any) -> T:

@@ -14,7 +14,8 @@ from ._blocking_pool import BlockingPool
 from ._call import Call
 from ._exchange import Attempt, Operation
 from ._load import Load
-from .results import Page, SegmentVersion
+from ._policy import PolicyChange
+from .results import Page, Policy, SegmentVersion
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -34,6 +35,16 @@ def _bind_load(create: Callable[P, Load]) -> Callable[Concatenate["Client", P], 
 
     execute_load.__doc__ = create.__doc__
     return execute_load
+
+
+def _bind_policy_change(
+    create: Callable[P, PolicyChange],
+) -> Callable[Concatenate["Client", P], Policy]:
+    def execute_change(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Policy:
+        return self._run_operation(create(*args, **kwargs).run_change(self._begin_exchange))
+
+    execute_change.__doc__ = create.__doc__
+    return execute_change
 
 
 def _bind_pager(
@@ -66,9 +77,10 @@ class Client(BaseClient[BlockingPool]):
     freeze_query = _bind_load(_segments.freeze_query)
     roll_back_segment = _bind_load(_segments.roll_back_segment)
     delete_segment = _bind_load(_segments.delete_segment)
+    cancel_load = _bind_call(_segments.cancel_load)
     get_history = _bind_call(_segments.get_history)
     get_policy = _bind_call(_segments.get_policy)
-    update_policy = _bind_call(_segments.update_policy)
+    update_policy = _bind_policy_change(_segments.update_policy)
 
     def close(self) -> None:
         """Close the connections."""
@@ -91,10 +103,15 @@ class Client(BaseClient[BlockingPool]):
             try:
                 step = next(operation)
                 while True:
-                    if isinstance(step, Attempt):
-                        step = operation.send(self._connections.get_value().send_attempt(step))
+                    outcome = None
+                    try:
+                        if isinstance(step, Attempt):
+                            outcome = self._connections.get_value().send_attempt(step)
+                        else:
+                            time.sleep(step)
+                    except KeyboardInterrupt as interrupt:
+                        step = operation.throw(interrupt)
                     else:
-                        time.sleep(step)
-                        step = next(operation)
+                        step = operation.send(outcome)
             except StopIteration as stop:
                 return cast(T, stop.value)

@@ -3,7 +3,7 @@
 import errno
 import random
 import time
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
@@ -64,7 +64,10 @@ class Attempt:
 
 
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
-"""Yields attempts, whose response or exception it receives, and delays in seconds."""
+"""Yields attempts, whose response or exception it receives, and delays in seconds.
+
+A cancellation or interrupt is thrown into it. It may yield further attempts before it raises that.
+"""
 
 Watchdog = Operation[Exception | None]
 """Runs while a request is in flight. It returns the request's failure, or None to wait for it."""
@@ -189,6 +192,7 @@ class Exchange(Generic[T]):
         self._resume_index: int | None = None
         """During that attempt, the server at which the search continues."""
         self._errors_by_code: dict[str, RoostError] = {}
+        self._is_in_flight = False
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
         self._parameters: dict[str, Any] = {
@@ -237,13 +241,14 @@ class Exchange(Generic[T]):
             url = self._servers.urls[self._index % len(self._servers.urls)]
             attempt = self._create_attempt(url, content)
             has_unsettled_attempt = self.may_have_published
-            self.may_have_published = True
+            self.may_have_published = self._is_in_flight = True
             if self._may_extend_timeout and self._read_timeout_count:
                 outcome = yield from self._run_extended_attempt(url, attempt)
             elif self._call.method == "GET" and not self._call.uses_check_timeout:
                 outcome = yield self._add_watchdog(attempt)
             else:
                 outcome = yield attempt
+            self._is_in_flight = False
             assert outcome is not None
             if isinstance(outcome, _UnresponsiveError):
                 # The next server is ready, so neither a backoff nor the retry timeout applies.
@@ -269,6 +274,11 @@ class Exchange(Generic[T]):
             elif isinstance(outcome, httpx.InvalidURL):
                 outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
             yield self._prepare_retry(outcome, is_connect_failure)
+
+    def skip_server(self) -> None:
+        """Send later calls to the next server if an interrupted attempt awaits its response."""
+        if self._is_in_flight:
+            self._servers.index = self._index + 1
 
     def _record_failure(self, failure: Exception) -> None:
         if isinstance(failure, RoostError) and failure.retry_after is not None:
@@ -380,6 +390,9 @@ class Exchange(Generic[T]):
             if code != error.code:
                 error.message += f"; an earlier attempt failed with {earlier}"
         return error
+
+
+BeginExchange = Callable[[Call[Any]], Exchange[Any]]
 
 
 def _is_refusal(error: Exception) -> bool:

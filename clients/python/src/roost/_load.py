@@ -1,27 +1,33 @@
 """The start version and the outcome of a load, across its attempts. No network I/O.
 
 Every attempt has the same load id and the same start version or base. So at most one commits, none
-undoes a version that followed the start, and a conflict holds for all of them. Any other error
-holds only for its own attempt. See journal/load-start.md.
+undoes a version that followed the start, and a conflict or a cancellation holds for all of them.
+Any other error may hold only for its own attempt. See journal/load-start.md.
 """
 
 import re
 import time
 import uuid
-from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 from ._call import Call, parse_value
-from ._exchange import Exchange, Operation
+from ._exchange import BeginExchange, Exchange, Operation
 from ._ids import IdInput
 from ._unsettled import UnsettledLoad, UnsettledLoads
 from ._upload import FileUpload, MemoryUpload, Upload
 from ._versions import LastSeenVersions, may_be_skipped
-from .errors import ConflictError, OutcomeUnknownError, RoostError, VersionExpiredError
+from .errors import (
+    ConflictError,
+    OutcomeUnknownError,
+    RoostError,
+    VersionExpiredError,
+    convert_settled_failure,
+)
 from .options import LoadOptions
 from .results import HistoryEntry, SegmentVersion
 
@@ -52,9 +58,7 @@ class _AgedVersion:
 class Loader:
     """Runs the loads of one client. Thread-safe."""
 
-    def __init__(
-        self, begin_exchange: Callable[[Call[Any]], Exchange[Any]], last_seen: LastSeenVersions
-    ) -> None:
+    def __init__(self, begin_exchange: BeginExchange, last_seen: LastSeenVersions) -> None:
         self._begin_exchange = begin_exchange
         self._last_seen = last_seen
         self._unsettled = UnsettledLoads()
@@ -117,6 +121,8 @@ class Loader:
         self, load: Load, options: LoadOptions, content: Upload | None, state: UnsettledLoad
     ) -> Operation[SegmentVersion]:
         load_id = options.load_id
+        # A caller may repeat its own load id, and an addition that commits late undoes nothing.
+        is_cancellable = load_id is None and not _is_addition(load)
         if load_id is None:
             load_id = f"{uuid.uuid4()}.start-{options.base or options.start_version}"
             options = replace(options, load_id=load_id)
@@ -133,9 +139,23 @@ class Loader:
         except BaseException as failure:
             if not exchange.may_have_published:
                 state.sent_options.remove(options)
-            if state.sent_options and isinstance(failure, Exception):
+            if not state.sent_options or isinstance(failure, GeneratorExit):
+                raise
+            is_settled, winner = False, None
+            if is_cancellable:
+                exchange.skip_server()
+                call = create_cancel_call(load.segment, load_id).as_cleanup()
+                with suppress(RoostError):
+                    winner = yield from self._begin_exchange(call).run_attempts()
+                    is_settled = True
+                    self._unsettled.settle_load(load.segment, load_id)
+            if not isinstance(failure, Exception):
+                raise
+            if not is_settled:
                 raise OutcomeUnknownError(str(failure), load_id, options.base, options) from failure
-            raise
+            if winner is None:
+                raise convert_settled_failure(failure) from failure.__cause__
+            published = winner
         self._unsettled.settle_load(load.segment, load_id)
         return published
 
@@ -176,6 +196,18 @@ class Loader:
             )
             found = yield from self._begin_exchange(call).run_attempts()
         return found.version
+
+
+def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None]:
+    # httpx would resolve a path element that is only dots.
+    element = quote(load_id, safe="").replace(".", "%2E")
+    return Call(
+        "writer",
+        "DELETE",
+        f"/v1/segments/{segment}/loads/{element}",
+        lambda body: None if body["cancelled"] is True else parse_value(SegmentVersion, body),
+        get_result_versions=lambda result: {segment: result.version} if result else {},
+    )
 
 
 def _is_addition(load: Load) -> bool:

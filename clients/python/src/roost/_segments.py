@@ -9,10 +9,11 @@ from typing import Any, Literal, SupportsIndex
 
 from ._call import Call, parse_value
 from ._ids import IdInput
-from ._load import Load
+from ._load import Load, create_cancel_call
+from ._policy import PolicyChange
 from ._versions import check_segment_name
 from .options import LoadOptions
-from .results import HistoryEntry, Policy
+from .results import HistoryEntry, Policy, SegmentVersion
 
 _DEFAULT = LoadOptions()
 
@@ -98,14 +99,20 @@ def get_policy(segment: str) -> Call[Policy]:
 
 
 def update_policy(
-    segment: str, *, max_removed_share: float | None = None, retention_seconds: int | None = None
-) -> Call[Policy]:
-    """Change the given parts of the segment's policy, and return the result."""
-    return replace(
-        get_policy(segment),
-        method="PATCH",
-        parameters={"max_removed_share": max_removed_share, "retention_seconds": retention_seconds},
-    )
+    segment: str,
+    *,
+    max_removed_share: float | None = None,
+    retention_seconds: int | None = None,
+    revision: int | None = None,
+) -> PolicyChange:
+    """Change the given parts of the policy at `revision`, by default the current one."""
+    values = {"max_removed_share": max_removed_share, "retention_seconds": retention_seconds}
+    return PolicyChange(get_policy(segment), values, revision)
+
+
+def cancel_load(segment: str, load_id: str) -> Call[SegmentVersion | None]:
+    """Return the version that `load_id` has published, or else None: then it never will."""
+    return create_cancel_call(check_segment_name(segment), load_id)
 
 
 def _create_load(

@@ -56,6 +56,13 @@ class OutcomeUnknownError(RoostError):
         self.args = (message, load_id, base, options)  # For pickle.
 
 
+def convert_settled_failure(failure: BaseException) -> BaseException:
+    """Return the error of a write that a later request has kept from committing."""
+    if isinstance(failure, RoostError) and failure.code == "outcome_unknown":
+        return RoostError("store_unavailable", "the write was cancelled after a store failure", 0)
+    return failure
+
+
 ERROR_TYPES: Mapping[str, type[RoostError]] = {
     "segment_not_found": SegmentNotFoundError,
     "version_expired": VersionExpiredError,

@@ -1,6 +1,6 @@
 """The values that the client returns."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
@@ -75,3 +75,5 @@ class Policy:
 
     max_removed_share: float
     retention_seconds: int
+    revision: int = field(default=0, compare=False)
+    """Rises with every change."""

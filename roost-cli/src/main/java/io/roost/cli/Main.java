@@ -68,6 +68,7 @@ public final class Main {
               "history",
               "rollback",
               "delete",
+              "cancel",
               "policy",
               "verify",
               "repair",

@@ -70,6 +70,22 @@ class AdminCommandTest {
   }
 
   @Test
+  void policyChangeOfAnotherRevisionIsAConflict() {
+    runCommand(0, "policy vip --revision 0 --retention 7d");
+
+    assertThat(runCommand(3, "policy vip --revision 0 --retention 1d")).contains("revision 1");
+  }
+
+  @Test
+  void cancelSettlesALoad() {
+    assertThat(runCommand(0, "cancel vip x --json")).contains("\"cancelled\":true");
+    assertThat(runCommand(3, "delete vip --load-id x")).contains("cancelled");
+
+    runCommand(0, "delete vip --load-id y");
+    assertThat(runCommand(0, "cancel vip y --json")).contains("\"cancelled\":false,\"version\":3");
+  }
+
+  @Test
   void gcDeletesOnceAMarkIsOldByEveryClock() {
     assertThat(runCommand(0, "gc")).contains("start_retention");
     StoreSettings advancedClock =

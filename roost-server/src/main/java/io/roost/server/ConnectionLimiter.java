@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,33 +28,19 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final String serviceName;
   private final int maxConnections;
-  private final boolean keepsArrivalOrder;
   private final Duration requestTimeout;
   private final AtomicInteger admittedCount = new AtomicInteger();
   private final Set<Channel> refusedChannels = ConcurrentHashMap.newKeySet();
-  private long acceptCount;
-  private boolean isRefusingBacklog;
 
-  /**
-   * Creates the handler for one server channel.
-   *
-   * @param keepsArrivalOrder whether to refuse all connections that had to wait in the accept
-   *     queue, because later requests on open connections may have overtaken theirs
-   */
-  public ConnectionLimiter(String serviceName, int maxConnections, boolean keepsArrivalOrder) {
-    this(
-        serviceName,
-        maxConnections,
-        keepsArrivalOrder,
-        Duration.ofMillis(REFUSED_CONNECTION_MILLIS));
+  /** Creates the handler for one server channel. */
+  public ConnectionLimiter(String serviceName, int maxConnections) {
+    this(serviceName, maxConnections, Duration.ofMillis(REFUSED_CONNECTION_MILLIS));
   }
 
   /** A connection over the limit is closed if it sends no request within {@code requestTimeout}. */
-  public ConnectionLimiter(
-      String serviceName, int maxConnections, boolean keepsArrivalOrder, Duration requestTimeout) {
+  public ConnectionLimiter(String serviceName, int maxConnections, Duration requestTimeout) {
     this.serviceName = serviceName;
     this.maxConnections = maxConnections;
-    this.keepsArrivalOrder = keepsArrivalOrder;
     this.requestTimeout = requestTimeout;
   }
 
@@ -102,8 +87,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel server = context.channel();
     var accepted = (Channel) message;
-    acceptCount++;
-    if (admittedCount.get() < maxConnections && !isRefusingBacklog) {
+    if (admittedCount.get() < maxConnections) {
       admittedCount.incrementAndGet();
     } else {
       refusedChannels.add(accepted);
@@ -129,26 +113,6 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   private void updateAccepting(Channel server) {
-    boolean isAccepting = refusedChannels.size() < MAX_REFUSED_CONNECTIONS;
-    server.config().setAutoRead(isAccepting);
-    if (!isAccepting && keepsArrivalOrder && !isRefusingBacklog) {
-      isRefusingBacklog = true;
-      awaitEmptyBacklog(server);
-    }
-  }
-
-  /** The event loop polls its sockets between two runs, so one without an accept found none. */
-  private void awaitEmptyBacklog(Channel server) {
-    boolean wasAccepting = server.config().isAutoRead();
-    long previousAcceptCount = acceptCount;
-    Runnable check =
-        () -> {
-          if (wasAccepting && acceptCount == previousAcceptCount) {
-            isRefusingBacklog = false;
-          } else {
-            awaitEmptyBacklog(server);
-          }
-        };
-    var _ = server.eventLoop().schedule(check, wasAccepting ? 0 : 1, TimeUnit.MILLISECONDS);
+    server.config().setAutoRead(refusedChannels.size() < MAX_REFUSED_CONNECTIONS);
   }
 }

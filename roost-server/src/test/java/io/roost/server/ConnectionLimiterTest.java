@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class ConnectionLimiterTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesTheBacklogOfAPauseOnlyToKeepTheArrivalOrder(boolean keepsArrivalOrder) {
-    var limiter = new ConnectionLimiter("service", 1, keepsArrivalOrder);
+  @Test
+  void pausesAcceptingWhileTooManyConnectionsAreRefused() {
+    var limiter = new ConnectionLimiter("service", 1);
     var server = new EmbeddedChannel(limiter);
     server.freezeTime();
     List<Channel> connections =
@@ -27,13 +24,6 @@ class ConnectionLimiterTest {
     server.runPendingTasks();
 
     assertThat(server.config().isAutoRead()).isTrue();
-    Channel delayed = acceptConnection(server);
-    assertThat(limiter.findRefusal(delayed) != null).isEqualTo(keepsArrivalOrder);
-
-    delayed.close().syncUninterruptibly();
-    server.advanceTimeBy(1, TimeUnit.SECONDS);
-    server.runPendingTasks();
-
     assertThat(limiter.findRefusal(acceptConnection(server))).isNull();
   }
 

@@ -49,12 +49,7 @@ final class MemoryBudget {
   }
 
   Reservation createReservation() {
-    return createReservation(() -> {});
-  }
-
-  /** As above, and runs {@code beforeWait} when the reservation must wait for a larger class. */
-  Reservation createReservation(Runnable beforeWait) {
-    return new Reservation(beforeWait);
+    return new Reservation();
   }
 
   /** The estimated memory of one load. Thread-safe. */
@@ -62,15 +57,10 @@ final class MemoryBudget {
     private static final long BYTES_PER_CHUNK = 64;
     private static final long BYTES_PER_ROW = 8;
 
-    private final Runnable beforeWait;
     private long bufferBytes = 1 << 20;
     private long totalRowCount;
     private int classIndex;
     private int reservedRewriteBytes;
-
-    private Reservation(Runnable beforeWait) {
-      this.beforeWait = beforeWait;
-    }
 
     /**
      * Reserves the memory to download {@code source} and to upload a changed copy. Call it once.
@@ -104,11 +94,7 @@ final class MemoryBudget {
         requiredIndex++;
       }
       if (requiredIndex > classIndex) {
-        Semaphore classPermits = permits[requiredIndex];
-        if (classPermits.hasQueuedThreads() || !classPermits.tryAcquire()) {
-          beforeWait.run();
-          Permits.acquirePermits(classPermits, 1, timeout, bytes + " bytes of memory");
-        }
+        Permits.acquirePermits(permits[requiredIndex], 1, timeout, bytes + " bytes of memory");
         releaseClass();
         classIndex = requiredIndex;
       }

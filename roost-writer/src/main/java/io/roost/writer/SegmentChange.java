@@ -5,12 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How a new version is derived. */
 public sealed interface SegmentChange {
-  /** Returns false if this change reads other operand versions than {@code record}'s load did. */
-  default boolean matchesSourceVersions(VersionRecord record) {
-    return !(this instanceof Query query)
-        || query.sourceVersions().equals(record.notes().get(SegmentLoader.SOURCE_VERSIONS_NOTE));
-  }
-
   /** The new version has exactly the ids of {@code source}. */
   record Replace(IdSource source) implements SegmentChange {}
 

@@ -67,7 +67,7 @@ public final class SegmentLoader {
     if (request.change() instanceof SegmentChange.Update change
         && change.removed() == null
         && request.options().baseVersion() == null) {
-      return publishInOrder(request, createQueueEntry(request.segment()));
+      return publishQueued(request);
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
@@ -90,25 +90,15 @@ public final class SegmentLoader {
   }
 
   /**
-   * Returns the entry for one queued load. Enqueue it when the load's request is complete, or else
-   * the load is enqueued after its input has been read.
-   */
-  public SegmentQueues.Entry createQueueEntry(String segment) {
-    return queues.createEntry(segment);
-  }
-
-  /**
    * As {@link #publishSegment}, but a removal that names no base is queued with the additions. It
    * conflicts only with those of its own ids, so a stream of additions cannot starve it.
    */
-  public VersionRecord publishInOrder(LoadRequest request, SegmentQueues.Entry entry) {
+  public VersionRecord publishQueued(LoadRequest request) {
     if (!(request.change() instanceof SegmentChange.Update change)
         || request.options().baseVersion() != null) {
-      entry.close();
       return publishSegment(request);
     }
-    // The memory that this load would wait for may belong to a load that is queued behind it.
-    try (MemoryBudget.Reservation reservation = budget.createReservation(entry::dequeue)) {
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       LoadOptions options =
           change.removed() == null
               ? request.options()
@@ -117,15 +107,14 @@ public final class SegmentLoader {
       UpdateInput input = readUpdate(change, observeRead(reservation));
       checkRowCount(request, input.rowCount());
       update.setChange(input.update());
-      return entry.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
+      return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
     }
   }
 
   /** Queues a rollback with the segment's updates. */
-  public VersionRecord rollBackSegment(
-      SegmentQueues.Entry entry, long version, LoadOptions options) {
+  public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
     return publishAfterUpdates(
-        entry,
+        segment,
         options,
         load -> {
           try (MemoryBudget.Reservation reservation = budget.createReservation()) {
@@ -135,8 +124,8 @@ public final class SegmentLoader {
   }
 
   /** Queues a deletion with the segment's updates. */
-  public VersionRecord deleteSegment(SegmentQueues.Entry entry, LoadOptions options) {
-    return publishAfterUpdates(entry, options, Load::publishTombstone);
+  public VersionRecord deleteSegment(String segment, LoadOptions options) {
+    return publishAfterUpdates(segment, options, Load::publishTombstone);
   }
 
   /** Returns the number of loads that wait for earlier loads of their segment. */
@@ -147,12 +136,12 @@ public final class SegmentLoader {
   /**
    * Validates the input, compares it with the base version and applies the guards. Writes nothing.
    *
-   * @param isInOrder whether to preview {@link #publishInOrder} instead of {@link #publishSegment}
+   * @param isQueued whether to preview {@link #publishQueued} instead of {@link #publishSegment}
    */
-  public LoadPreview previewSegment(LoadRequest request, boolean isInOrder) {
+  public LoadPreview previewSegment(LoadRequest request, boolean isQueued) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       if (request.change() instanceof SegmentChange.Update change) {
-        return previewUpdate(request, change, isInOrder, reservation);
+        return previewUpdate(request, change, isQueued, reservation);
       }
       Load load = publisher.beginLoad(request.segment(), request.options().withDryRun());
       if (request.change() instanceof SegmentChange.Repeat(VersionRecord original)) {
@@ -171,13 +160,13 @@ public final class SegmentLoader {
   private LoadPreview previewUpdate(
       LoadRequest request,
       SegmentChange.Update change,
-      boolean isInOrder,
+      boolean isQueued,
       ReadListener reservation) {
     LoadOptions options = request.options().withDryRun();
     LoadOptions started = publisher.startLoad(request.segment(), options);
     boolean isAddition = change.removed() == null;
     PendingUpdate pending =
-        options.baseVersion() == null && (isAddition || isInOrder)
+        options.baseVersion() == null && (isAddition || isQueued)
             ? publisher.beginUpdate(request.segment(), isAddition ? options : started)
             : null;
     // A pending update is built on the current version, whichever version it started at.
@@ -232,9 +221,9 @@ public final class SegmentLoader {
   }
 
   private VersionRecord publishAfterUpdates(
-      SegmentQueues.Entry entry, LoadOptions options, Function<Load, VersionRecord> publish) {
-    LoadOptions started = publisher.startLoad(entry.segment, options);
-    return entry.runLoad(() -> publisher.publishAfterUpdates(entry.segment, started, publish));
+      String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
+    LoadOptions started = publisher.startLoad(segment, options);
+    return queues.runLoad(segment, () -> publisher.publishAfterUpdates(segment, started, publish));
   }
 
   private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {

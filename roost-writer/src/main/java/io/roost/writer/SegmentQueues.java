@@ -20,21 +20,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs each segment's loads in arrival order, and combines consecutive updates. Thread-safe.
- *
- * <p>A load is enqueued when its request is complete. It then reads the store and parses its input
- * in parallel with the others, none of which overtakes it.
+ * Runs a segment's loads one at a time, and combines consecutive updates. Thread-safe.
  *
  * <p>This is a group commit. The thread of the oldest entry is the segment's leader. If its load is
- * an update, it also publishes those that follow it, up to the first that is not parsed yet or that
- * its batch does not take.
+ * an update, it also publishes those that follow it, up to the first that its batch does not take.
+ * A load is enqueued after its input has been parsed, so none waits for another's upload.
  */
-public final class SegmentQueues {
+final class SegmentQueues {
   private final Publisher publisher;
   private final Duration timeout;
 
-  /** Holds no empty queue. Guarded by {@code this}, as the entries' mutable fields are. */
+  /** Holds no empty queue. Guarded by {@code this}. */
   private final Map<String, SequencedSet<Entry>> queues = new HashMap<>();
+
+  /** Its {@code isLeader} completes with false when a leader's batch takes {@code update}. */
+  private record Entry(
+      String segment, @Nullable PendingUpdate update, CompletableFuture<Boolean> isLeader) {}
 
   /** Creates queues in which a load that has waited for {@code timeout} is refused. */
   SegmentQueues(Publisher publisher, Duration timeout) {
@@ -42,126 +43,83 @@ public final class SegmentQueues {
     this.timeout = timeout;
   }
 
-  Entry createEntry(String segment) {
-    return new Entry(segment);
-  }
-
-  /** Returns the number of loads that wait only for earlier ones. */
+  /** Returns the number of loads that wait for earlier ones. */
   synchronized long getWaitingCount() {
-    return queues.values().stream()
-        .flatMap(queue -> queue.stream().skip(1))
-        .filter(entry -> entry.isReady)
-        .count();
+    return queues.values().stream().mapToLong(queue -> queue.size() - 1).sum();
   }
 
-  /** One load's position in its segment's queue. Later loads wait until it is closed. */
-  public final class Entry implements AutoCloseable {
-    final String segment;
-
-    /** Completes with false when a leader's batch takes {@code update}. */
-    private final CompletableFuture<Boolean> isLeader = new CompletableFuture<>();
-
-    private @Nullable PendingUpdate update;
-    private boolean isReady;
-    private boolean isClosed;
-
-    private Entry(String segment) {
-      this.segment = segment;
-    }
-
-    /** Appends this entry unless it is queued or closed. It does not block. */
-    public void enqueue() {
-      synchronized (SegmentQueues.this) {
-        if (!isClosed) {
-          queues.computeIfAbsent(segment, _ -> new LinkedHashSet<>()).add(this);
-          notifyLeader();
-        }
+  /** Publishes {@code update}. Only a leader runs {@code reserveMemory}. */
+  VersionRecord publishUpdate(PendingUpdate update, Runnable reserveMemory) {
+    Entry entry = enqueueEntry(update.getSegment(), update);
+    try {
+      if (awaitLeadership(entry)) {
+        reserveMemory.run();
+        UpdateBatch batch = publisher.createBatch(update);
+        batch.publishUpdates(() -> fillBatch(entry.segment(), batch));
       }
+    } finally {
+      dequeueEntry(entry);
     }
+    return update.awaitResult();
+  }
 
-    /** Lets later loads overtake this one, which is appended again when it is ready. */
-    void dequeue() {
-      synchronized (SegmentQueues.this) {
-        SequencedSet<Entry> queue = queues.get(segment);
-        if (queue != null && queue.remove(this)) {
-          notifyLeader();
-        }
-      }
+  /** Runs {@code load} after the earlier loads of {@code segment}, and before the later ones. */
+  VersionRecord runLoad(String segment, Supplier<VersionRecord> load) {
+    Entry entry = enqueueEntry(segment, null);
+    try {
+      var _ = awaitLeadership(entry);
+      return load.get();
+    } finally {
+      dequeueEntry(entry);
     }
+  }
 
-    @Override
-    public void close() {
-      synchronized (SegmentQueues.this) {
-        isClosed = true;
-        dequeue();
-      }
+  private synchronized Entry enqueueEntry(String segment, @Nullable PendingUpdate update) {
+    var entry = new Entry(segment, update, new CompletableFuture<>());
+    SequencedSet<Entry> queue = queues.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
+    queue.add(entry);
+    queue.getFirst().isLeader().complete(true);
+    return entry;
+  }
+
+  private synchronized void dequeueEntry(Entry entry) {
+    SequencedSet<Entry> queue = queues.get(entry.segment());
+    if (queue == null || !queue.remove(entry)) {
+      return;
     }
-
-    /** Publishes {@code pending}. Only a leader runs {@code reserveMemory}. */
-    VersionRecord publishUpdate(PendingUpdate pending, Runnable reserveMemory) {
-      try (this) {
-        if (awaitLeadership(pending)) {
-          reserveMemory.run();
-          UpdateBatch batch = publisher.createBatch(pending);
-          batch.publishUpdates(() -> fillBatch(batch));
-        }
-      }
-      return pending.awaitResult();
+    if (queue.isEmpty()) {
+      queues.remove(entry.segment());
+    } else {
+      queue.getFirst().isLeader().complete(true);
     }
+  }
 
-    /** Runs {@code load} after the earlier loads of the segment, and before the later ones. */
-    VersionRecord runLoad(Supplier<VersionRecord> load) {
-      try (this) {
-        var _ = awaitLeadership(null);
-        return load.get();
+  private boolean awaitLeadership(Entry entry) {
+    CompletableFuture<Boolean> isLeader = entry.isLeader();
+    var _ =
+        isLeader.copy().completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
+    synchronized (this) {
+      if (!isLeader.isDone()) {
+        dequeueEntry(entry); // Under the lock, so that no batch takes a refused update.
+        throw new RoostException(
+            ErrorCode.OVERLOADED,
+            "the load waited %d ms for earlier loads of %s"
+                .formatted(timeout.toMillis(), entry.segment()));
       }
     }
+    return isLeader.join();
+  }
 
-    private boolean awaitLeadership(@Nullable PendingUpdate pending) {
-      synchronized (SegmentQueues.this) {
-        update = pending;
-        isReady = true;
-        enqueue();
+  private synchronized void fillBatch(String segment, UpdateBatch batch) {
+    Iterator<Entry> followers = requireNonNull(queues.get(segment)).iterator();
+    followers.next();
+    while (followers.hasNext()) {
+      Entry next = followers.next();
+      if (next.update() == null || !batch.tryAdd(next.update())) {
+        return;
       }
-      var _ =
-          isLeader
-              .copy()
-              .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
-      synchronized (SegmentQueues.this) {
-        if (!isLeader.isDone()) {
-          dequeue(); // Under the lock, so that no batch takes a refused update.
-          throw new RoostException(
-              ErrorCode.OVERLOADED,
-              "the load waited %d ms for earlier loads of %s"
-                  .formatted(timeout.toMillis(), segment));
-        }
-      }
-      return isLeader.join();
-    }
-
-    private void fillBatch(UpdateBatch batch) {
-      synchronized (SegmentQueues.this) {
-        Iterator<Entry> followers = requireNonNull(queues.get(segment)).iterator();
-        followers.next();
-        while (followers.hasNext()) {
-          Entry next = followers.next();
-          if (next.update == null || !batch.tryAdd(next.update)) {
-            return;
-          }
-          followers.remove();
-          next.isLeader.complete(false);
-        }
-      }
-    }
-
-    private void notifyLeader() {
-      SequencedSet<Entry> queue = requireNonNull(queues.get(segment));
-      if (queue.isEmpty()) {
-        queues.remove(segment);
-      } else if (queue.getFirst().isReady) {
-        queue.getFirst().isLeader.complete(true);
-      }
+      followers.remove();
+      next.isLeader().complete(false);
     }
   }
 }

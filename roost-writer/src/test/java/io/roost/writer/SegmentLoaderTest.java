@@ -25,10 +25,7 @@ import io.roost.writer.input.TestInputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -244,41 +241,13 @@ class SegmentLoaderTest {
   @Test
   void aWaitInTheQueueTimesOut() {
     var queues = new SegmentQueues(publisher, Duration.ZERO);
-    Supplier<SegmentQueues.Entry> factory = () -> queues.createEntry("a");
     Supplier<VersionRecord> load = () -> publisher.publishSegment("a", IdSet.of(5));
 
     assertFails(
-        () -> factory.get().runLoad(() -> factory.get().runLoad(load)),
+        () -> queues.runLoad("a", () -> queues.runLoad("a", load)),
         ErrorCode.OVERLOADED,
         "earlier loads of a");
-    assertThat(factory.get().runLoad(load).version()).isEqualTo(2);
-  }
-
-  @Test
-  void anUpdateThatWaitsForMemoryDoesNotBlockItsQueue() {
-    var timedLoader = new SegmentLoader(publisher, _ -> {}, Duration.ofMinutes(1));
-    var entry = timedLoader.createQueueEntry("a");
-    entry.enqueue();
-    var reservedCount = new Semaphore(0);
-    IdSource largeSource =
-        listener -> {
-          listener.addBuffers(1L << 30);
-          reservedCount.release();
-          return createSource("7").readIds(listener);
-        };
-    LoadRequest request = createRequest(new SegmentChange.Update(largeSource, null));
-    int permitCount = Math.clamp(Runtime.getRuntime().maxMemory() / (2560L << 20), 1, 1000);
-    List<CompletableFuture<VersionRecord>> followers =
-        Stream.generate(() ->
-                CompletableFuture.supplyAsync(
-                    () -> timedLoader.publishSegment(request), Thread::startVirtualThread))
-            .limit(permitCount)
-            .toList();
-    reservedCount.acquireUninterruptibly(permitCount);
-
-    long version = timedLoader.publishInOrder(request, entry).version();
-
-    assertThat(followers).allMatch(follower -> follower.join().version() <= version);
+    assertThat(queues.runLoad("a", load).version()).isEqualTo(2);
   }
 
   @Test

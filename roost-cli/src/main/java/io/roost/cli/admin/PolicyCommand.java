@@ -1,11 +1,13 @@
 package io.roost.cli.admin;
 
 import io.roost.cli.options.DurationConverter;
+import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,15 +33,24 @@ final class PolicyCommand extends AdminCommand {
           "Keep replaced versions at least this long, such as 7d. 0s restores the default.")
   @Nullable Duration retention;
 
+  @Option(
+      names = "--revision",
+      paramLabel = "N",
+      description = "The policy revision to replace. Default: the current one.")
+  @Nullable Long revision;
+
   @Override
   protected int executeCommand(ObjectStore store) {
     try (Publisher publisher = new Publisher(store)) {
-      Map<String, Object> fields =
-          (maxRemovedShare == null && retention == null
-                  ? publisher.readPolicy(segment)
-                  : publisher.updatePolicy(
-                      segment, policy -> policy.withChanges(maxRemovedShare, retention)))
-              .getFields(segment);
+      RevisedPolicy result = publisher.readPolicy(segment);
+      if (maxRemovedShare != null || retention != null || revision != null) {
+        result =
+            publisher.updatePolicy(
+                segment,
+                Objects.requireNonNullElse(revision, result.revision()),
+                policy -> policy.withChanges(maxRemovedShare, retention));
+      }
+      Map<String, Object> fields = result.getFields(segment);
       printRow(List.copyOf(fields.keySet()), fields.values().toArray());
     }
     return 0;

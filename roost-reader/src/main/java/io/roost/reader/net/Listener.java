@@ -55,8 +55,7 @@ public final class Listener implements AutoCloseable {
   public Listener(InetSocketAddress address, EventLoopGroup eventLoops, Settings settings) {
     this.settings = settings;
     this.eventLoops = eventLoops;
-    limiter =
-        new ConnectionLimiter("reader", settings.maxConnections(), /* keepsArrivalOrder= */ false);
+    limiter = new ConnectionLimiter("reader", settings.maxConnections());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)

@@ -1,7 +1,6 @@
 package io.roost.storage.publish;
 
 import io.roost.bitmap.IdSet;
-import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.Pointer;
@@ -40,7 +39,7 @@ final class RebaseRules {
   /** Fails if the caller's {@code version}, the value of {@code parameter}, does not exist yet. */
   static void checkVersionExists(Pointer pointer, String parameter, long version) {
     if (version > pointer.getVersion()) {
-      throw Arguments.createError(
+      throw new FutureVersionException(
           "%s is %d, but segment %s is only at version %d"
               .formatted(parameter, version, pointer.segment(), pointer.getVersion()));
     }

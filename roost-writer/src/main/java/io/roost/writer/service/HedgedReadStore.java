@@ -10,9 +10,9 @@ import java.util.function.Supplier;
 /**
  * Sends a metadata read again while it has no response. Thread-safe.
  *
- * <p>A segment's loads run in arrival order, so one lost response would stall all of them for the
- * request timeout. Every hedge is sent after the call began, so its result is as current as that of
- * the first request.
+ * <p>A segment's loads share a queue, so one lost response would stall all of them for the request
+ * timeout. Every hedge is sent after the call began, so its result is as current as that of the
+ * first request.
  */
 final class HedgedReadStore extends InterceptingObjectStore {
   private final ObjectStore store;

@@ -35,7 +35,6 @@ final class Maintenance implements AutoCloseable {
 
   private final ObjectStore store;
   private final Publisher publisher;
-  private final UnansweredRequests unansweredRequests;
   private final WriterMetrics metrics;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
@@ -43,14 +42,9 @@ final class Maintenance implements AutoCloseable {
   private volatile boolean isStoreReachable;
   private volatile boolean hasPolledCatalog;
 
-  Maintenance(
-      ObjectStore store,
-      Publisher publisher,
-      UnansweredRequests unansweredRequests,
-      WriterMetrics metrics) {
+  Maintenance(ObjectStore store, Publisher publisher, WriterMetrics metrics) {
     this.store = store;
     this.publisher = publisher;
-    this.unansweredRequests = unansweredRequests;
     this.metrics = metrics;
   }
 
@@ -131,7 +125,6 @@ final class Maintenance implements AutoCloseable {
           "Collection: {} actions, {} bytes freed",
           report.actions().size(),
           report.getFreedBytes());
-      unansweredRequests.deleteExpiredMarkers();
       problems = report.problems();
     } catch (RuntimeException | OutOfMemoryError failure) {
       problems = List.of(RoostException.from(failure).getMessage());

@@ -28,7 +28,6 @@ final class RequestBody extends InputStream {
   private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
   private final Runnable demand;
   private final Duration timeout;
-  private @Nullable Runnable completionListener;
   private long bufferedBytes;
   private boolean hasPendingDemand;
   private boolean isComplete;
@@ -40,48 +39,19 @@ final class RequestBody extends InputStream {
     this.timeout = timeout;
   }
 
-  /**
-   * Fills the buffer without waiting for a read, and runs {@code listener} before a read can return
-   * -1. Call it before the first byte.
-   */
-  synchronized void startReadAhead(Runnable listener) {
-    completionListener = listener;
-    demandBytes();
-  }
-
   synchronized void appendBytes(byte[] bytes) {
     if (failure == null) {
       buffers.add(ByteBuffer.wrap(bytes));
       bufferedBytes += bytes.length;
       hasPendingDemand = false;
-      if (completionListener != null) {
-        demandBytes();
-      }
       notifyAll();
     }
-  }
-
-  synchronized long getBufferedBytes() {
-    return bufferedBytes;
-  }
-
-  /** Returns whether the read-ahead has stopped at its limit. */
-  synchronized boolean isSuspended() {
-    return completionListener != null && failure == null && !hasPendingDemand;
-  }
-
-  /** Records that the caller requests more bytes, whatever the limit. */
-  synchronized void resumeReading() {
-    hasPendingDemand = true;
   }
 
   /** Ends the body after the appended bytes, unless it has been aborted. */
   synchronized void completeUpload() {
     if (failure == null) {
       isComplete = true;
-      if (completionListener != null) {
-        completionListener.run();
-      }
       notifyAll();
     }
   }

@@ -71,8 +71,8 @@ final class WriterApi {
   }
 
   /**
-   * Admits {@code request} on the event loop, so that loads are queued in arrival order, and serves
-   * it on a virtual thread. It passes one response to {@code responder}.
+   * Admits {@code request} on the event loop, and serves it on a virtual thread. It passes one
+   * response to {@code responder}.
    */
   void startRequest(
       HttpRequest request, RequestBody body, Caller caller, Consumer<FullHttpResponse> responder) {
@@ -108,7 +108,7 @@ final class WriterApi {
       RequestBody body,
       Caller caller,
       Consumer<FullHttpResponse> responder) {
-    SegmentEndpoints.Call call = endpoints.matchRequest(request, parameters, body, caller);
+    SegmentRequest call = endpoints.matchRequest(request, parameters, body, caller);
     if (call == null) {
       VirtualThreads.startThread(() ->
           responder.accept(
@@ -116,19 +116,11 @@ final class WriterApi {
       return;
     }
     boolean isSmall = call.isSmall();
-    boolean isQueued = call.isQueued();
-    if (call.needsMarker() || call.isDroppedAfterClose()) {
-      caller.enableKeepAlive();
-    }
     admission.admitLoad(isSmall);
-    if (isQueued) {
-      body.startReadAhead(call.queueEntry()::enqueue);
-    }
     VirtualThreads.startThread(() -> {
       try {
         responder.accept(createResponse(() -> serveCall(call)));
       } finally {
-        call.queueEntry().close();
         admission.finishLoad(isSmall);
       }
     });
@@ -142,8 +134,8 @@ final class WriterApi {
     }
   }
 
-  private static FullHttpResponse serveCall(SegmentEndpoints.Call call) {
-    String json = JsonMapper.shared().writeValueAsString(call.invokeHandler()) + "\n";
+  private static FullHttpResponse serveCall(SegmentRequest call) {
+    String json = JsonMapper.shared().writeValueAsString(call.route().handler().apply(call)) + "\n";
     return HttpResponses.create(
         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8));
   }

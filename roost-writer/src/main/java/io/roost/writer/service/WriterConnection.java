@@ -8,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -20,21 +19,18 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.roost.storage.publish.LoadDroppedException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves one request on a virtual thread, then closes. Only the event loop accesses the mutable
- * fields that are not volatile.
+ * fields.
  */
 final class WriterConnection extends SimpleChannelInboundHandler<Object> implements Caller {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterConnection.class);
@@ -44,33 +40,20 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
       "more bytes follow the end of the body; Content-Length must count bytes, not characters";
 
   private final Channel channel;
-  private final ArrivalSorter.SocketObserver arrivalObserver;
   private final WriterApi api;
   private final Duration readTimeout;
   private final RequestBody body;
-  private final CompletableFuture<Boolean> isDelivered = new CompletableFuture<>();
   private ScheduledFuture<?> closeTimer;
-  private @Nullable DeliveryCheck deliveryCheck;
   private boolean hasRequest;
   private boolean isContinueExpected;
   private boolean isInputFinished;
   private boolean isResponseSent;
-  private boolean hasEndedSession;
-  private boolean needsKeepAlive;
   private boolean hasSurplus;
   private boolean isPipelined;
-  private volatile boolean isCallerGone;
-  private volatile boolean isUnreachable;
-  private volatile long arrivalNanos;
-  private volatile boolean isDeliveryWatched;
+  private boolean isCallerGone;
 
-  WriterConnection(
-      Channel channel,
-      ArrivalSorter.SocketObserver arrivalObserver,
-      WriterApi api,
-      Duration readTimeout) {
+  WriterConnection(Channel channel, WriterApi api, Duration readTimeout) {
     this.channel = channel;
-    this.arrivalObserver = arrivalObserver;
     this.api = api;
     this.readTimeout = readTimeout;
     this.body = new RequestBody(() -> runIfOpen(this::requestBytes), readTimeout);
@@ -92,14 +75,10 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     if (message instanceof HttpRequest request) {
       hasRequest = true;
-      arrivalNanos = arrivalObserver.getRequestNanos();
       closeTimer.cancel(false);
       isContinueExpected = HttpUtil.is100ContinueExpected(request);
       api.startRequest(request, body, this, response -> runIfOpen(() -> sendResponse(response)));
-      arrivalObserver.watchUpload(channel, body);
     }
-    // The rest of the request may wait unread in the socket.
-    KeepAlive.setEnabled(channel, needsKeepAlive);
     if (message.decoderResult().isFailure()) {
       finishInput("the HTTP framing is malformed");
     } else if (message instanceof HttpContent content) {
@@ -111,7 +90,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
         }
         // Later bytes reach this handler undecoded.
         context.pipeline().get(HttpServerCodec.class).removeInboundHandler();
-        arrivalObserver.addRequest(body::completeUpload);
+        // Unlike execute, schedule lets the loop read surplus bytes first, which fail the body.
+        var _ = context.executor().schedule(body::completeUpload, 0, TimeUnit.NANOSECONDS);
         channel.config().setAutoRead(true); // Detects that the caller closes the connection.
       }
       closeIfFinished();
@@ -122,7 +102,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // A TLS client may keep its socket open until its close_notify is answered.
     if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
-      hasEndedSession |= event instanceof SslCloseCompletionEvent;
       finishInput("the upload ended before its last byte");
     }
   }
@@ -137,47 +116,17 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     // The message of a TLS failure can contain the request's bytes, and so its token.
     LOGGER.debug("Closing {} after {}", channel.remoteAddress(), failure.getClass().getName());
-    isUnreachable = isUnreachable || DeliveryCheck.showsUnreachableCaller(failure);
-    recordDelivery();
     var _ = context.close();
-  }
-
-  @Override
-  public long getArrivalNanos() {
-    return arrivalNanos;
-  }
-
-  @Override
-  public boolean isConnected() {
-    return !isCallerGone;
-  }
-
-  @Override
-  public boolean isUnreachable() {
-    return isUnreachable;
   }
 
   @Override
   public void checkConnection() {
     dropLoadIf(() -> isCallerGone, "its caller closed the connection");
+  }
+
+  @Override
+  public void checkNoSurplus() {
     dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
-  }
-
-  @Override
-  public void enableKeepAlive() {
-    needsKeepAlive = true;
-  }
-
-  @Override
-  public void checkSession() {
-    dropLoadIf(() -> hasEndedSession, "its caller ended the TLS session");
-    dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> watchDelivery() {
-    isDeliveryWatched = true;
-    return isDelivered;
   }
 
   /**
@@ -204,8 +153,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     // A read after the client has shut down its output would close the channel.
     if (!isInputFinished) {
-      // An upload may outlast a partition, since a close would arrive with its remaining bytes.
-      KeepAlive.setEnabled(channel, false);
       channel.read();
     }
   }
@@ -216,19 +163,13 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     // Closing with unread input resets the connection and loses the response, so discard the rest.
     body.abortUpload("the request has been answered");
     if (channel.isActive()) {
-      channel.config().setAutoRead(!isInputFinished || isAwaitingDelivery());
+      channel.config().setAutoRead(!isInputFinished);
       closeTimer = scheduleClose();
     }
     channel
         .writeAndFlush(response)
-        .addListener(write -> {
+        .addListener(_ -> {
           isResponseSent = true;
-          if (!write.isSuccess()) {
-            isUnreachable = isUnreachable || DeliveryCheck.showsUnreachableCaller(write.cause());
-            isDelivered.complete(false);
-          } else if (isAwaitingDelivery()) {
-            deliveryCheck = new DeliveryCheck(channel);
-          }
           closeIfFinished();
         });
   }
@@ -239,32 +180,13 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     isInputFinished = true;
     isCallerGone = true;
-    recordDelivery();
     closeIfFinished();
   }
 
-  /** Reads the socket's state, so it must precede the close. */
-  private void recordDelivery() {
-    if (!isDelivered.isDone()) {
-      isDelivered.complete(deliveryCheck != null && deliveryCheck.isDelivered());
-    }
-  }
-
   private void closeIfFinished() {
-    if (!isInputFinished || (hasRequest && !isResponseSent)) {
-      return;
-    }
-    if (isAwaitingDelivery()) {
-      // A caller may read up to the end of the stream before it closes.
-      SslHandler tls = channel.pipeline().get(SslHandler.class);
-      var _ = tls == null ? ((DuplexChannel) channel).shutdownOutput() : tls.closeOutbound();
-    } else {
+    if (isInputFinished && (!hasRequest || isResponseSent)) {
       var _ = channel.close();
     }
-  }
-
-  private boolean isAwaitingDelivery() {
-    return isDeliveryWatched && !isDelivered.isDone();
   }
 
   /** A line break or another request after the body cannot be a part of it. */
@@ -281,7 +203,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
         .eventLoop()
         .schedule(
             () -> {
-              isDelivered.complete(false);
               var _ = channel.close();
             },
             readTimeout.toMillis(),

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.roost.client.connection.Transports;
@@ -30,22 +29,18 @@ public final class WriterServer implements AutoCloseable {
   private static final int RESERVED_DESCRIPTOR_COUNT =
       640 + ConnectionLimiter.MAX_REFUSED_CONNECTIONS;
 
-  /** {@link ArrivalSorter} orders only the requests of one loop. */
   private static final int EVENT_LOOP_COUNT = 1;
-
   private static final int MAX_HEADER_LENGTH = 16 << 10;
   private static final int MAX_CHUNK_LENGTH = 64 << 10;
 
   private final WriterSettings settings;
   private final Publisher publisher;
-  private final UnansweredRequests unansweredRequests;
   private final LoadAdmission admission;
   private final WriterMetrics metrics;
   private final Maintenance maintenance;
   private final StoreIdentity storeIdentity;
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
-  private final ArrivalSorter arrivalSorter;
   private final ConnectionLimiter limiter;
   private final HostPort address;
 
@@ -57,8 +52,7 @@ public final class WriterServer implements AutoCloseable {
         new ConnectionLimiter(
             "writer",
             DescriptorLimit.readProcessLimit()
-                .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT),
-            /* keepsArrivalOrder= */ true));
+                .limitConnectionCount(MAX_CONNECTION_COUNT, RESERVED_DESCRIPTOR_COUNT)));
   }
 
   WriterServer(WriterSettings settings, ObjectStore store, ConnectionLimiter limiter) {
@@ -69,32 +63,25 @@ public final class WriterServer implements AutoCloseable {
     this.limiter = limiter;
     var loadStore = new HedgedReadStore(store, new RequestHedger());
     publisher = new Publisher(loadStore);
-    unansweredRequests = new UnansweredRequests(loadStore, publisher);
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);
-    maintenance = new Maintenance(store, publisher, unansweredRequests, metrics);
+    maintenance = new Maintenance(store, publisher, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
     api =
         new WriterApi(
             settings.token(),
             storeIdentity,
-            new SegmentEndpoints(
-                store, publisher, unansweredRequests, metrics, settings.readTimeout()),
+            new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
             admission,
             maintenance,
             metrics);
     eventLoops = Transports.createEventLoopGroup("roost-writer", EVENT_LOOP_COUNT);
-    arrivalSorter = new ArrivalSorter(eventLoops.next());
     ChannelFuture binding =
-        KeepAlive.configureListener(new ServerBootstrap())
+        new ServerBootstrap()
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            // The sorter must see every connection of the backlog in one iteration.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONNECTION_COUNT))
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .handler(limiter)
@@ -128,10 +115,7 @@ public final class WriterServer implements AutoCloseable {
    * Refuses new loads and waits for the others. Returns whether all ended within {@code timeout}.
    */
   public boolean drainLoads(Duration timeout) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    boolean isDrained = admission.drainLoads(timeout);
-    unansweredRequests.awaitDeletions(timeout.minusNanos(System.nanoTime() - startNanos));
-    return isDrained;
+    return admission.drainLoads(timeout);
   }
 
   private void acceptConnection(Channel channel) {
@@ -140,8 +124,6 @@ public final class WriterServer implements AutoCloseable {
       refuseConnection(channel, refusal);
       return;
     }
-    ArrivalSorter.SocketObserver arrivalObserver = arrivalSorter.new SocketObserver();
-    channel.pipeline().addLast(arrivalObserver);
     if (settings.tls() != null) {
       channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
     }
@@ -149,7 +131,7 @@ public final class WriterServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new HttpServerCodec(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH, MAX_CHUNK_LENGTH),
-            new WriterConnection(channel, arrivalObserver, api, settings.readTimeout()));
+            new WriterConnection(channel, api, settings.readTimeout()));
   }
 
   private void refuseConnection(Channel channel, RoostException refusal) {

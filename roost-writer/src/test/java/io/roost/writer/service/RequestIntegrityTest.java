@@ -1,42 +1,26 @@
 package io.roost.writer.service;
 
-import static io.roost.writer.service.ArrivalOrderTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.channel.epoll.Epoll;
 import io.roost.bitmap.IdSet;
-import io.roost.storage.ObjectKey;
-import io.roost.storage.RestoreGuard;
-import io.roost.storage.StorageEnvironment;
-import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.MetadataReader;
-import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
-import io.roost.storage.store.StoreException;
-import io.roost.storage.store.StoreRetrier;
-import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,27 +31,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Requests that are resent, abandoned or damaged on their way to a writer. */
 @Timeout(120)
 class RequestIntegrityTest {
-  private static final ScopedValue<Duration> REQUEST_OFFSET = ScopedValue.newInstance();
-
-  private volatile Duration storeClockOffset = Duration.ZERO;
-  private volatile boolean postdatesSettings;
-  private final ObjectStore backend =
-      new InMemoryObjectStore(() -> Instant.now().plus(REQUEST_OFFSET.orElse(storeClockOffset)));
+  private final ObjectStore backend = new InMemoryObjectStore();
 
   /** The next {@code stalledOperation} under this prefix waits for {@code resumePermit}. */
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
 
   private volatile Operation stalledOperation = Operation.PUT;
 
-  /** If set, the next PUT of a marker fails, and this receives the request. */
-  private final AtomicReference<CompletableFuture<Supplier<?>>> failedPut = new AtomicReference<>();
-
-  /** If set, the next DELETE of a marker fails, and this receives the request. */
-  private final AtomicReference<CompletableFuture<Supplier<?>>> failedDelete =
-      new AtomicReference<>();
-
   private final Semaphore resumePermit = new Semaphore(0);
-  private final Semaphore markerDeletions = new Semaphore(0);
   @AutoClose private WriterServer server;
 
   @BeforeEach
@@ -79,19 +50,6 @@ class RequestIntegrityTest {
         new InterceptingObjectStore(backend) {
           @Override
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
-            if (operation == Operation.DELETE && key.startsWith("requests/")) {
-              failRequest(failedDelete, request);
-              TimeSource.SYSTEM.sleep(Duration.ofMillis(50));
-              T result = request.get();
-              markerDeletions.release();
-              return result;
-            }
-            if (operation == Operation.PUT && key.startsWith("requests/")) {
-              failRequest(failedPut, request);
-            }
-            if (postdatesSettings && operation == Operation.PUT && key.startsWith("settings/")) {
-              return ScopedValue.where(REQUEST_OFFSET, Duration.ofMinutes(10)).call(request::get);
-            }
             String prefix = stalledPrefix.get();
             if (operation == stalledOperation
                 && prefix != null
@@ -107,87 +65,88 @@ class RequestIntegrityTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PUT, ?mode=remove",
-    "PUT, ''",
-    "PUT, ?base=1",
-    "DELETE, ''",
-    "POST, /rollback?version=1"
+    "PUT, ?mode=add, load_id",
+    "PUT, ?mode=remove, start_version=N",
+    "PUT, ?mode=remove&load_id=x, start_version=N",
+    "PUT, '', start_version=N",
+    "PUT, ?load_id=x&allow_removals=true, start_version=N",
+    "POST, /freeze, start_version=N",
+    "DELETE, ?load_id=x, start_version=N",
+    "POST, /rollback?version=1, start_version=N",
+    "PATCH, /policy?max_removed_share=0, revision=N"
   })
-  void copyOfAnUnansweredRequestGetsItsResult(String method, String target) throws Exception {
-    abandonRequest(formatLoad(method, target), "pointers/");
+  void writeWithoutItsPreconditionChangesNothing(String method, String target, String expectedText)
+      throws Exception {
+    String response = sendRequest(formatLoad(method, target));
 
-    assertThat(sendRequest(formatLoad(method, target))).contains("200 OK", "\"version\":2");
-    assertThat(readVersion()).isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
-  void copyUndoesNoLaterLoad(String method, String target) throws Exception {
-    abandonRequest(formatLoad(method, target), "pointers/");
-    assertThat(sendRequest(formatRequest("PUT", "", "7\n8\n"))).contains("\"version\":3");
-
-    assertThat(sendRequest(formatLoad(method, target))).contains("outcome_unknown");
-    assertThat(readVersion()).isEqualTo(3);
+    assertThat(response).startsWith("HTTP/1.1 428");
+    assertThat(response.substring(response.indexOf('{')))
+        .contains("precondition_required", "GET /v1/segments/a/", method, expectedText)
+        .doesNotContainPattern("[^v]\\d");
+    assertThat(readVersion()).isOne();
+    assertThat(sendRequest(formatLoad("GET", "/policy"))).contains("\"revision\":0");
   }
 
   @Test
-  void identicalRequestAfterAResponseIsANewLoad() throws Exception {
-    for (int version = 2; version < 8; version++) {
-      String target = version % 2 == 0 ? "?mode=remove" : "?mode=add";
-      assertThat(sendRequest(formatRequest("PUT", target, "7\n")))
-          .contains("\"version\":" + version);
-      while (!backend.list("requests/").isEmpty()) {
-        Thread.sleep(1);
-      }
+  void loadIdOfARefusedBareReplacementWorksWithAStartVersion() throws Exception {
+    assertThat(sendRequest(formatLoad("PUT", "?load_id=x"))).contains(" 428 ");
+
+    assertThat(sendRequest(formatLoad("PUT", "?load_id=x&start_version=1"))).contains("200 OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 428", "?base=0, 428", "?mode=add&base=0, 428", "?load_id=x, 200"})
+  void copyOfACreationUndoesNoDeletion(String target, int expectedStatus) throws Exception {
+    String creation = formatLoad("PUT", target).replace("segments/a", "segments/b");
+    assertThat(sendRequest(creation)).contains("\"version\":1");
+    try (var publisher = new Publisher(backend)) {
+      publisher.deleteSegment("b", LoadOptions.DEFAULT);
+
+      assertThat(sendRequest(creation)).startsWith("HTTP/1.1 " + expectedStatus);
+      assertThat(publisher.readVersion("b")).isEqualTo(2);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"PUT, ?mode=remove", "POST, /rollback?version=1"})
+  @CsvSource({
+    "PUT, ?start_version=1&mode=add",
+    "PUT, ?load_id=x&mode=add",
+    "PUT, ?start_version=1&mode=remove",
+    "PUT, ?start_version=1",
+    "PUT, ?base=1",
+    "POST, /freeze?start_version=1",
+    "DELETE, ?start_version=1",
+    "POST, /rollback?version=1&start_version=1"
+  })
+  void copyGetsTheFirstResultAndUndoesNoLaterLoad(String method, String target) throws Exception {
+    abandonRequest(formatLoad(method, target), "pointers/");
+    assertThat(sendRequest(formatRequest("PUT", "?start_version=2&allow_removals=true", "8\n")))
+        .contains("\"version\":3");
+
+    assertThat(sendRequest(formatLoad(method, target))).contains("200 OK", "\"version\":2");
+    assertThat(readVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void requestWithAnotherStartVersionOrBodyIsANewLoad() throws Exception {
+    for (int version = 1; version < 5; version++) {
+      String target =
+          "?start_version=" + version + (version % 2 == 0 ? "&mode=add" : "&mode=remove");
+      assertThat(sendRequest(formatLoad("PUT", target))).contains("\"version\":" + (version + 1));
+    }
+
+    assertThat(sendRequest(formatRequest("PUT", "?start_version=4&mode=add", "8\n")))
+        .contains("\"version\":6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, ?mode=remove&start_version=1", "POST, /rollback?version=1&start_version=1"})
   void loadIsDroppedIfItsCallerLeavesDuringTheUpload(String method, String target)
       throws Exception {
     assertThat(abandonRequest(formatLoad(method, target), "data/")).contains("dropped");
     assertThat(readVersion()).isOne();
-  }
-
-  @Test
-  void copyOfAnAdditionSucceedsAfterUpdatesOfOtherIds() throws Exception {
-    abandonRequest(formatRequest("PUT", "?mode=add", "8\n"), "pointers/");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "9\n"))).contains("200 OK");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n")))
-        .contains("200 OK", "\"version\":5");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"?mode=remove, 8", "?allow_removals=true, 1"})
-  void copyOfAnAdditionAddsNoRemovedIdBack(String target, String id) throws Exception {
-    abandonRequest(formatRequest("PUT", "?mode=add", "8\n"), "pointers/");
-    assertThat(sendRequest(formatRequest("PUT", target, id + "\n"))).contains("200 OK");
-
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("outcome_unknown");
-    assertThat(readVersion()).isEqualTo(3);
-  }
-
-  @Test
-  void requestWhoseLoadIdAnEarlierOneUsedIsNotAcknowledged() throws Exception {
-    String removal = formatRequest("PUT", "?mode=remove", "7\n");
-    stalledPrefix.set("requests/");
-    try (Socket first = writeRequest(removal)) {
-      waitUntilStalled();
-      try (Socket addition = writeRequest(formatRequest("PUT", "?mode=add", "7\n"))) {
-        waitUntilQueued(1);
-        try (Socket last = writeRequest(removal)) {
-          waitUntilQueued(2);
-          resumePermit.release();
-
-          assertThat(List.of(first, addition, last))
-              .map(socket -> new String(socket.getInputStream().readNBytes(12), UTF_8))
-              .containsExactly("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 503");
-        }
-      }
-    }
+    // A balancer closes its connection before it resends a request.
+    assertThat(sendRequest(formatLoad(method, target))).contains("200 OK");
   }
 
   @ParameterizedTest
@@ -205,146 +164,69 @@ class RequestIntegrityTest {
     assertThat(readVersion()).isEqualTo(expectedVersion);
   }
 
-  @Test
-  void abandonedPolicyChangeOverwritesNoLaterOne() throws Exception {
-    try (var publisher = new Publisher(backend)) {
-      abandonRequest(
-          formatRequest("PATCH", "/policy?max_removed_share=0.5", ""),
-          "pointers/",
-          () -> publisher.updatePolicy("a", policy -> policy.withChanges(0.0, null)));
-
-      assertThat(publisher.readPointer("a").policy().maxRemovedShare()).isZero();
-    }
-  }
-
-  /** The store's clock dates the policy change before or after the request's arrival. */
   @ParameterizedTest
-  @CsvSource({
-    "?load_id=x, 10, dropped, 1",
-    "?load_id=x&base=1, 10, dropped, 1",
-    "?mode=remove&base=1, 10, dropped, 1",
-    "'', 10, dropped, 1",
-    "?load_id=x, -10, 200 OK, 2",
-    "?mode=add&base=1, 10, 200 OK, 2"
-  })
-  void abandonedLoadIsDroppedIfThePolicyChangedAfterItsArrival(
-      String target, int offsetMinutes, String expectedText, int expectedVersion) throws Exception {
-    String response =
-        abandonRequest(
-            formatRequest("PUT", target, "7\n"), "data/", () -> changePolicy(offsetMinutes));
-
-    assertThat(response).contains(expectedText);
-    assertThat(readVersion()).isEqualTo(expectedVersion);
-  }
-
-  @Test
-  void loadWhoseCallerWaitsOutlastsAPolicyChange() throws Exception {
-    changePolicy(10);
-
-    assertThat(sendRequest(formatRequest("PUT", "?load_id=x", "7\n"))).contains("200 OK");
-  }
-
-  @Test
-  void abandonedFirstLoadOfASegmentCommits() throws Exception {
-    String request = formatRequest("PUT", "?load_id=x", "7\n").replace("segments/a", "segments/b");
-    storeClockOffset = Duration.ofMinutes(10); // Dates its settings after its arrival.
-
-    assertThat(abandonRequest(request, "data/", () -> storeClockOffset = Duration.ZERO))
-        .contains("200 OK");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"segments/a", "segments/new"})
-  void abandonedFirstLoadAfterARestoreCommits(String path) throws Exception {
-    new RestoreGuard(backend, StoreRetrier.NONE).finishRestore(true, StorageEnvironment.SYSTEM);
-    String request = formatRequest("PUT", "?load_id=x", "7\n").replace("segments/a", path);
-    postdatesSettings = true; // The load's version floor rewrites them.
-
-    assertThat(abandonRequest(request, "data/")).contains("200 OK");
-  }
-
-  @Test
-  void abandonedFirstLoadAfterARestoreIsDroppedIfThePolicyChanged() throws Exception {
-    new RestoreGuard(backend, StoreRetrier.NONE).finishRestore(true, StorageEnvironment.SYSTEM);
-
-    assertThat(
-            abandonRequest(
-                formatRequest("PUT", "?load_id=x", "7\n"), "data/", () -> changePolicy(10)))
-        .contains("was dropped");
-    assertThat(readVersion()).isEqualTo(1);
-  }
-
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureAbandonedLoadIsDroppedIfThePolicyChangedAfterItsVersionFloor()
-      throws Exception {
-    long floor =
-        new RestoreGuard(backend, StoreRetrier.NONE)
-            .finishRestore(true, StorageEnvironment.SYSTEM)
-            .orElseThrow();
-    String uploadPrefix = ObjectKey.getSegmentPrefix("a") + floor;
-
-    String response =
-        abandonRequest(
-            formatRequest("PUT", "?load_id=x", "7\n"), uploadPrefix, () -> changePolicy(10));
-
-    assertThatThrownBy(() -> assertThat(response).contains("was dropped"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void requestDoesNotTakeTheStartOfALaterIdenticalOne() throws Exception {
-    String removal = formatRequest("PUT", "?mode=remove", "7\n");
-    stalledPrefix.set("requests/");
-    try (Socket first = writeRequest(removal);
-        var publisher = new Publisher(backend)) {
+  @CsvSource({"PUT, ?mode=add&", "PUT, ?", "DELETE, ?"})
+  void cancellationEndsALoadThatHasSentItsCommit(String method, String target) throws Exception {
+    stalledPrefix.set("pointers/");
+    try (Socket stalled =
+        writeRequest(formatLoad(method, target + "start_version=1&load_id=x/y"))) {
       waitUntilStalled();
-      publisher.addIds("a", IdSet.of(7), LoadOptions.DEFAULT);
-      try (Socket _ = writeRequest(removal)) {
-        waitUntilQueued(1);
-      }
+      assertThat(sendRequest(formatLoad("DELETE", "/loads/x%2Fy"))).contains("\"cancelled\":true");
       resumePermit.release();
 
-      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("outcome_unknown");
+      assertThat(stalled.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
     }
+    assertThat(readVersion()).isOne();
   }
 
   @Test
-  void copyOfAnAdditionUndoesNoRemovalThatIsQueuedBeforeIt() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "8\n");
-    abandonRequest(addition, "pointers/");
+  void cancellationReturnsTheVersionOfALoadThatHasWon() throws Exception {
+    sendRequest(formatLoad("PUT", "?mode=add&load_id=x"));
+
+    assertThat(sendRequest(formatLoad("DELETE", "/loads/x")))
+        .contains("\"cancelled\":false,\"version\":2");
+  }
+
+  @Test
+  void correctedInputMayReuseTheLoadIdOfARefusal() throws Exception {
+    sendRequest(formatLoad("PATCH", "/policy?revision=0&max_removed_share=0"));
+    String target = "?start_version=1&load_id=x";
+    for (String body : List.of("", "1\nx\n", "1\n")) {
+      assertThat(sendRequest(formatRequest("PUT", target, body))).startsWith("HTTP/1.1 4");
+    }
+
+    assertThat(sendRequest(formatRequest("PUT", target, "1\n7\n"))).contains("200 OK");
+  }
+
+  @Test
+  void redeliveredAdditionSucceedsOnceItsSegmentExists() throws Exception {
+    String addition = formatLoad("PUT", "b?mode=add&load_id=x");
+    assertThat(sendRequest(addition)).contains("segment_not_found");
+    sendRequest(formatLoad("PUT", "b"));
+
+    assertThat(sendRequest(addition)).contains("200 OK");
+  }
+
+  @Test
+  void stalledPolicyChangeOverwritesNoLaterChangeToTheCurrentValues() throws Exception {
     stalledPrefix.set("pointers/");
-    try (Socket _ = writeRequest(formatRequest("PUT", "?mode=remove", "8\n"))) {
+    try (Socket stalled =
+        writeRequest(formatLoad("PATCH", "/policy?revision=0&max_removed_share=0.5"))) {
       waitUntilStalled();
-      try (Socket copy = writeRequest(addition)) {
-        waitUntilQueued(1);
-        resumePermit.release();
+      assertThat(sendRequest(formatLoad("PATCH", "/policy?revision=0&max_removed_share=1")))
+          .contains("200 OK");
+      resumePermit.release();
 
-        assertThat(copy.getInputStream().readAllBytes())
-            .asString(UTF_8)
-            .contains("outcome_unknown");
-        assertThat(readVersion()).isEqualTo(3);
-      }
+      assertThat(stalled.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
     }
-  }
-
-  @Test
-  void additionDoesNotWaitForALostMarkerResponse() throws Exception {
-    stalledPrefix.set("requests/");
-
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "8\n"))).contains("200 OK");
-    markerDeletions.acquire();
-    resumePermit.release(); // The first PUT creates the marker again.
-    markerDeletions.acquire();
+    assertThat(sendRequest(formatLoad("GET", "/policy"))).contains("\"max_removed_share\":1.0");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "GET, pointers/, ?mode=add",
+    "GET, pointers/, ?mode=add&load_id=x",
     "GET, history/a/loads/, ?mode=add&load_id=x",
-    "GET, catalog/tickets/, ?mode=add",
-    "LIST, requests/, ?mode=add",
-    "PUT, requests/, ?mode=remove"
+    "GET, catalog/tickets/, ?mode=add&load_id=x"
   })
   void updateDoesNotWaitForALostResponse(Operation operation, String keyPrefix, String target)
       throws Exception {
@@ -381,341 +263,14 @@ class RequestIntegrityTest {
   }
 
   @Test
-  void copyAfterAnAnsweredDuplicateAddsNoIdBack() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "8\n");
-    abandonRequest(addition, "pointers/");
-    assertThat(sendRequest(addition)).contains("200 OK");
-    markerDeletions.acquire();
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
-
-    assertThat(sendRequest(addition)).contains("outcome_unknown");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"PUT, ?mode=remove", "PUT, ''", "DELETE, ''", "POST, /rollback?version=1"})
-  void copyAfterAnAnsweredDuplicateUndoesNoLaterLoad(String method, String target)
-      throws Exception {
-    String request = formatLoad(method, target);
-    abandonRequest(request, "pointers/");
-    assertThat(sendRequest(request)).contains("200 OK");
-    markerDeletions.acquire();
-    assertThat(sendRequest(formatRequest("PUT", "", "7\n8\n"))).contains("\"version\":3");
-
-    assertThat(sendRequest(request)).contains("outcome_unknown");
-    assertThat(readVersion()).isEqualTo(3);
-  }
-
-  /** The first request has the primary marker, and its response is received last. */
-  @ParameterizedTest
-  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add", "?mode=replace, ?mode=add"})
-  void answeredRequestKeepsTheMarkerOfALaterDuplicate(String target, String laterTarget)
-      throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    try (Socket first = writeRequest(request)) {
-      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
-      try (Socket duplicate = writeRequest(request)) {
-        assertThat(duplicate.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
-        first.shutdownOutput();
-        markerDeletions.acquire();
-        assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
-
-        assertThat(sendRequest(request)).contains("outcome_unknown");
-      }
-    }
-  }
-
-  @Test
-  void concurrentAdditionsShareAMarkerUntilAllAreAnswered() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "8\n");
-    stalledPrefix.set("pointers/");
-    try (Socket first = writeRequest(addition)) {
-      waitUntilStalled();
-      try (Socket _ = writeRequest(addition)) {
-        waitUntilQueued(1);
-      }
-      assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
-      assertThat(backend.list("requests/")).hasSize(1);
-      resumePermit.release();
-      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
-    }
-    while (readVersion() < 3) {
-      Thread.sleep(1);
-    }
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
-
-    assertThat(sendRequest(addition)).contains("outcome_unknown");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"?mode=add", "?mode=remove", "?mode=replace"})
-  void answeredDuplicatesLeaveNoMarker(String target) throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    try (Socket first = writeRequest(request)) {
-      assertThat(first.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
-      assertThat(sendRequest(request)).contains("200 OK");
-    }
-
-    assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
-    assertThat(backend.list("requests/")).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"8, dropped, 3", "7, 200 OK, 4"})
-  void abandonedAdditionAddsNoIdBackThatWasRemovedAfterItsArrival(
-      int removedId, String expectedText, int expectedVersion) throws Exception {
-    String response =
-        abandonRequest(
-            formatRequest("PUT", "?mode=add", "8\n"),
-            "pointers/",
-            () -> {
-              try (var publisher = new Publisher(backend)) {
-                publisher.addIds("a", IdSet.of(8), LoadOptions.DEFAULT);
-                publisher
-                    .beginLoad("a", LoadOptions.DEFAULT)
-                    .publishUpdate(IdUpdate.of(null, IdSet.of(removedId)));
-              }
-            });
-
-    assertThat(response).contains(expectedText);
-    assertThat(readVersion()).isEqualTo(expectedVersion);
-  }
-
-  @Test
-  void abandonedAdditionFollowsAnEarlierRemoval() throws Exception {
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
-
-    assertThat(abandonRequest(formatRequest("PUT", "?mode=add", "7\n"), "catalog/tickets/"))
-        .contains("200 OK");
-  }
-
-  /** Bit 1 of the last byte turns start version 1 into 3, and bit 7 makes the text invalid. */
-  @ParameterizedTest
-  @CsvSource({
-    "?mode=remove, ?mode=add, 2",
-    "?mode=remove, ?mode=add, 128",
-    "?mode=add, ?mode=remove, 2"
-  })
-  void damagedMarkerStillRefusesACopy(String target, String laterTarget, int bitMask)
-      throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    abandonRequest(request, "pointers/");
-    String key = backend.list("requests/").getFirst().key();
-    byte[] content = backend.get(key).orElseThrow().content().clone();
-    content[content.length - 1] ^= (byte) bitMask;
-    backend.put(key, content, WriteCondition.NONE);
-    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(request)).contains("store_unavailable", "damaged");
-    assertThat(readVersion()).isEqualTo(3);
-    storeClockOffset = Duration.ofMinutes(16);
-    assertThat(sendRequest(request)).contains("200 OK");
-  }
-
-  @Test
-  void markerOfAnEarlierReleaseIsRecognized() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "7\n");
-    abandonRequest(addition, "pointers/");
-    backend.put(
-        backend.list("requests/").getFirst().key(),
-        "3f2b8c1e-7a44-4d09-9b1c-5e6f70818293.after-1".getBytes(UTF_8),
-        WriteCondition.NONE);
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(addition)).contains("outcome_unknown");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
-  void markerThatAFailedPutCreatesLateRefusesNoRequest(String target, String laterTarget)
-      throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    var latePut = new CompletableFuture<Supplier<?>>();
-    failedPut.set(latePut);
-    assertThat(sendRequest(request)).contains("200 OK");
-    markerDeletions.acquire();
-    var _ = latePut.get().get();
-    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(request)).contains("200 OK", "\"version\":4");
-  }
-
-  @Test
-  void retryOfAnAdditionSucceedsAfterManyVersions() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "8\n");
-    abandonRequest(addition, "pointers/");
-    try (var publisher = new Publisher(backend)) {
-      for (int count = 0; count < 1030; count++) {
-        publisher.addIds("a", IdSet.of(9), LoadOptions.DEFAULT);
-      }
-    }
-
-    assertThat(sendRequest(addition)).contains("200 OK");
-  }
-
-  /** A partition cannot be simulated here, so this reads the socket's timer from the kernel. */
-  @ParameterizedTest
-  @CsvSource({
-    "PUT, ?mode=add, true",
-    "PUT, ?mode=remove, true",
-    "PUT, '', true",
-    "PUT, ?mode=add&load_id=x, false",
-    "PATCH, /policy?max_removed_share=0, true"
-  })
-  void probesTheCallerOfARequestWithoutALoadId(String method, String target, boolean expectsProbes)
-      throws Exception {
-    assumeTrue(Epoll.isAvailable());
-    stalledPrefix.set("pointers/");
-    String body = method.equals("PUT") ? "7\n" : "";
-    try (Socket socket = writeRequest(formatRequest(method, target, body))) {
-      waitUntilStalled();
-      Pattern socketLine =
-          Pattern.compile(":%04X \\w+:%04X 01 ".formatted(socket.getPort(), socket.getLocalPort()));
-      String line = "";
-      // A read of the kernel's table can skip a socket while others are opened or closed.
-      while (line.isEmpty()) {
-        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
-          if (line.isEmpty() && Files.exists(table)) {
-            line =
-                Files.readAllLines(table).stream()
-                    .filter(socketLine.asPredicate())
-                    .findAny()
-                    .orElse("");
-          }
-        }
-      }
-
-      assertThat(line.contains(" 02:0")).as(line).isEqualTo(expectsProbes);
-    } finally {
-      resumePermit.release();
-    }
-  }
-
-  @Test
-  void deletionOfAVoidedMarkerKeepsTheEvidenceOfItsSuccessor() throws Exception {
-    String removal = formatRequest("PUT", "?mode=remove", "7\n");
-    var latePut = new CompletableFuture<Supplier<?>>();
-    failedPut.set(latePut);
-    assertThat(sendRequest(removal)).contains("200 OK");
-    markerDeletions.acquire();
-    var _ = latePut.get().get();
-    while (backend.list("requests/").size() < 2) {
-      Thread.sleep(1);
-    }
-    String primaryKey = backend.list("requests/").getFirst().key();
-    assertThat(abandonRequest(removal, "pointers/")).contains("\"version\":3");
-    backend.delete(primaryKey); // As a slow DELETE of the voided marker does.
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(removal)).contains("outcome_unknown");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
-  void lateDeleteKeepsTheEvidenceOfTheNextRequest(String target, String laterTarget)
-      throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    Supplier<?> lateDelete = sendRequestWithFailedDelete(request);
-    assertThat(abandonRequest(request, "pointers/")).contains("\"version\":3");
-    var _ = lateDelete.get();
-    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(request)).contains("outcome_unknown");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"?mode=add, ?mode=remove", "?mode=remove, ?mode=add"})
-  void markerWhoseDeleteFailedRefusesNoRequest(String target, String laterTarget) throws Exception {
-    String request = formatRequest("PUT", target, "7\n");
-    var _ = sendRequestWithFailedDelete(request);
-    assertThat(sendRequest(formatRequest("PUT", laterTarget, "7\n"))).contains("200 OK");
-
-    assertThat(sendRequest(request)).contains("200 OK", "\"version\":4");
-  }
-
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureLateDeleteKeepsTheEvidenceOfTheRequestAfterNext() throws Exception {
-    String removal = formatRequest("PUT", "?mode=remove", "7\n");
-    Supplier<?> lateDelete = sendRequestWithFailedDelete(removal);
-    assertThat(sendRequest(removal)).contains("\"version\":3");
-    while (!backend.list("requests/").stream()
-        .allMatch(object -> object.key().endsWith(".answered"))) {
-      Thread.sleep(1);
-    }
-    assertThat(abandonRequest(removal, "pointers/")).contains("\"version\":4");
-    var _ = lateDelete.get();
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("200 OK");
-    String response = sendRequest(removal);
-
-    assertThatThrownBy(() -> assertThat(response).contains("outcome_unknown"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void secondaryMarkerExpires() throws Exception {
-    String addition = formatRequest("PUT", "?mode=add", "8\n");
-    abandonRequest(addition, "pointers/");
-    abandonRequest(addition, "pointers/");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove", "8\n"))).contains("200 OK");
-    markerDeletions.acquire();
-    assertThat(backend.list("requests/")).hasSize(2);
-    String secondaryKey = backend.list("requests/").getLast().key();
-    assertThat(secondaryKey).contains("secondary");
-    storeClockOffset = Duration.ofMinutes(16);
-
-    assertThat(sendRequest(addition)).contains("200 OK");
-    new RequestMarkers(backend).deleteExpiredMarkers();
-    assertThat(backend.get(secondaryKey)).isEmpty();
-    // The last request's own marker goes after its response. A leak fails by the test's timeout.
-    while (backend.list("requests/").stream()
-        .anyMatch(marker -> marker.key().contains("secondary"))) {
-      Thread.sleep(1);
-    }
-  }
-
-  @Test
-  void markerOfAnUnansweredRequestExpires() throws Exception {
-    abandonRequest(formatRequest("PUT", "", "7\n"), "pointers/");
-    storeClockOffset = Duration.ofMinutes(16);
-
-    assertThat(sendRequest(formatRequest("PUT", "", "7\n"))).contains("\"version\":3");
-  }
-
-  @Test
-  void drainLeavesNoMarkerOfAnAnsweredRequest() throws Exception {
-    assertThat(sendRequest(formatRequest("PUT", "", "7\n"))).contains("\"version\":2");
-
-    assertThat(server.drainLoads(Duration.ofMinutes(1))).isTrue();
-    assertThat(backend.list("requests/")).isEmpty();
-  }
-
-  @Test
-  void identicalFreezeDoesNotShareTheResultOfOtherOperandVersions() throws Exception {
-    String freeze = formatRequest("POST", "/freeze", "{\"q\": \"b\"}");
-    try (var publisher = new Publisher(backend)) {
-      publisher.publishSegment("b", IdSet.of(1, 2));
-      stalledPrefix.set("pointers/");
-      try (Socket first = writeRequest(freeze)) {
-        waitUntilStalled();
-        publisher.publishSegment("b", IdSet.of(1));
-
-        assertThat(sendRequest(freeze)).contains("\"cardinality\":1");
-        resumePermit.release();
-        assertThat(first.getInputStream().readAllBytes())
-            .asString(UTF_8)
-            .contains("outcome_unknown");
-      }
-    }
-  }
-
-  @Test
   void readOfAStartVersionBindsItsLoadId() throws IOException {
     String read = formatRequest("GET", "/version?load_id=x", "");
     assertThat(sendRequest(read)).contains("\"version\":1,\"age_ms\":");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=add", "7\n"))).contains("\"version\":2");
+    assertThat(sendRequest(formatLoad("PUT", "?mode=add&load_id=y"))).contains("\"version\":2");
 
     assertThat(sendRequest(read)).contains("\"version\":1,");
-    assertThat(sendRequest(formatRequest("PUT", "?mode=remove&load_id=x", "7\n"))).contains("409");
+    assertThat(sendRequest(formatLoad("PUT", "?mode=remove&load_id=x&start_version=2")))
+        .contains("409");
   }
 
   @ParameterizedTest
@@ -725,14 +280,15 @@ class RequestIntegrityTest {
   })
   void verifiesTheDigestOfABody(String header) throws IOException {
     String request =
-        formatRequest("PUT", "", "2002\n").replaceFirst("\r\n", "\r\n" + header + "\r\n");
+        formatRequest("PUT", "?start_version=1", "2002\n")
+            .replaceFirst("\r\n", "\r\n" + header + "\r\n");
 
     assertThat(sendRequest(request.replace("2002\n", "2003\n"))).contains("400 Bad", "digest");
     assertThat(sendRequest(request)).contains("\"version\":2");
   }
 
   @ParameterizedTest
-  @CsvSource({"?mode=add", "?mode=replace"})
+  @CsvSource({"?mode=add&load_id=x", "?mode=add&start_version=1", "?start_version=1"})
   void refusesBytesBeyondContentLength(String target) throws IOException {
     String request = formatRequest("PUT", target, "30");
 
@@ -740,59 +296,27 @@ class RequestIntegrityTest {
     assertThat(sendRequest(request + "\r\n")).contains("\"version\":2");
   }
 
-  private static void failRequest(
-      AtomicReference<CompletableFuture<Supplier<?>>> nextReceiver, Supplier<?> request) {
-    CompletableFuture<Supplier<?>> receiver = nextReceiver.getAndSet(null);
-    if (receiver != null) {
-      receiver.complete(request);
-      throw new StoreException(StoreException.Kind.UNAVAILABLE, "connection closed");
-    }
-  }
-
-  /** Returns the DELETE of the marker of {@code request}, which has failed and not yet run. */
-  private Supplier<?> sendRequestWithFailedDelete(String request) throws Exception {
-    var lateDelete = new CompletableFuture<Supplier<?>>();
-    failedDelete.set(lateDelete);
-    assertThat(sendRequest(request)).contains("200 OK");
-    // The writer either deletes the marker or adds a tombstone.
-    while (backend.list("requests/").stream()
-        .map(object -> object.key().endsWith(".answered"))
-        .toList()
-        .equals(List.of(false))) {
-      Thread.sleep(1);
-    }
-    return lateDelete.get();
-  }
-
   /** Half-closes the connection during a PUT under {@code keyPrefix}, and returns the response. */
   private String abandonRequest(String request, String keyPrefix) throws Exception {
-    return abandonRequest(request, keyPrefix, () -> {});
-  }
-
-  private String abandonRequest(String request, String keyPrefix, Runnable beforeResume)
-      throws Exception {
     stalledPrefix.set(keyPrefix);
     try (Socket socket = writeRequest(request)) {
       waitUntilStalled();
       socket.shutdownOutput();
       // The event loop reads the end of the stream before it answers a later request.
       assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
-      beforeResume.run();
       resumePermit.release();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 
   private static String formatLoad(String method, String target) {
-    return formatRequest(method, target, method.equals("PUT") ? "7\n" : "");
+    String body = target.startsWith("/freeze") ? "{\"q\": \"a\"}" : "";
+    return formatRequest(method, target, method.equals("PUT") ? "7\n" : body);
   }
 
-  private void changePolicy(int offsetMinutes) {
-    storeClockOffset = Duration.ofMinutes(offsetMinutes);
-    try (var publisher = new Publisher(backend)) {
-      publisher.updatePolicy("a", policy -> policy.withChanges(0.9, null));
-    }
-    storeClockOffset = Duration.ZERO;
+  static String formatRequest(String method, String targetSuffix, String body) {
+    return "%s /v1/segments/a%s HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(method, targetSuffix, body.length(), body);
   }
 
   private String sendRequest(String request) throws IOException {
@@ -810,13 +334,6 @@ class RequestIntegrityTest {
   private void waitUntilStalled() throws InterruptedException {
     while (stalledPrefix.get() != null) {
       Thread.sleep(1);
-    }
-  }
-
-  private void waitUntilQueued(int loadCount) throws Exception {
-    String request = formatRequest("GET", "", "").replace("/v1/segments/a", "/metrics");
-    while (!sendRequest(request).contains("queued_loads " + loadCount)) {
-      Thread.sleep(5);
     }
   }
 

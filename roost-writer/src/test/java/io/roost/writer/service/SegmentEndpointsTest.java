@@ -84,57 +84,50 @@ class SegmentEndpointsTest {
   void combinesAdditionsAndKeepsRemovalsAndRollbacksInOrder() throws InterruptedException {
     storeGate = new CompletableFuture<>();
     List<CompletableFuture<JsonNode>> results = new ArrayList<>();
-    results.add(sendAsync("PUT a?mode=add", "10"));
+    results.add(sendAsync("PUT a?mode=add&load_id=w", "10"));
     blockedRequests.acquire();
     // More additions than --max-loads, which is 2.
     for (String request :
         List.of(
             "PUT a?mode=add&load_id=x",
             "PUT a?mode=add&load_id=y",
-            "POST a/rollback?version=2",
-            "PUT a?mode=add",
-            "PUT a?mode=remove",
-            "PUT a?mode=add")) {
+            "PUT a?mode=remove&start_version=1",
+            "POST a/rollback?version=1&start_version=1",
+            "PUT a?mode=add&load_id=z")) {
       results.add(sendAsync(request, request.startsWith("PUT") ? "20" : "{}"));
       waitUntilMetric("queued_loads " + (results.size() - 1));
     }
     storeGate.complete(true);
 
     // The removal started before the additions of its id had committed.
-    assertThat(results.remove(5).join().path("code").asString()).isEqualTo("conflict");
+    assertThat(results.remove(3).join().path("code").asString()).isEqualTo("conflict");
+    // The rollback keeps the additions after its start version.
     assertThat(results)
         .map(result -> result.join().path("version") + ":" + result.join().path("cardinality"))
-        .containsExactly("2:4", "3:5", "3:5", "4:4", "5:5", "6:5");
-    // The rollback undid this load.
-    assertThat(sendRequest("PUT a?mode=add&load_id=y", "20").path("version").asInt()).isEqualTo(7);
+        .containsExactly("2:4", "3:5", "3:5", "4:5", "5:5");
     JsonNode page = sendRequest("GET a/history?limit=1&cursor=3", "");
     assertThat(page.at("/history/0/combined_load_ids")).hasToString("[\"x\",\"y\"]");
     assertThat(page.path("next_cursor").asString()).isEqualTo("2");
   }
 
   @Test
-  void anAdditionDoesNotOvertakeARemovalThatWaitsForTheStore() throws InterruptedException {
+  void aRemovalThatWaitsForTheStoreNeitherDelaysNorUndoesAnAddition() throws InterruptedException {
     IntStream.range(0, 9).forEach(_ -> publisher.publishSegment("a", IdSet.of(1, 2, 3)));
     gatedRequest = "GET " + VersionRecord.getLoadKey("a", "removal");
     storeGate = new CompletableFuture<>();
-    var removal = sendAsync("PUT a?mode=remove&load_id=removal", "1");
+    var removal = sendAsync("PUT a?mode=remove&load_id=removal&start_version=10", "1");
     blockedRequests.acquire();
-    var addition = sendAsync("PUT a?mode=add", "1");
-    while (!addition.isDone() && !hasMetric("queued_loads 1")) {
-      Thread.sleep(5);
-    }
+    assertThat(sendRequest("PUT a?mode=add&load_id=x", "1").path("version").asInt()).isEqualTo(11);
     storeGate.complete(true);
 
-    assertThat(List.of(removal, addition))
-        .map(result -> result.join().path("version") + ":" + result.join().path("cardinality"))
-        .containsExactly("11:2", "12:3");
+    assertThat(removal.join().path("code").asString()).isEqualTo("conflict");
   }
 
   @Test
   void aSlowUploadTakesItsTurnWhenItIsComplete() throws Exception {
-    try (Socket socket = sendRawRequest("PUT /v1/segments/a?mode=add", "7")) {
+    try (Socket socket = sendRawRequest("PUT /v1/segments/a?mode=add&load_id=x", "7")) {
       waitUntilMetric("active_loads 1");
-      assertThat(sendRequest("PUT a?mode=add", "8").path("version").asInt()).isEqualTo(2);
+      assertThat(sendRequest("PUT a?mode=add&load_id=y", "8").path("version").asInt()).isEqualTo(2);
       socket.getOutputStream().write('\n');
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("\"version\":3");
     }
@@ -142,10 +135,10 @@ class SegmentEndpointsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PUT /v1/segments/a?mode=remove,1",
-    "DELETE /v1/segments/a,1",
-    "POST /v1/segments/a/rollback?version=1,1",
-    "PUT /v1/segments/a?mode=add,2"
+    "PUT /v1/segments/a?mode=remove&start_version=1,1",
+    "DELETE /v1/segments/a?start_version=1,1",
+    "POST /v1/segments/a/rollback?version=1&start_version=1,1",
+    "PUT /v1/segments/a?mode=add&load_id=x,2"
   })
   void onlyAnAdditionCommitsAfterItsCallerHasGone(String request, long version) throws Exception {
     gatedRequest = "GET pointers/a";
@@ -181,23 +174,26 @@ class SegmentEndpointsTest {
       delimiter = '|',
       value = {"PUT a|1", "POST a/freeze|{\"q\":\"a@1\"}"})
   void aReplacementNeedsAllowRemovalsAfterAnAddition(String request, String body) {
-    sendRequest("PUT a?mode=add", "9");
+    sendRequest("PUT a?mode=add&load_id=y", "9");
 
-    assertThat(List.of("", "?dry_run=true", "?start_version=2"))
+    assertThat(List.of("?dry_run=true", "?start_version=2", "?start_version=2"))
         .map(query -> sendRequest(request + query, body).toString())
         .allSatisfy(error ->
             assertThat(error).contains("guard_refused", "mode=add", "allow_removals=true"));
-    assertThat(sendRequest(request + "?allow_removals=true", body).path("version").asInt())
+    assertThat(
+            sendRequest(request + "?start_version=2&allow_removals=true", body)
+                .path("version")
+                .asInt())
         .isEqualTo(3);
   }
 
   @Test
   void repeatingAFreezeThatARollbackUndidIsAConflict() {
     String body = "{\"q\":\"a\"}";
-    sendRequest("POST a/freeze?load_id=x", body);
-    sendRequest("POST a/rollback?version=1", "");
+    sendRequest("POST a/freeze?load_id=x&start_version=1", body);
+    sendRequest("POST a/rollback?version=1&start_version=2", "");
 
-    assertThat(sendRequest("POST a/freeze?load_id=x", body).path("code").asString())
+    assertThat(sendRequest("POST a/freeze?load_id=x&start_version=1", body).path("code").asString())
         .isEqualTo("conflict");
   }
 
@@ -218,21 +214,25 @@ class SegmentEndpointsTest {
   @Test
   void thePolicyGuardsADeletion() {
     assertThat(
-            sendRequest("PATCH a/policy?max_removed_share=0", "")
+            sendRequest("PATCH a/policy?revision=0&max_removed_share=0", "")
                 .path("max_removed_share")
                 .asDouble())
         .isZero();
-    assertThat(sendRequest("PATCH a/policy?retention_seconds=60", ""))
+    assertThat(sendRequest("PATCH a/policy?revision=1&retention_seconds=60", ""))
         .hasToString(
             "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2}")
         .isEqualTo(sendRequest("GET a/policy", ""));
 
-    assertThat(sendRequest("DELETE a", "").path("code").asString()).isEqualTo("guard_refused");
-    assertThat(sendRequest("DELETE a?override_policy=true", "").path("version").asInt())
+    assertThat(sendRequest("DELETE a?start_version=1", "").path("code").asString())
+        .isEqualTo("guard_refused");
+    assertThat(
+            sendRequest("DELETE a?start_version=1&override_policy=true", "")
+                .path("version")
+                .asInt())
         .isEqualTo(2);
     assertThat(sendRequest("GET a/history", "").findValuesAsString("state"))
         .containsExactly("deleted", "retained");
-    assertThat(sendRequest("PUT a?mode=add", "1").path("code").asString())
+    assertThat(sendRequest("PUT a?mode=add&load_id=y", "1").path("code").asString())
         .isEqualTo("segment_not_found");
     assertThat(sendRequest("POST b/freeze", "{\"q\":\"a\"}").path("code").asString())
         .isEqualTo("segment_not_found");
@@ -263,7 +263,7 @@ class SegmentEndpointsTest {
     damaged[22] ^= 2;
     backend.put(key, damaged, WriteCondition.NONE);
     assertThat(sendRequest("POST frozen/freeze?load_id=x", body)).isEqualTo(frozen);
-    assertThat(sendRequest("POST frozen/freeze", body).path("code").asString())
+    assertThat(sendRequest("POST frozen/freeze?start_version=1", body).path("code").asString())
         .isEqualTo("corrupt_data");
   }
 
@@ -278,17 +278,19 @@ class SegmentEndpointsTest {
         "POST b/freeze|{\"q\":\"a\",\"q\":\"a\"}|invalid_argument",
         "POST b/freeze|''|invalid_argument",
         "POST a/rollback|''|invalid_argument",
-        "POST a/rollback?version=2|''|version_not_found",
+        "POST a/rollback?version=2&start_version=1|''|version_not_found",
         "POST a/rollback?version=1&base=0|''|conflict",
-        "POST b/rollback?version=1|''|segment_not_found",
+        "POST b/rollback?version=1&start_version=0|''|segment_not_found",
         "DELETE a|5|invalid_argument",
         "POST a/rollback?version=1|base=0|invalid_argument",
-        "DELETE b|''|segment_not_found",
+        "DELETE b?start_version=0|''|segment_not_found",
         "GET b/history|''|segment_not_found",
         "GET a/policy?max_removed_share=0|''|invalid_argument",
         "PATCH a/policy?max_removed_share=NaN|''|invalid_argument",
         "PATCH a/policy|max_removed_share=0.05|invalid_argument",
-        "PATCH a/policy?max_removed_share=2|''|invalid_argument"
+        "PATCH a/policy?revision=0&retention_seconds=1|{\"max_removed_share\":0}|invalid_argument",
+        "PATCH a/policy?revision=1&retention_seconds=1|''|conflict",
+        "PATCH a/policy?revision=0&max_removed_share=2|''|invalid_argument"
       })
   void refusesAnInvalidRequest(String request, String body, String code) {
     assertThat(sendRequest(request, body).path("code").asString()).isEqualTo(code);

@@ -63,7 +63,7 @@ class WriterConnectionLimitTest {
 
   @Test
   void refusesEveryConnectionOfABurstAndRecovers() throws Exception {
-    startFullServer(null, new ConnectionLimiter("writer", 1, /* keepsArrivalOrder= */ true));
+    startFullServer(null, new ConnectionLimiter("writer", 1));
     for (int index = 0; index < 600; index++) {
       openSocket();
     }
@@ -86,7 +86,7 @@ class WriterConnectionLimitTest {
   }
 
   private static ConnectionLimiter createLimiterWithoutTimeout() {
-    return new ConnectionLimiter("writer", 1, /* keepsArrivalOrder= */ true, Duration.ofDays(1));
+    return new ConnectionLimiter("writer", 1, Duration.ofDays(1));
   }
 
   /** Returns a context without a handshake timeout. */

@@ -60,12 +60,13 @@ class WriterServerTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(putSegment("a?format=csv&base=0&load_id=x", "id\n1\n2\n"))
           .startsWith("HTTP/1.1 200")
-          .endsWith("{\"segment\":\"a\",\"version\":1,\"cardinality\":2}\n");
+          .containsPattern(
+              "\\{\"segment\":\"a\",\"version\":1,\"version_tag\":\"\\w{16}\",\"cardinality\":2}\n$");
     }
-    assertThat(putSegment("a", "")).contains("use allow_empty=true");
+    assertThat(putSegment("a?start_version=1", "")).contains("use allow_empty=true");
     assertThat(putSegment("a?base=0", "1")).startsWith("HTTP/1.1 409");
-    assertThat(putSegment("a?mode=add&expect_rows=2000000", "3\n".repeat(2_000_000)))
-        .contains("\"version\":2,\"cardinality\":3");
+    assertThat(putSegment("a?mode=add&load_id=y&expect_rows=2000000", "3\n".repeat(2_000_000)))
+        .contains("\"version\":2,", "\"cardinality\":3");
     assertThat(putSegment("a?mode=remove&dry_run=true", "1"))
         .contains("\"added_sample\":[],\"removed_sample\":[1]");
     assertThat(readVersion()).isEqualTo(2);
@@ -291,11 +292,7 @@ class WriterServerTest {
     JsonNode specification = readSpecification();
     try (var publisher = new Publisher(backend)) {
       new SegmentEndpoints(
-              backend,
-              publisher,
-              new UnansweredRequests(backend, publisher),
-              new WriterMetrics(new LoadAdmission(1)),
-              Duration.ZERO)
+              backend, publisher, new WriterMetrics(new LoadAdmission(1)), Duration.ZERO)
           .routes.forEach((endpoint, route) ->
               assertThat(listParameterNames(specification, endpoint))
                   .as(endpoint)

@@ -1,0 +1,291 @@
+package io.roost.writer.service;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.roost.protocol.Arguments;
+import io.roost.protocol.TaggedVersion;
+import io.roost.server.QueryParameters;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.LoadOrigin;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.writer.IdSource;
+import io.roost.writer.LoadPreview;
+import io.roost.writer.LoadRequest;
+import io.roost.writer.Permits;
+import io.roost.writer.QueryLoad;
+import io.roost.writer.SegmentChange;
+import io.roost.writer.SegmentLoader;
+import io.roost.writer.input.Input;
+import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.InputReader;
+import io.roost.writer.input.TextOptions;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The writer's endpoints that publish a version. Blocking and thread-safe. */
+final class LoadEndpoints {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadEndpoints.class);
+  private static final String UNEXPECTED_BODY_MESSAGE =
+      "A rollback or deletion takes query parameters, but no body. To remove ids, use PUT with mode=remove";
+
+  private final ObjectStore store;
+  private final Publisher publisher;
+  private final SegmentLoader loader;
+  private final Preconditions preconditions;
+  private final Refusals refusals;
+  private final WriterMetrics metrics;
+  private final Duration waitTimeout;
+
+  /** Small additions do not count toward {@code --max-loads}, but each parser has its buffers. */
+  private final Semaphore smallParserPermits = new Semaphore(32, true);
+
+  /** The additions of one batch share a record, which is logged once. */
+  private final AtomicReference<@Nullable VersionRecord> lastLoggedRecord = new AtomicReference<>();
+
+  LoadEndpoints(
+      ObjectStore store, Publisher publisher, WriterMetrics metrics, Duration waitTimeout) {
+    this.store = store;
+    this.publisher = publisher;
+    this.loader = new SegmentLoader(publisher, metrics.rows::inc, waitTimeout);
+    this.preconditions =
+        new Preconditions(
+            publisher, new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier()));
+    this.refusals = new Refusals(publisher);
+    this.metrics = metrics;
+    this.waitTimeout = waitTimeout;
+    metrics.registerCallback(
+        "queued_loads",
+        "Loads that wait for earlier loads of their segment",
+        loader::getQueuedCount);
+  }
+
+  Map<String, ?> publishBody(SegmentRequest request) {
+    checkFraming(request.head());
+    Function<InputStream, IdSource> parser = createParser(request);
+    String mode = request.getMode();
+    Function<IdSource, SegmentChange> change =
+        switch (mode) {
+          case "replace" -> SegmentChange.Replace::new;
+          case "add" -> source -> new SegmentChange.Update(source, null);
+          case "remove" -> source -> new SegmentChange.Update(null, source);
+          default ->
+              throw Arguments.createError(
+                  "mode must be replace, add or remove, got " + Arguments.quoteValue(mode));
+        };
+    Long rowCount = request.getCount("expect_rows");
+    boolean isReplacement = mode.equals("replace");
+    LoadOptions parsed = parseOptions(request, mode.equals("remove"));
+    LoadOptions options =
+        preconditions.checkLoad(
+            request, isReplacement ? parsed : parsed.withNote("mode", mode), isReplacement);
+    Function<IdSource, Map<String, ?>> load =
+        source ->
+            runLoad(
+                request,
+                "",
+                options,
+                resolved ->
+                    executeLoad(
+                        request,
+                        new LoadRequest(
+                            request.segment(), change.apply(source), resolved, rowCount)));
+    // A load whose id depends on its body begins after it. Any other may be refused before it.
+    return options.loadId() == null
+        ? SpooledBody.parseBody(request.body(), parser.andThen(load))
+        : load.apply(listener ->
+            SpooledBody.parseBody(
+                request.body(), content -> parser.apply(content).readIds(listener)));
+  }
+
+  Map<String, ?> freezeQuery(SegmentRequest request) {
+    String query = parseQuery(request.readSmallBody());
+    LoadOptions options = preconditions.checkLoad(request, parseOptions(request, false), true);
+    Long rowCount = request.getCount("expect_rows");
+    return runLoad(
+        request,
+        query,
+        options,
+        resolved ->
+            executeLoad(
+                request,
+                QueryLoad.createRequest(
+                    store, publisher, request.segment(), query, resolved, rowCount)));
+  }
+
+  Map<String, ?> deleteSegment(SegmentRequest request) {
+    return runLoadWithoutBody(request, options -> loader.deleteSegment(request.segment(), options));
+  }
+
+  Map<String, ?> rollBackSegment(SegmentRequest request) {
+    long version =
+        Arguments.parseDecimal(
+            "version", request.parameters().getRequired("version"), 1, Long.MAX_VALUE);
+    return runLoadWithoutBody(
+        request, options -> loader.rollBackSegment(request.segment(), version, options));
+  }
+
+  private Map<String, ?> runLoadWithoutBody(
+      SegmentRequest request, Function<LoadOptions, VersionRecord> load) {
+    request.checkEmptyBody(UNEXPECTED_BODY_MESSAGE);
+    LoadOptions options = preconditions.checkLoad(request, parseOptions(request, true), false);
+    return runLoad(request, "", options, resolved -> reportPublish(() -> load.apply(resolved)));
+  }
+
+  private Map<String, ?> runLoad(
+      SegmentRequest request,
+      String query,
+      LoadOptions options,
+      Function<LoadOptions, Map<String, ?>> load) {
+    return refusals.runLoad(request, query, Preconditions.resolveLoadId(request, options), load);
+  }
+
+  /** With {@code isDroppedAfterClose}, a load without a base ends if its caller disconnects. */
+  private static LoadOptions parseOptions(SegmentRequest request, boolean isDroppedAfterClose) {
+    Caller caller = request.caller();
+    Long base = request.getCount("base");
+    Runnable callerCheck =
+        () -> {
+          if (isDroppedAfterClose && base == null && !request.getFlag("dry_run")) {
+            caller.checkConnection();
+          }
+          if (!request.getMode().equals("add")) {
+            caller.checkNoSurplus();
+          }
+        };
+    return new LoadOptions(
+        base,
+        request.getCount("start_version"),
+        request.parameters().getOptional("load_id"),
+        Objects.requireNonNullElse(request.parameters().getOptional("source"), "http"),
+        Map.of(),
+        request.getFlag("allow_empty"),
+        request.getFlag("override_policy"),
+        request.getFlag("allow_removals"),
+        new LoadOrigin(
+            request.arrivalNanos(),
+            request.arrivalNanos(),
+            request.getFlag("dry_run"),
+            callerCheck,
+            (_, undoesRollback) -> {
+              if (undoesRollback) {
+                caller.checkConnection();
+              }
+            },
+            false));
+  }
+
+  private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest load) {
+    if (!request.getFlag("dry_run")) {
+      return reportPublish(() -> loader.publishQueued(load));
+    }
+    LoadPreview preview = loader.previewSegment(load, true);
+    if (preview.refusal() != null) {
+      throw preview.refusal();
+    }
+    return preview.getFields();
+  }
+
+  private Map<String, ?> reportPublish(Supplier<VersionRecord> load) {
+    long startNanos = System.nanoTime();
+    VersionRecord record = load.get();
+    metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
+    if (!record.equals(lastLoggedRecord.getAndSet(record))) {
+      LOGGER.info(
+          "Published {}@{} with {} ids",
+          record.segment(),
+          record.version(),
+          record.getCardinality());
+    }
+    return getResultFields(record);
+  }
+
+  static Map<String, Object> getResultFields(VersionRecord record) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("segment", record.segment());
+    fields.put("version", record.version());
+    fields.put("version_tag", TaggedVersion.formatTag(record.getTag()));
+    fields.put("cardinality", record.getCardinality());
+    return fields;
+  }
+
+  /** Refuses a request whose body would be read as less than the client meant to send. */
+  private static void checkFraming(HttpRequest request) {
+    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
+      throw Arguments.createError("The request needs Content-Length or Transfer-Encoding: chunked");
+    }
+    if (request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
+      throw Arguments.createError("Content-Range is not supported; send the whole input");
+    }
+    Arguments.checkRange(
+        "Content-Length", HttpUtil.getContentLength(request, 0L), 0, SpooledBody.MAX_LENGTH);
+  }
+
+  /** Returns the parser of a body that has been received whole. */
+  private Function<InputStream, IdSource> createParser(SegmentRequest request) {
+    QueryParameters parameters = request.parameters();
+    InputOptions options =
+        InputOptions.parse(parameters.getOptional("format"), parameters.getOptional("column"))
+            .withText(
+                TextOptions.parse(
+                        parameters.getOptional("header") == null ? null : request.getFlag("header"),
+                        parameters.getOptional("delimiter"),
+                        parameters.getOptional("quoting"),
+                        Objects.requireNonNullElse(request.getCount("skip_lines"), 0L))
+                    .withNoTotals(request.getFlag("no_totals")));
+    boolean isFormData =
+        HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.contentEqualsIgnoreCase(
+            HttpUtil.getMimeType(request.head()));
+    boolean needsPermit = request.isSmall();
+    return content ->
+        listener -> {
+          String name = "request body";
+          Input input =
+              isFormData ? Input.ofFormData(name, content) : Input.ofStream(name, content);
+          if (needsPermit) {
+            Permits.acquirePermits(smallParserPermits, 1, waitTimeout, "a parser");
+          }
+          try {
+            return InputReader.readInputs(List.of(input), options, listener);
+          } finally {
+            smallParserPermits.release(needsPermit ? 1 : 0);
+          }
+        };
+  }
+
+  private static String parseQuery(byte[] content) {
+    try {
+      JsonNode json =
+          JsonMapper.shared()
+              .reader()
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .readTree(content);
+      if (json.size() != 1 || !json.path("q").isString()) {
+        throw Arguments.createError("The body must be {\"q\": EXPRESSION}");
+      }
+      return json.path("q").asString();
+    } catch (JacksonException failure) {
+      throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.roost.writer.service;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.publish.GeneratedLoadIds;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/**
+ * Makes a write state what only its caller knows: whether it is new, and which versions it may
+ * undo. Blocking and thread-safe.
+ *
+ * <p>Invariant: all copies of an accepted request have the same load id, and unless they only add,
+ * the same start version, whenever and wherever they arrive. An error offers no version or
+ * revision, because a delayed response would hand out one that follows the caller's decision.
+ */
+final class Preconditions {
+  private final Publisher publisher;
+  private final MetadataReader metadata;
+
+  Preconditions(Publisher publisher, MetadataReader metadata) {
+    this.publisher = publisher;
+    this.metadata = metadata;
+  }
+
+  /**
+   * Returns {@code options}, with start version 0 if the load may only create its segment.
+   *
+   * @param isReplacement whether the load is a replacement or a freeze
+   * @throws RoostException {@code precondition_required}
+   */
+  LoadOptions checkLoad(SegmentRequest request, LoadOptions options, boolean isReplacement) {
+    Long base = options.baseVersion();
+    if (options.startVersion() != null
+        || (base != null && base > 0)
+        || request.getFlag("dry_run")) {
+      return options;
+    }
+    // Base 0 fits every tombstone. The store keeps the start version of a load id's first attempt.
+    if (options.loadId() != null && (base != null || request.isPlainAddition())) {
+      return options;
+    }
+    if (request.isPlainAddition()) {
+      throw createError(
+          "An addition needs a load_id or a start_version. Repeat this request with a load_id that no other load has used, and keep it in retries. Or: "
+              + describeVersionRequests(request));
+    }
+    if (base == null && !isReplacement) {
+      throw createError("This load needs a start_version. " + describeVersionRequests(request));
+    }
+    checkCreation(request, options);
+    return options.withStartVersion(0L);
+  }
+
+  /**
+   * Returns {@code options} with a load id. Call it after {@link #checkLoad}, and if they have no
+   * load id, after the body has been read.
+   */
+  static LoadOptions resolveLoadId(SegmentRequest request, LoadOptions options) {
+    if (options.loadId() != null || request.getFlag("dry_run")) {
+      return options;
+    }
+    // The digest covers the start version, which tells the two additions of add, remove, add apart.
+    ByteBuffer digest = ByteBuffer.wrap(request.digest().digest());
+    String uuid = new UUID(digest.getLong(), digest.getLong()).toString();
+    return options.withLoadId(GeneratedLoadIds.formatId(uuid, options));
+  }
+
+  /** Returns the policy revision that {@code request} replaces. */
+  static long getPolicyRevision(SegmentRequest request) {
+    Long revision = request.getCount("revision");
+    if (revision == null) {
+      throw createError(
+          "A policy change needs the revision that it replaces. "
+              + describeRequests(request, "policy", "revision", "revision"));
+    }
+    return revision;
+  }
+
+  /** Fails before the store records start version 0 for the load id, which a retry will reuse. */
+  private void checkCreation(SegmentRequest request, LoadOptions options) {
+    Pointer pointer = publisher.readPointer(request.segment());
+    boolean hasConflictingBase = options.baseVersion() != null && pointer.getData() != null;
+    if (pointer.getVersion() > 0
+        && !hasConflictingBase
+        && (options.loadId() == null || metadata.findLoad(pointer, options.loadId()).isEmpty())) {
+      throw createError(
+          "Segment %s already has versions, so this load needs a start_version. %s"
+              .formatted(request.segment(), describeVersionRequests(request)));
+    }
+  }
+
+  private static String describeVersionRequests(SegmentRequest request) {
+    return describeRequests(request, "version", "version", "start_version");
+  }
+
+  private static String describeRequests(
+      SegmentRequest request, String resource, String field, String parameter) {
+    return "First send GET /v1/segments/%s/%s, and then this %s with %s=N, where N is the response's \"%s\". Keep N in retries."
+        .formatted(request.segment(), resource, request.head().method(), parameter, field);
+  }
+
+  private static RoostException createError(String message) {
+    return new RoostException(ErrorCode.PRECONDITION_REQUIRED, message);
+  }
+}

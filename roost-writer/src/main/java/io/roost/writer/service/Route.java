@@ -1,0 +1,32 @@
+package io.roost.writer.service;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * An endpoint and the query parameters that it accepts.
+ *
+ * @param handler returns the fields of the response
+ */
+record Route(
+    Kind kind, Function<SegmentRequest, Map<String, ?>> handler, List<String> parameterNames) {
+  /** Selects the limit that admits a request. For an upload, its parameters decide. */
+  enum Kind {
+    UPLOAD,
+    SMALL,
+    OTHER
+  }
+
+  static Route ofLoad(
+      Kind kind, Function<SegmentRequest, Map<String, ?>> handler, String... parameterNames) {
+    return new Route(
+        kind,
+        handler,
+        Stream.concat(
+                Stream.of(parameterNames),
+                Stream.of("base", "start_version", "load_id", "override_policy", "source"))
+            .toList());
+  }
+}

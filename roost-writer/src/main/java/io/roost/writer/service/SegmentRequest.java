@@ -1,0 +1,84 @@
+package io.roost.writer.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.roost.protocol.Arguments;
+import io.roost.server.QueryParameters;
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request whose segment name and parameter names are valid.
+ *
+ * @param resourceId the rest of the path after the route's fixed part, such as a load id
+ * @param digest covers the method, the URI and the bytes that have been read from {@code body}
+ * @param arrivalNanos when the event loop read the headers, as {@link System#nanoTime} returns it
+ */
+record SegmentRequest(
+    Route route,
+    String segment,
+    String resourceId,
+    HttpRequest head,
+    QueryParameters parameters,
+    InputStream body,
+    MessageDigest digest,
+    Caller caller,
+    long arrivalNanos) {
+  private static final int MAX_SMALL_ADDITION_LENGTH = 16 << 10;
+  private static final int MAX_JSON_LENGTH = 384 << 10;
+
+  /** Returns whether the request needs little memory while it waits. */
+  boolean isSmall() {
+    return switch (route.kind()) {
+      case SMALL -> true;
+      case UPLOAD ->
+          isPlainAddition()
+              && !getFlag("dry_run")
+              && HttpUtil.getContentLength(head, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+      case OTHER -> false;
+    };
+  }
+
+  /** Returns whether the load is an addition that never conflicts. */
+  boolean isPlainAddition() {
+    return getMode().equals("add") && parameters.getOptional("base") == null;
+  }
+
+  String getMode() {
+    return Objects.requireNonNullElse(parameters.getOptional("mode"), "replace");
+  }
+
+  @Nullable Long getCount(String name) {
+    String text = parameters.getOptional(name);
+    return text == null ? null : Arguments.parseDecimal(name, text, 0, Long.MAX_VALUE);
+  }
+
+  boolean getFlag(String name) {
+    String text = parameters.getOptional(name);
+    if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw Arguments.createError(
+          name + " must be true or false, got " + Arguments.quoteValue(text));
+    }
+    return Boolean.parseBoolean(text);
+  }
+
+  byte[] readSmallBody() {
+    byte[] content = SpooledBody.readBytes(body, MAX_JSON_LENGTH + 1);
+    if (content.length > MAX_JSON_LENGTH) {
+      throw Arguments.createError("The body has more than " + MAX_JSON_LENGTH + " bytes");
+    }
+    return content;
+  }
+
+  /** Fails with {@code message} unless the body is blank or an empty JSON object. */
+  void checkEmptyBody(String message) {
+    String content = new String(readSmallBody(), UTF_8).strip();
+    if (!content.isEmpty() && !content.equals("{}")) {
+      throw Arguments.createError(message);
+    }
+  }
+}
