@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,10 +31,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A durable sorted map from keys to immutable files, with its index on the heap.
  *
- * <p>Invariant: the index shows only what survives a power loss. A write is staged in a synced
- * temporary file. Under the key's lock it is checked against its precondition and renamed to a new
- * sequence number, the directory is synced, and only then does the index change. On recovery a
- * key's highest sequence number wins. Files are never modified, so hard links can clone a store.
+ * <p>Invariant, while {@link StoreSettings#syncsWrites}: the index shows only what survives a power
+ * loss. A write is staged in a synced temporary file. Under the key's lock it is checked against
+ * its precondition and renamed to a new sequence number, the directory is synced, and only then
+ * does the index change. On recovery a key's highest sequence number wins. Files are never
+ * modified, so hard links can clone a store.
  */
 final class BlobStore implements Closeable {
   private static final String TEMPORARY_PREFIX = "tmp-";
@@ -44,13 +46,15 @@ final class BlobStore implements Closeable {
   private final Path directory;
   private final DirectorySyncer syncer;
   private final InstantSource clock;
+  private final BooleanSupplier syncsWrites;
   private final NavigableMap<String, Blob> index = new ConcurrentSkipListMap<>();
   private final StripedLocks keyLocks = new StripedLocks();
   private final AtomicLong sequence = new AtomicLong();
 
-  BlobStore(Path directory, InstantSource clock) throws IOException {
+  BlobStore(Path directory, InstantSource clock, BooleanSupplier syncsWrites) throws IOException {
     this.directory = directory;
     this.clock = clock;
+    this.syncsWrites = syncsWrites;
     recoverIndex();
     this.syncer = new DirectorySyncer(directory);
     // A killed predecessor may have renamed a file without syncing the directory.
@@ -131,7 +135,9 @@ final class BlobStore implements Closeable {
       OutputStream output = Channels.newOutputStream(channel);
       Blob blob = writer.writeContent(file, output);
       output.write(blob.encodeTrailer());
-      channel.force(false);
+      if (syncsWrites.getAsBoolean()) {
+        channel.force(false);
+      }
       return blob;
     } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(file);
@@ -156,7 +162,7 @@ final class BlobStore implements Closeable {
       String name = HexFormat.of().toHexDigits(sequence.incrementAndGet()) + "-" + nameHint;
       Path file =
           Files.move(staged.file(), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-      syncer.syncDirectory();
+      syncDirectory();
       addToIndex(
           new Blob(
               key,
@@ -165,6 +171,12 @@ final class BlobStore implements Closeable {
               staged.etag(),
               staged.modifiedMillis(),
               staged.uploadId()));
+    }
+  }
+
+  private void syncDirectory() throws IOException {
+    if (syncsWrites.getAsBoolean()) {
+      syncer.syncDirectory();
     }
   }
 
@@ -180,7 +192,7 @@ final class BlobStore implements Closeable {
       Blob blob = index.get(key);
       if (blob != null) {
         Files.deleteIfExists(blob.file());
-        syncer.syncDirectory();
+        syncDirectory();
         index.remove(key);
       }
     }

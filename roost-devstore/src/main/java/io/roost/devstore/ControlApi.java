@@ -67,7 +67,8 @@ final class ControlApi {
                 Map.of("counters", counters.getStatistics().counters());
             case "GET " + OBJECT_BYTES_PATH ->
                 counters.getObjectBytesSent(
-                    target.parameters().getOrDefault("prefix", List.of("")).getFirst());
+                    target.parameters().getOrDefault("prefix", List.of("")).getFirst(),
+                    target.parameters().getOrDefault("except_client", List.of()));
             default -> throw new IllegalArgumentException(route + " is not a control endpoint");
           };
       return createResponse(200, result);
@@ -97,10 +98,11 @@ final class ControlApi {
 
   private static ObjectNode parseFields(byte[] json) {
     if (JSON.readTree(json) instanceof ObjectNode fields
-        && fields.valueStream().allMatch(value -> value.isNumber() || value.isString())) {
+        && fields.valueStream().allMatch(value -> value.isValueNode() && !value.isNull())) {
       return fields;
     }
-    throw new IllegalArgumentException("the body must be a JSON object of numbers and strings");
+    throw new IllegalArgumentException(
+        "the body must be a JSON object of numbers, strings and booleans");
   }
 
   private static S3Response createResponse(int status, Object body) {

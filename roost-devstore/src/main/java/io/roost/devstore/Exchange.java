@@ -122,7 +122,7 @@ final class Exchange {
     if (!response.fileRanges.isEmpty()) {
       sentBytesListener =
           sentBytesListener.andThen(
-              byteCount -> services.counters().addObjectBytesSent(request.getPath(), byteCount));
+              byteCount -> services.counters().addObjectBytesSent(request, byteCount));
     }
     sendResponse(response);
   }

@@ -1,5 +1,6 @@
 package io.roost.devstore;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +11,8 @@ final class RequestCounters {
   private static final String OVERFLOW_LABEL = "other";
 
   private record Labels(String client, StoreOperation operation, String keyPrefix) {}
+
+  private record ObjectReader(String path, String client) {}
 
   /** The counters of one combination of labels. */
   static final class Counter {
@@ -33,7 +36,7 @@ final class RequestCounters {
   }
 
   private final Map<Labels, Counter> counters = new ConcurrentHashMap<>();
-  private final Map<String, Long> bytesSentByPath = new ConcurrentHashMap<>();
+  private final Map<ObjectReader, Long> bytesSentByObject = new ConcurrentHashMap<>();
 
   Counter getCounter(S3Request request) {
     Labels labels = new Labels(request.client(), request.getOperation(), request.getDirectories(1));
@@ -43,13 +46,16 @@ final class RequestCounters {
     return counters.computeIfAbsent(labels, _ -> new Counter());
   }
 
-  void addObjectBytesSent(String path, long byteCount) {
-    bytesSentByPath.merge(path, byteCount, Long::sum);
+  void addObjectBytesSent(S3Request request, long byteCount) {
+    bytesSentByObject.merge(
+        new ObjectReader(request.getPath(), request.client()), byteCount, Long::sum);
   }
 
-  long getObjectBytesSent(String pathPrefix) {
-    return bytesSentByPath.entrySet().stream()
-        .filter(entry -> entry.getKey().startsWith(pathPrefix))
+  long getObjectBytesSent(String pathPrefix, List<String> excludedClientPrefixes) {
+    return bytesSentByObject.entrySet().stream()
+        .filter(entry -> entry.getKey().path.startsWith(pathPrefix))
+        .filter(
+            entry -> excludedClientPrefixes.stream().noneMatch(entry.getKey().client::startsWith))
         .mapToLong(Map.Entry::getValue)
         .sum();
   }

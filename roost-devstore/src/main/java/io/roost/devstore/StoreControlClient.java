@@ -1,5 +1,6 @@
 package io.roost.devstore;
 
+import io.netty.handler.codec.http.QueryStringEncoder;
 import io.netty.handler.ssl.JdkSslContext;
 import io.roost.client.connection.Transports;
 import java.io.IOException;
@@ -86,9 +87,11 @@ public final class StoreControlClient implements AutoCloseable {
   }
 
   /** Returns the bytes sent of the objects under {@code keyPrefix}, deleted ones included. */
-  public long getObjectBytesSent(String bucket, String keyPrefix) {
-    String query = "?prefix=" + URLEncoder.encode(bucket + "/" + keyPrefix, StandardCharsets.UTF_8);
-    return sendToAll("GET", ControlApi.OBJECT_BYTES_PATH + query, null).stream()
+  public long getObjectBytesSent(String bucket, String keyPrefix, String... excludedClientPrefixes) {
+    var query = new QueryStringEncoder(ControlApi.OBJECT_BYTES_PATH);
+    query.addParam("prefix", bucket + "/" + keyPrefix);
+    List.of(excludedClientPrefixes).forEach(prefix -> query.addParam("except_client", prefix));
+    return sendToAll("GET", query.toString(), null).stream()
         .mapToLong(Long::parseLong)
         .sum();
   }

@@ -6,6 +6,7 @@ package io.roost.devstore;
  *
  * @param bytesPerSecond the bandwidth of one connection
  * @param clockOffsetMillis what the store's clock adds to the system clock
+ * @param syncsWrites whether acknowledged writes survive a power loss. They survive a kill anyway.
  */
 public record StoreSettings(
     int minLatencyMillis,
@@ -15,9 +16,10 @@ public record StoreSettings(
     int writesPerSecond,
     int prefixReadsPerSecond,
     int prefixWritesPerSecond,
-    long clockOffsetMillis) {
+    long clockOffsetMillis,
+    boolean syncsWrites) {
   /** No added latency and no limits. */
-  public static final StoreSettings UNLIMITED = new StoreSettings(0, 0, 0, 0, 0, 0, 0, 0);
+  public static final StoreSettings UNLIMITED = new StoreSettings(0, 0, 0, 0, 0, 0, 0, 0, true);
 
   /** 20-80 ms a request and 90 MB/s a connection, without rate limits. */
   public static final StoreSettings DEFAULT =
@@ -46,7 +48,8 @@ public record StoreSettings(
         writesPerSecond,
         prefixReadsPerSecond,
         prefixWritesPerSecond,
-        clockOffsetMillis);
+        clockOffsetMillis,
+        syncsWrites);
   }
 
   public StoreSettings withBandwidth(long byteRate) {
@@ -58,7 +61,8 @@ public record StoreSettings(
         writesPerSecond,
         prefixReadsPerSecond,
         prefixWritesPerSecond,
-        clockOffsetMillis);
+        clockOffsetMillis,
+        syncsWrites);
   }
 
   public StoreSettings withRateLimits(int readRate, int writeRate) {
@@ -70,7 +74,8 @@ public record StoreSettings(
         writeRate,
         prefixReadsPerSecond,
         prefixWritesPerSecond,
-        clockOffsetMillis);
+        clockOffsetMillis,
+        syncsWrites);
   }
 
   public StoreSettings withPrefixRateLimits(int readRate, int writeRate) {
@@ -82,7 +87,8 @@ public record StoreSettings(
         writesPerSecond,
         readRate,
         writeRate,
-        clockOffsetMillis);
+        clockOffsetMillis,
+        syncsWrites);
   }
 
   public StoreSettings withClockOffset(long offsetMillis) {
@@ -94,7 +100,22 @@ public record StoreSettings(
         writesPerSecond,
         prefixReadsPerSecond,
         prefixWritesPerSecond,
-        offsetMillis);
+        offsetMillis,
+        syncsWrites);
+  }
+
+  /** Returns settings for a disposable store, whose writes need not wait for the disk. */
+  public StoreSettings withoutSync() {
+    return new StoreSettings(
+        minLatencyMillis,
+        maxLatencyMillis,
+        bytesPerSecond,
+        readsPerSecond,
+        writesPerSecond,
+        prefixReadsPerSecond,
+        prefixWritesPerSecond,
+        clockOffsetMillis,
+        false);
   }
 
   static void checkNonNegative(String name, long value) {

@@ -112,7 +112,10 @@ public final class TestStore implements AutoCloseable {
     ObjectRepository repository;
     try {
       blobs =
-          new BlobStore(objectDirectory, () -> Instant.ofEpochMilli(injector.getStoreTimeMillis()));
+          new BlobStore(
+              objectDirectory,
+              () -> Instant.ofEpochMilli(injector.getStoreTimeMillis()),
+              () -> injector.getSettings().syncsWrites());
       repository = new ObjectRepository(blobs);
     } catch (IOException failure) {
       directoryLock.close();

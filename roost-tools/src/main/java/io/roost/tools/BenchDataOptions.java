@@ -13,8 +13,10 @@ import picocli.CommandLine.Option;
 
 /** The mixin that selects a benchmark dataset. The scale supplies every size that is not given. */
 final class BenchDataOptions {
-  @Option(names = "--scale", description = "smoke, local, rack or full. Default: smoke.")
-  private Scale scale = Scale.SMOKE;
+  @Option(
+      names = "--scale",
+      description = "smoke, local, rack, dense, peak-local, full or peak. Default: smoke.")
+  private String scale = "smoke";
 
   @Option(
       names = "--variant",
@@ -27,6 +29,12 @@ final class BenchDataOptions {
 
   @Option(names = "--segments", paramLabel = "N", description = "Number of segments.")
   private @Nullable Integer segmentCount;
+
+  @Option(
+      names = "--tenants",
+      paramLabel = "N",
+      description = "Number of tenants, each with its own ids and segments. Default: the scale's.")
+  private @Nullable Integer tenantCount;
 
   @Option(names = "--median-cardinality", paramLabel = "N", description = "Median segment size.")
   private @Nullable Long medianCardinality;
@@ -45,7 +53,7 @@ final class BenchDataOptions {
   private int shrinkFactor = 1;
 
   Scale getScale() {
-    return scale;
+    return Formats.parseName("--scale", Scale.class, scale);
   }
 
   Variant getVariant() {
@@ -57,12 +65,12 @@ final class BenchDataOptions {
   }
 
   DatasetSettings createSettings() {
-    DatasetSettings defaults = scale.createDatasetSettings(dataSeed, getVariant());
+    DatasetSettings defaults = getScale().createDatasetSettings(dataSeed, getVariant());
     return new DatasetSettings(
         dataSeed,
         requireNonNullElse(segmentCount, defaults.segmentCount()),
         requireNonNullElse(medianCardinality, shrinkSize(defaults.medianCardinality())),
-        new IdSpace(
-            firstId, requireNonNullElse(idCount, shrinkSize(defaults.idSpace().idCount()))));
+        new IdSpace(firstId, requireNonNullElse(idCount, shrinkSize(defaults.idSpace().idCount()))),
+        requireNonNullElse(tenantCount, defaults.tenantCount()));
   }
 }

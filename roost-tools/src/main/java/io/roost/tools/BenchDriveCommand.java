@@ -2,6 +2,7 @@ package io.roost.tools;
 
 import io.roost.bench.driver.Fleet;
 import io.roost.bench.driver.LoadDriver;
+import io.roost.bench.driver.LocalProcesses;
 import io.roost.bench.driver.Scenario;
 import io.roost.bench.driver.Task;
 import io.roost.bench.report.Formats;
@@ -12,6 +13,7 @@ import io.roost.cli.options.StoreOptions;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -52,6 +54,14 @@ final class BenchDriveCommand implements Callable<Integer> {
   private List<HostPort> echoServers = new ArrayList<>();
 
   @Option(
+      names = "--writer",
+      split = ",",
+      paramLabel = "URL",
+      description =
+          "The writers that take the publishes, with ROOST_PUBLISH_TOKEN. Default: this process publishes.")
+  private List<URI> writers = new ArrayList<>();
+
+  @Option(
       names = "--tasks",
       split = ",",
       paramLabel = "TASK",
@@ -85,14 +95,18 @@ final class BenchDriveCommand implements Callable<Integer> {
             store.getLocation(),
             readers,
             echoServers,
-            System.getenv("ROOST_TOKEN"),
-            System.getenv("ROOST_STORE_TOKEN"));
+            writers,
+            new Fleet.Tokens(
+                System.getenv("ROOST_TOKEN"),
+                System.getenv("ROOST_PUBLISH_TOKEN"),
+                System.getenv("ROOST_STORE_TOKEN")));
     // An unwritable path must fail now, and not after the run.
     Files.write(resultFile, new byte[0]);
     Consumer<String> progress = System.err::println;
     try (var driver =
         new LoadDriver(
             settings,
+            settings.createTrafficModel(),
             fleet,
             tasks == null ? defaultTasks : tasks,
             shardIndex,
@@ -102,7 +116,7 @@ final class BenchDriveCommand implements Callable<Integer> {
           startEpochSecond == null
               ? driver.getEarliestStart()
               : Instant.ofEpochSecond(startEpochSecond);
-      RunResult result = driver.runTasks(start, List.of());
+      RunResult result = driver.runTasks(start, LocalProcesses.NONE);
       ResultFiles.writeResult(result, resultFile);
       result.problems().forEach(System.err::println);
       return result.findDisqualifications().isEmpty() ? 0 : 1;

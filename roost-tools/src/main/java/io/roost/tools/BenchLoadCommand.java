@@ -1,8 +1,10 @@
 package io.roost.tools;
 
 import io.roost.bench.driver.DatasetLoader;
+import io.roost.bench.driver.SegmentWriter;
 import io.roost.bench.workload.Dataset;
 import io.roost.cli.options.StoreOptions;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -18,10 +20,9 @@ final class BenchLoadCommand implements Runnable {
 
   @Override
   public void run() {
-    DatasetLoader.loadShard(
-        new Dataset(data.createSettings()),
-        shard.getShard(),
-        store.getLocation(),
-        System.err::println);
+    var dataset = new Dataset(data.createSettings());
+    try (SegmentWriter writer = SegmentWriter.open(store.getLocation(), List.of(), null)) {
+      DatasetLoader.loadShard(dataset, shard.getShard(), writer, System.err::println);
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.roost.bench.report.TextReport;
 import io.roost.bench.report.Window;
 import io.roost.bench.report.WindowTable;
 import io.roost.bench.simulator.MissRatioBound;
+import io.roost.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ final class BenchReportCommand implements Callable<Integer> {
   private static OptionalDouble computeLowestMissRatio(RunResult result) {
     long cacheBytes = result.getFleetCacheBytes();
     RunSettings settings = result.settings();
-    return cacheBytes == 0
+    return cacheBytes == 0 || settings.traffic().workload() == Workload.TENANTS
         ? OptionalDouble.empty()
         : OptionalDouble.of(
             MissRatioBound.computeBound(

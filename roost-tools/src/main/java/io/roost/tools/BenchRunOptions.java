@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.roost.bench.driver.Scenario;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.RunSettings.ClientKind;
+import io.roost.bench.workload.DatasetSettings;
 import io.roost.bench.workload.Scale;
 import io.roost.bench.workload.TrafficSettings;
 import io.roost.bench.workload.Workload;
+import io.roost.protocol.Arguments;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,16 @@ import picocli.CommandLine.Option;
 
 /** The mixin that selects a benchmark's data, traffic, duration and scenarios. */
 final class BenchRunOptions {
+  /** One thread sends this many without a backlog, on a core that is not shared. */
+  private static final int CALLS_PER_SECOND_PER_DRIVER = 100_000;
+
   @Mixin BenchDataOptions data = new BenchDataOptions();
 
-  @Option(names = "--workload", description = "send, flat or burst. Default: send.")
-  private Workload workload = Workload.SEND;
+  @Option(
+      names = "--workload",
+      description =
+          "send, flat, burst or tenants. Default: tenants if the data has any, otherwise send.")
+  private @Nullable Workload requestedWorkload;
 
   @Option(names = "--seed", paramLabel = "N", description = "Seed of the traffic. Default: 1.")
   private long seed = 1;
@@ -37,8 +45,7 @@ final class BenchRunOptions {
   @Option(
       names = "--zones",
       paramLabel = "N",
-      description =
-          "Groups of readers and clients. Default: 3 at rack and full scale, otherwise 1.")
+      description = "Groups of readers and clients. Default: the scale's.")
   private @Nullable Integer zoneCount;
 
   @Option(
@@ -62,6 +69,13 @@ final class BenchRunOptions {
 
   @Option(names = "--rate", paramLabel = "N", description = "Checks per second, over all shards.")
   private @Nullable Double checksPerSecond;
+
+  @Option(
+      names = "--drivers",
+      paramLabel = "N",
+      description =
+          "Threads of each shard that send checks, with clients of their own. Default: one for each 100,000 calls/s.")
+  private @Nullable Integer driverCount;
 
   @Option(names = "--zipf", paramLabel = "EXPONENT", description = "Skew of segment popularity.")
   private @Nullable Double zipfExponent;
@@ -92,6 +106,13 @@ final class BenchRunOptions {
     boolean smoke = data.getScale() == Scale.SMOKE;
     int warmUp = requireNonNullElse(warmUpSeconds, smoke ? 10 : 120);
     int measured = requireNonNullElse(measuredSeconds, smoke ? 20 : 180);
+    DatasetSettings dataset = data.createSettings();
+    boolean hasTenants = dataset.tenantCount() > 0;
+    Workload workload =
+        requireNonNullElse(requestedWorkload, hasTenants ? Workload.TENANTS : Workload.SEND);
+    if (workload == Workload.TENANTS && !hasTenants) {
+      throw Arguments.createError("--workload tenants needs --tenants N, or a peak scale");
+    }
     TrafficSettings defaults =
         data.getScale().createTrafficSettings(seed, workload, data.getVariant());
     var traffic =
@@ -108,15 +129,24 @@ final class BenchRunOptions {
             requireNonNullElse(countsPerHour, defaults.countsPerHour()),
             /* burstStartSeconds= */ Math.max(0, warmUp + measured / 3),
             offsetSeconds);
+    int zones = requireNonNullElse(zoneCount, data.getScale().getZoneCount());
     return new RunSettings(
-        data.createSettings(),
+        dataset,
         traffic,
         client,
-        requireNonNullElse(zoneCount, data.getScale().getZoneCount()),
+        zones,
         requireNonNullElse(echoSeconds, smoke ? 2 : 10),
         warmUp,
         measured,
-        shardCount);
+        shardCount,
+        requireNonNullElse(driverCount, computeDriverCount(traffic, shardCount, zones)));
+  }
+
+  /** Several drivers are a multiple of the zones, so that every zone sends the same rate. */
+  private static int computeDriverCount(TrafficSettings traffic, int shardCount, int zones) {
+    int count =
+        (int) Math.ceil(traffic.getPeakCallsPerSecond() / shardCount / CALLS_PER_SECOND_PER_DRIVER);
+    return count == 1 ? 1 : Math.ceilDiv(count, Math.max(1, zones)) * zones;
   }
 
   List<Scenario> parseScenarios(RunSettings settings) {

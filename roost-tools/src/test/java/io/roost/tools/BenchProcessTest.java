@@ -58,11 +58,28 @@ class BenchProcessTest {
       assertThat(output)
           .contains("published high-value", "4 concurrent cold counts", "Fault: stall 1 of 2")
           .contains("Fault: pause 1 of 2", "Fault: kill 1 of 2", "Fault: rolling-restart 1 of 2")
-          .contains("Checks inside their zone", "Republished global", " 0 wrong, 0 stale")
+          .contains("Last port opened", "Reads of global segments")
+          .contains("Calls inside their zone", "Republished global", " 0 wrong, 0 stale")
           .containsPattern("Warmed the driver with [1-9]")
           .doesNotContain("Fault: pause 1 of 2, seconds 4-")
           .containsPattern("Busiest reader over the mean +requests 1\\.\\d+x")
           .containsPattern("Echo servers +[1-9]");
+    }
+  }
+
+  @Test
+  void tenantsRunThroughEveryPhaseWithCorrectAnswers() throws IOException {
+    try (var cluster = new LocalCluster(directory)) {
+      String output =
+          runCommands(
+              cluster,
+              "bench --tenants=5 --readers=1 --writers=1 --drivers=2 --disk-limit=256MiB --rate=2000"
+                  + " --publishes-per-hour=18000 --warm-up=2 --duration=12 --output-directory=report");
+
+      assertThat(output)
+          .contains("\nsteady ", "\ncampaign starts ", "\npublish peak ", "\nburst ")
+          .contains("Updates of hot segments", "Disks, in all")
+          .containsPattern(" [1-9]\\d+ probes of changed ids, 0 wrong, 0 stale");
     }
   }
 

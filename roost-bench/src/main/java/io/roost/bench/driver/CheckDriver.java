@@ -3,12 +3,13 @@ package io.roost.bench.driver;
 import io.roost.bench.report.Metric;
 import io.roost.bench.report.Outcome;
 import io.roost.bench.report.Timing;
-import io.roost.bench.workload.CheckKind;
-import io.roost.bench.workload.CheckStream;
-import io.roost.bench.workload.Query;
+import io.roost.bench.workload.CheckRequest;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * Sends checks open-loop: no answer is awaited before the next check is due, and latency runs from
@@ -16,12 +17,12 @@ import java.util.concurrent.Semaphore;
  * delays.
  */
 final class CheckDriver {
-  private static final int MAX_PENDING_CHECKS = 500_000;
+  private static final int MAX_PENDING_CALLS = 500_000;
   private static final long LATE_NANOS = 1_000_000;
 
   private final RunContext run;
   private final CheckClient client;
-  private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_CHECKS);
+  private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_CALLS);
 
   CheckDriver(RunContext run, CheckClient client) {
     this.run = run;
@@ -29,42 +30,50 @@ final class CheckDriver {
   }
 
   /** Returns when every check that is scheduled inside the run has been recorded. */
-  void sendChecks(CheckStream checks) {
+  void sendChecks(Supplier<CheckRequest> requests) {
     RunClock.reduceTimerSlack();
-    for (checks.advance(); checks.getTimeNanos() < run.endNanos; checks.advance()) {
-      sendCheck(checks.getKind(), checks.getQuery(), checks.getId(), checks.getTimeNanos());
+    for (CheckRequest request = requests.get();
+        request.timeNanos() < run.endNanos;
+        request = requests.get()) {
+      sendCheck(request);
     }
-    pendingPermits.acquireUninterruptibly(MAX_PENDING_CHECKS);
+    pendingPermits.acquireUninterruptibly(MAX_PENDING_CALLS);
   }
 
-  private void sendCheck(CheckKind kind, Query query, long id, long scheduledNanos) {
+  private void sendCheck(CheckRequest request) {
+    long scheduledNanos = request.timeNanos();
     long sentNanos = run.clock.sleepUntil(scheduledNanos);
     run.recorder.recordTiming(Timing.SCHEDULING_LAG, scheduledNanos, sentNanos);
     if (sentNanos - scheduledNanos > LATE_NANOS) {
       run.recorder.recordMetric(RunClock.toSecond(scheduledNanos), Metric.LATE_CHECKS, 1);
     }
     if (!pendingPermits.tryAcquire()) {
-      String message = "the driver has " + MAX_PENDING_CHECKS + " unanswered checks";
-      run.recorder.recordFailedCheck(
-          kind, scheduledNanos, new RoostException(ErrorCode.OVERLOADED, message));
+      String message = "the driver has " + MAX_PENDING_CALLS + " unanswered calls";
+      run.recorder.recordFailedCheck(request, new RoostException(ErrorCode.OVERLOADED, message));
       return;
     }
+    // The oracle's time for a batch would delay the other replies of the client's I/O thread.
+    Executor verification = request.ids().length == 1 ? Runnable::run : ForkJoinPool.commonPool();
     var _ =
         client
-            .sendCheck(query, id)
-            .handle((answer, failure) -> {
-              try {
-                if (answer != null) {
-                  run.recorder.recordCheck(kind, scheduledNanos, run.clock.getNanos());
-                  run.verifier.verifyCheck(query, id, sentNanos, answer);
-                } else if (failure != null) {
-                  run.recorder.recordFailedCheck(kind, scheduledNanos, failure);
-                }
-              } catch (RuntimeException unverified) {
-                run.recorder.recordFailure(Outcome.FAILED_TASK, sentNanos, unverified);
+            .sendCheck(request.query(), request.ids())
+            .whenComplete((_, failure) -> {
+              if (failure == null) {
+                run.recorder.recordCheck(request, run.clock.getNanos());
+              } else {
+                run.recorder.recordFailedCheck(request, failure);
+                pendingPermits.release();
               }
-              pendingPermits.release();
-              return kind;
-            });
+            })
+            .thenAcceptAsync(answer -> verifyAnswer(request, sentNanos, answer), verification);
+  }
+
+  private void verifyAnswer(CheckRequest request, long sentNanos, CheckAnswer answer) {
+    try {
+      run.verifier.verifyCheck(request.query(), request.ids(), sentNanos, answer);
+    } catch (RuntimeException unverified) {
+      run.recorder.recordFailure(Outcome.FAILED_TASK, sentNanos, unverified);
+    }
+    pendingPermits.release();
   }
 }

@@ -8,7 +8,6 @@ import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
-import io.roost.storage.publish.Publisher;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -41,10 +40,13 @@ final class ColdCounts {
   }
 
   /** Call before the run starts. */
-  void publishSegments(Publisher publisher) {
+  void publishSegments(SegmentWriter writer) {
     versions =
         segments.parallelStream()
-            .map(segment -> DatasetLoader.publishNextVersion(publisher, segment, () -> {}))
+            .map(segment -> {
+              writer.publishNextVersion(segment);
+              return storeMonitor.readCurrentVersion(segment);
+            })
             .toList();
   }
 

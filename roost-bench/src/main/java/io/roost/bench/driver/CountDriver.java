@@ -2,8 +2,8 @@ package io.roost.bench.driver;
 
 import io.roost.bench.report.Outcome;
 import io.roost.bench.report.Timing;
+import io.roost.bench.workload.Count;
 import io.roost.bench.workload.Query;
-import io.roost.bench.workload.Traffic;
 import io.roost.client.RoostClient;
 import io.roost.protocol.RoostException;
 import java.util.List;
@@ -18,8 +18,8 @@ final class CountDriver {
     this.client = client;
   }
 
-  void startCounts(List<Traffic.Count> counts) {
-    for (Traffic.Count count : counts) {
+  void startCounts(List<Count> counts) {
+    for (Count count : counts) {
       run.clock.sleepUntil(count.timeNanos());
       run.startTask("count", () -> runCount(count.query(), Timing.COUNT));
     }

@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.roost.bench.report.Metric;
 import io.roost.bench.stub.EchoHandler;
 import io.roost.client.connection.Transports;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** One connection to each echo server. Nothing is hedged or retried. Thread-safe. */
 final class EchoClient implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 5;
+  private static final int MAX_FRAMES_PER_FLUSH = 256;
 
   /** The default of a Java client. */
   private static final int THREADS_PER_CLIENT =
@@ -45,7 +48,18 @@ final class EchoClient implements AutoCloseable {
           new Bootstrap()
               .group(eventLoops)
               .channel(Transports.getChannelClass())
-              .handler(new ReplyDecoder())
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      // The Java client also sends the requests that have queued in one write.
+                      channel
+                          .pipeline()
+                          .addLast(
+                              new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
+                              new ReplyDecoder());
+                    }
+                  })
               .connect(server.toSocketAddress())
               .awaitUninterruptibly();
       if (!connection.isSuccess()) {

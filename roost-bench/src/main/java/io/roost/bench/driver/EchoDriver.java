@@ -6,7 +6,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures the latency floor with open-loop round trips to random echo servers: at the checks' rate
+ * Measures the latency floor with open-loop round trips to random echo servers: at the calls' rate
  * before second 0, and at a low rate from then on.
  */
 final class EchoDriver {
@@ -20,7 +20,10 @@ final class EchoDriver {
     this.client = client;
   }
 
-  /** Returns how long before second 0 the echo starts. The first third is an unrecorded warm-up. */
+  /**
+   * Returns how long before second 0 the echo starts. The first third is an unrecorded warm-up, in
+   * which the rate rises gradually: code that is not yet compiled would leave a backlog.
+   */
   static int getLeadSeconds(RunSettings settings) {
     return Math.ceilDiv(3 * settings.echoSeconds(), 2);
   }
@@ -32,7 +35,7 @@ final class EchoDriver {
     var completions = new Semaphore(0);
     long pendingCount = 0;
     double idleGapNanos =
-        1e9 * run.settings.shardCount() / run.settings.traffic().checksPerSecond();
+        1e9 * run.settings.countDrivers() / run.settings.traffic().getCallsPerSecond();
     long timeNanos = -TimeUnit.SECONDS.toNanos(getLeadSeconds(run.settings));
     while (timeNanos < run.endNanos) {
       long scheduledNanos = timeNanos;
@@ -45,9 +48,17 @@ final class EchoDriver {
                 completions.release();
               });
       pendingCount += 1 - completions.drainPermits();
-      double meanGapNanos = timeNanos < 0 ? idleGapNanos : idleGapNanos / RATE_SHARE_UNDER_LOAD;
-      timeNanos += Math.round(random.nextExponential() * meanGapNanos);
+      timeNanos += Math.round(random.nextExponential() * idleGapNanos / getRateShare(timeNanos));
     }
     completions.acquireUninterruptibly(Math.toIntExact(pendingCount));
+  }
+
+  private double getRateShare(long timeNanos) {
+    if (timeNanos >= 0) {
+      return RATE_SHARE_UNDER_LOAD;
+    }
+    int leadSeconds = getLeadSeconds(run.settings);
+    double progress = (timeNanos / 1e9 + leadSeconds) / (leadSeconds - run.settings.echoSeconds());
+    return Math.clamp(progress * progress, RATE_SHARE_UNDER_LOAD, 1);
   }
 }

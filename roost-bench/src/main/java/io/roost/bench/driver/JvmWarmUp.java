@@ -5,9 +5,12 @@ import io.roost.bench.report.Metric;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.stub.StubReaders;
 import io.roost.bench.stub.StubServer;
-import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.CheckRequest;
+import io.roost.bench.workload.TrafficModel;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Runs the driver's check path against a stub reader, so that the JIT compiles it while the fleet's
@@ -27,7 +30,7 @@ final class JvmWarmUp {
   }
 
   /** Returns the number of answered checks. */
-  static long sendChecks(RunSettings settings, Traffic traffic, Fleet fleet) {
+  static long sendChecks(RunSettings settings, TrafficModel traffic, Fleet fleet) {
     try (StubServer stub =
             switch (settings.client()) {
               case JAVA -> StubReaders.startNativeServer();
@@ -36,12 +39,22 @@ final class JvmWarmUp {
         var clients =
             new ZoneClients(
                 settings,
-                new Fleet(fleet.store(), List.of(stub.getAddress()), List.of(), null, null),
+                new Fleet(
+                    fleet.store(),
+                    List.of(stub.getAddress()),
+                    List.of(),
+                    List.of(),
+                    Fleet.Tokens.NONE),
                 0)) {
       Instant start = Instant.now();
       var run = new RunContext(settings.withPeriods(0, getSeconds(settings)), start);
-      int streamCount = (int) Math.ceil(settings.traffic().checksPerSecond() / CHECKS_PER_SECOND);
-      new CheckDriver(run, clients).sendChecks(traffic.createCheckStream(0, streamCount));
+      int streamCount = (int) Math.ceil(settings.traffic().getCallsPerSecond() / CHECKS_PER_SECOND);
+      // The stub answers no batches.
+      Iterator<CheckRequest> singles =
+          Stream.generate(traffic.createRequestStream(0, streamCount))
+              .filter(request -> request.ids().length == 1)
+              .iterator();
+      new CheckDriver(run, clients).sendChecks(singles::next);
       Interval total = run.recorder.getResult(start, List.of()).sumMeasuredSeconds();
       return total.getCheckCount() - total.getMetric(Metric.FAILED_CHECKS);
     }

@@ -6,17 +6,17 @@ import io.roost.bench.report.Outcome;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.Window;
-import io.roost.bench.workload.Traffic;
-import io.roost.bench.workload.Workload;
+import io.roost.bench.workload.CheckRequest;
+import io.roost.bench.workload.Publish;
+import io.roost.bench.workload.TrafficModel;
 import io.roost.client.RoostClient;
-import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.protocol.Arguments;
-import io.roost.storage.publish.Publisher;
-import io.roost.storage.store.ObjectStore;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One process's share of a run against a fleet that holds the dataset. */
@@ -25,42 +25,43 @@ public final class LoadDriver implements AutoCloseable {
   private static final int COLD_START_SECONDS = 60;
 
   private final RunSettings settings;
-  private final Traffic traffic;
+  private final TrafficModel traffic;
   private final Fleet fleet;
   private final List<Scenario> scenarios;
   private final Consumer<String> progress;
-  private final ObjectStore store;
-  private final Publisher publisher;
+  private final SegmentWriter writer;
   private final StoreMonitor storeMonitor;
   private final ColdCounts coldCounts;
   private final Set<Task> tasks;
   private final int shardIndex;
   private final RoostClient countClient;
-  private final ZoneClients checkClients;
-  private final EchoClient echoClient;
+  private final List<DriverClients> drivers = new ArrayList<>();
   private final ReaderHttpClient http;
+
+  /** The connections of one driver, whose {@code index} counts through all shards. */
+  private record DriverClients(int index, ZoneClients checks, EchoClient echoes) {}
 
   /** Publishes the segments that {@code scenarios} need, opens the clients and warms this JVM. */
   public LoadDriver(
       RunSettings settings,
+      TrafficModel traffic,
       Fleet fleet,
       Set<Task> tasks,
       int shardIndex,
       List<Scenario> scenarios,
       Consumer<String> progress) {
     this.settings = settings;
+    this.traffic = traffic;
     this.tasks = tasks;
     this.shardIndex = shardIndex;
     this.fleet = fleet;
     this.scenarios = scenarios;
     this.progress = progress;
-    traffic = settings.createTraffic();
-    store = fleet.store().open();
-    publisher = new Publisher(store);
+    writer = SegmentWriter.open(fleet.store(), fleet.writers(), fleet.tokens().publish());
     storeMonitor = new StoreMonitor(fleet);
     coldCounts = new ColdCounts(traffic.getDataset(), storeMonitor);
     if (scenarios.stream().anyMatch(scenario -> scenario.kind().needsColdSegments())) {
-      coldCounts.publishSegments(publisher);
+      coldCounts.publishSegments(writer);
     }
     if (tasks.contains(Task.CHECKS)) {
       progress.accept(
@@ -69,11 +70,15 @@ public final class LoadDriver implements AutoCloseable {
               + " checks on a stub reader");
     }
     countClient = fleet.createClientBuilder().setThreadCount(1).connect();
-    checkClients =
-        new ZoneClients(
-            settings, fleet.withAdvertisedAddresses(countClient.getReaders()), shardIndex);
-    echoClient = new EchoClient(fleet.echoServers(), checkClients.getClientCount());
-    http = new ReaderHttpClient(fleet.token());
+    Fleet advertised = fleet.withAdvertisedAddresses(countClient.getReaders());
+    for (int offset = 0; offset < settings.driversPerShard(); offset++) {
+      int index = shardIndex * settings.driversPerShard() + offset;
+      var checks = new ZoneClients(settings, advertised, index);
+      drivers.add(
+          new DriverClients(
+              index, checks, new EchoClient(fleet.echoServers(), checks.getClientCount())));
+    }
+    http = new ReaderHttpClient(fleet.tokens().read());
   }
 
   /** Returns a start time that leaves time for the echo. */
@@ -88,10 +93,8 @@ public final class LoadDriver implements AutoCloseable {
   /**
    * Runs the echo until {@code start}, then the tasks and scenarios to the end of the measured
    * period.
-   *
-   * @param readerProcesses the readers if this process started them, or else an empty list
    */
-  public RunResult runTasks(Instant start, List<ManagedProcess> readerProcesses) {
+  public RunResult runTasks(Instant start, LocalProcesses processes) {
     Instant deadline = start.minusSeconds(getEchoLeadSeconds());
     if (Instant.now().isAfter(deadline)) {
       throw Arguments.createError(
@@ -99,14 +102,15 @@ public final class LoadDriver implements AutoCloseable {
               .formatted(start, deadline, Instant.now()));
     }
     var run = new RunContext(settings, start);
-    var publishes = new PublishDriver(run, publisher, fleet.readers(), http, storeMonitor);
+    var publishes = new PublishDriver(run, writer, fleet.readers(), http, storeMonitor);
     var counts = new CountDriver(run, countClient);
-    var faults = new ReaderFaults(run, readerProcesses);
+    var faults = new ReaderFaults(run, processes.readers(), traffic.getDataset(), storeMonitor);
+    new Sampler(run).startSampling(processes::readCpuTotals);
     for (Task task : tasks) {
       run.startTask(
           Formats.formatName(task),
           switch (task) {
-            case CHECKS -> () -> sendChecks(run);
+            case CHECKS -> () -> drivers.forEach(driver -> startDriver(run, driver));
             case PUBLISHES -> () -> publishes.startPublishes(traffic.getPublishes(run.endNanos));
             case COUNTS -> () -> counts.startCounts(traffic.getCounts(run.endNanos));
             case MONITOR -> () -> startMonitor(run);
@@ -118,11 +122,17 @@ public final class LoadDriver implements AutoCloseable {
           () -> {
             run.sleepUntilSecond(scenario.startSecond());
             switch (scenario.kind()) {
-              case REPUBLISH -> publishes.publishSegment(traffic.getDataset().getHighValue());
+              case REPUBLISH ->
+                  publishes.publishSegment(
+                      traffic.getDataset().getHighValue(), Publish.Kind.REPLACEMENT);
               case KILL, PAUSE, STALL, RESTART, ROLLING_RESTART -> faults.runScenario(scenario);
               case SIDE_TRAFFIC ->
                   progress.accept(
-                      SideTrafficDriver.sendRequests(run, countClient, traffic, scenario));
+                      SideTrafficDriver.sendRequests(
+                          run,
+                          CheckClient.wrapClient(countClient),
+                          traffic.getDataset(),
+                          scenario));
               case COLD_COUNT, COLD_COUNTS -> coldCounts.runScenario(run, counts, scenario);
             }
           });
@@ -134,38 +144,37 @@ public final class LoadDriver implements AutoCloseable {
       reportProgress(run, result);
     }
     run.waitForTasks();
-    for (ManagedProcess reader : readerProcesses) {
-      if (!reader.isAlive()) {
-        run.recorder.recordProblem(
-            Outcome.FAILED_TASK, run.endNanos, "a reader has exited: see " + reader.getLogFile());
-      }
-    }
+    processes
+        .findExitedProcesses()
+        .forEach(process ->
+            run.recorder.recordProblem(
+                Outcome.FAILED_TASK,
+                run.endNanos,
+                process.getName() + " has exited: see " + process.getLogFile()));
     run.verifier.finishCounts();
     return result;
   }
 
-  private void sendChecks(RunContext run) {
+  private void startDriver(RunContext run, DriverClients driver) {
     if (!fleet.echoServers().isEmpty()) {
-      run.startTask("echo", new EchoDriver(run, echoClient)::sendEchoes);
+      run.startTask("echo", new EchoDriver(run, driver.echoes)::sendEchoes);
     }
-    new Sampler(run).startSampling(checkClients::readTotals);
-    new CheckDriver(run, checkClients)
-        .sendChecks(traffic.createCheckStream(shardIndex, settings.shardCount()));
+    new Sampler(run).startSampling(driver.checks::readTotals);
+    Supplier<CheckRequest> requests =
+        traffic.createRequestStream(driver.index, settings.countDrivers());
+    run.startTask("checks", () -> new CheckDriver(run, driver.checks).sendChecks(requests));
   }
 
   private void startMonitor(RunContext run) {
     new FleetMonitor(run, http).startSampling(fleet.readers(), storeMonitor);
     var idleSampler = new Sampler(run, -settings.echoSeconds(), 0);
+    EchoClient echoClient = drivers.getFirst().echoes;
     IntStream.range(0, echoClient.getServerCount())
         .forEach(index -> idleSampler.startSampling(() -> echoClient.readTotals(index)));
     run.recorder.recordWindow(
         new Window(
             "a minute after the start", COLD_START_SECONDS, COLD_START_SECONDS + PROGRESS_SECONDS));
-    if (settings.traffic().workload() == Workload.BURST) {
-      int start = settings.traffic().burstStartSeconds();
-      run.recorder.recordWindow(
-          new Window("burst", start, start + (int) Traffic.BURST_DURATION.toSeconds()));
-    }
+    traffic.getPhases().forEach(phase -> run.recorder.recordWindow(Window.createPhase(phase)));
   }
 
   /** Reports each period a second after its end, when nearly all its checks have been answered. */
@@ -181,11 +190,12 @@ public final class LoadDriver implements AutoCloseable {
   @Override
   public void close() {
     http.close();
-    echoClient.close();
-    checkClients.close();
+    for (DriverClients driver : drivers) {
+      driver.echoes.close();
+      driver.checks.close();
+    }
     countClient.close();
-    publisher.close();
+    writer.close();
     storeMonitor.close();
-    store.close();
   }
 }

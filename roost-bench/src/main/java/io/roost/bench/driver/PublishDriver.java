@@ -6,18 +6,18 @@ import io.roost.bench.report.Outcome;
 import io.roost.bench.report.Timing;
 import io.roost.bench.report.Window;
 import io.roost.bench.workload.Dataset;
+import io.roost.bench.workload.Publish;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
-import io.roost.bench.workload.Traffic;
 import io.roost.protocol.HostPort;
 import io.roost.storage.SegmentVersion;
-import io.roost.storage.publish.Publisher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Publishes new versions during a run, and probes every reader for them when they are due. */
@@ -26,7 +26,7 @@ final class PublishDriver {
   private static final int OBSERVATION_SECONDS = 10;
 
   private final RunContext run;
-  private final Publisher publisher;
+  private final SegmentWriter writer;
   private final List<HostPort> readers;
   private final ReaderHttpClient http;
   private final StoreMonitor storeMonitor;
@@ -34,64 +34,79 @@ final class PublishDriver {
 
   PublishDriver(
       RunContext run,
-      Publisher publisher,
+      SegmentWriter writer,
       List<HostPort> readers,
       ReaderHttpClient http,
       StoreMonitor storeMonitor) {
     this.run = run;
-    this.publisher = publisher;
+    this.writer = writer;
     this.readers = readers;
     this.http = http;
     this.storeMonitor = storeMonitor;
   }
 
-  void startPublishes(List<Traffic.Publish> publishes) {
-    for (Traffic.Publish publish : publishes) {
+  void startPublishes(List<Publish> publishes) {
+    for (Publish publish : publishes) {
       run.clock.sleepUntil(publish.timeNanos());
-      run.startTask("publish", () -> publishSegment(publish.segment()));
+      run.startTask("publish", () -> publishSegment(publish.segment(), publish.kind()));
     }
   }
 
-  void publishSegment(SyntheticSegment segment) {
+  void publishSegment(SyntheticSegment segment, Publish.Kind kind) {
     long startNanos = run.clock.getNanos();
-    var lastChunkNanos = new AtomicLong();
-    SegmentVersion published;
+    boolean isUpdate = kind == Publish.Kind.UPDATE;
+    var lastByteNanos = new AtomicLong();
+    SegmentVersion observed = null;
+    long version;
     long acknowledgedNanos;
-    // Concurrent loads of one segment would conflict, so the later one waits.
+    // The content depends on the version number, so a second load of one segment waits.
     synchronized (segmentLocks.computeIfAbsent(segment, _ -> new Object())) {
+      if (run.clock.getNanos() >= run.endNanos) {
+        return;
+      }
       try {
-        published =
-            DatasetLoader.publishNextVersion(
-                publisher, segment, () -> lastChunkNanos.set(run.clock.getNanos()));
+        version =
+            writer.publishNextVersion(
+                segment, isUpdate, () -> lastByteNanos.set(run.clock.getNanos()));
       } catch (RuntimeException failure) {
         run.recorder.recordFailure(Outcome.FAILED_PUBLISH, startNanos, failure);
         return;
       }
       acknowledgedNanos = run.clock.getNanos();
-      run.verifier.registerPublish(segment, published.version(), acknowledgedNanos);
+      run.verifier.registerPublish(segment, version, acknowledgedNanos);
+      if (segment.getIndex() < Dataset.GLOBAL_COUNT && run.recorder.isMeasured(startNanos)) {
+        observed = storeMonitor.readCurrentVersion(segment);
+      }
     }
+    run.recorder.recordMetric(RunClock.toSecond(acknowledgedNanos), Metric.PUBLISHES, 1);
     if (run.recorder.isMeasured(startNanos)) {
-      run.recorder.recordTiming(Timing.PUBLISH, startNanos, acknowledgedNanos);
-      run.recorder.recordTiming(Timing.ACKNOWLEDGEMENT, lastChunkNanos.get(), acknowledgedNanos);
+      run.recorder.recordTiming(
+          isUpdate ? Timing.UPDATE : Timing.PUBLISH, startNanos, acknowledgedNanos);
+      run.recorder.recordTiming(Timing.ACKNOWLEDGEMENT, lastByteNanos.get(), acknowledgedNanos);
     }
     run.clock.sleepUntil(acknowledgedNanos + Verifier.FRESHNESS_NANOS);
-    probeReaders(segment, published.version());
-    if (segment.getIndex() < Dataset.GLOBAL_COUNT && run.recorder.isMeasured(startNanos)) {
-      observeEffects(published, RunClock.toSecond(acknowledgedNanos));
+    probeReaders(
+        segment,
+        version,
+        kind == Publish.Kind.COLD_REPLACEMENT
+            ? List.of(readers.get(ThreadLocalRandom.current().nextInt(readers.size())))
+            : readers);
+    if (observed != null) {
+      observeEffects(observed, RunClock.toSecond(acknowledgedNanos), !isUpdate);
     }
   }
 
-  /** Asks each reader about one changed id. More ids would add noticeably to the misses. */
-  private void probeReaders(SyntheticSegment segment, long version) {
+  /** Asks each target about one changed id. More ids would add noticeably to the misses. */
+  private void probeReaders(SyntheticSegment segment, long version, List<HostPort> targets) {
     Query query = Query.createIntersection(segment);
-    long[] changedIds = segment.getChangedIds(version);
+    long[] changedIds = segment.getChange(version).getIds();
     long sentNanos = run.clock.getNanos();
     List<CompletableFuture<Void>> probes = new ArrayList<>();
-    for (HostPort reader : readers) {
-      long id = changedIds[probes.size() % changedIds.length];
+    for (HostPort reader : targets) {
+      long[] ids = {changedIds[probes.size() % changedIds.length]};
       probes.add(
-          http.sendCheck(reader, query, id)
-              .thenAccept(answer -> run.verifier.verifyCheck(query, id, sentNanos, answer)));
+          http.sendCheck(reader, query, ids)
+              .thenAccept(answer -> run.verifier.verifyCheck(query, ids, sentNanos, answer)));
     }
     for (CompletableFuture<Void> probe : probes) {
       try {
@@ -103,7 +118,8 @@ final class PublishDriver {
     }
   }
 
-  private void observeEffects(SegmentVersion published, int acknowledgedSecond) {
+  private void observeEffects(
+      SegmentVersion published, int acknowledgedSecond, boolean recordsWindow) {
     int endSecond = acknowledgedSecond + OBSERVATION_SECONDS;
     // Read last, so that the figure includes everything that the fleet loads of this version.
     run.clock.sleepUntil(run.endNanos);
@@ -116,7 +132,9 @@ final class PublishDriver {
     } catch (RuntimeException failure) {
       run.recorder.recordFailure(Outcome.FAILED_SAMPLE, run.clock.getNanos(), failure);
     }
-    run.recorder.recordWindow(
-        new Window("published " + published.segment(), acknowledgedSecond, endSecond, note));
+    if (recordsWindow) {
+      run.recorder.recordWindow(
+          new Window("published " + published.segment(), acknowledgedSecond, endSecond, note));
+    }
   }
 }

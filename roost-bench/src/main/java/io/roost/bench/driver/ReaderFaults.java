@@ -1,11 +1,15 @@
 package io.roost.bench.driver;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.Window;
+import io.roost.bench.workload.Dataset;
+import io.roost.bench.workload.SyntheticSegment;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.protocol.Arguments;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,8 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The scenarios that stop readers. Each is a schedule of interruptions, and an interruption stops a
@@ -27,29 +34,40 @@ final class ReaderFaults {
   /** The time between one reader's readiness and the next one's SIGTERM. */
   private static final int RESTART_INTERVAL_SECONDS = 5;
 
+  /** How long after a restart the reads of global segments still count as its cost. */
+  private static final int READ_OBSERVATION_SECONDS = 30;
+
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
   private record Interruption(Consumer<ManagedProcess> stop, Consumer<ManagedProcess> restore) {}
 
   private static final Interruption SIGKILL =
-      new Interruption(ManagedProcess::kill, ManagedProcess::restart);
+      new Interruption(ManagedProcess::kill, ManagedProcess::start);
   private static final Interruption SIGTERM =
-      new Interruption(ManagedProcess::stop, ManagedProcess::restart);
+      new Interruption(ManagedProcess::stop, ManagedProcess::start);
   private static final Interruption SIGSTOP =
       new Interruption(ManagedProcess::pause, ManagedProcess::resume);
 
   private final RunContext run;
   private final List<ManagedProcess> readers;
+  private final StoreMonitor storeMonitor;
+  private final List<SyntheticSegment> globalSegments;
+  private final Map<ManagedProcess, Integer> portOpenSeconds = new ConcurrentHashMap<>();
 
   /** The completion of each reader's latest fault. Guarded by this. */
   private final Map<ManagedProcess, CompletableFuture<?>> lastFaults = new HashMap<>();
 
-  ReaderFaults(RunContext run, List<ManagedProcess> readers) {
+  ReaderFaults(
+      RunContext run, List<ManagedProcess> readers, Dataset dataset, StoreMonitor storeMonitor) {
     this.run = run;
     this.readers = readers;
+    this.storeMonitor = storeMonitor;
+    globalSegments = dataset.getSegments().subList(0, Dataset.GLOBAL_COUNT);
   }
 
   /**
-   * Waits for earlier faults of the same readers, whose restarts take an unknown time. Returns when
-   * the readers are ready again, and records a window that ends then.
+   * Waits for earlier faults of the same readers, whose restarts take an unknown time. Records a
+   * window that ends when the readers are ready again, or with the run.
    */
   void runScenario(Scenario scenario) {
     List<ManagedProcess> targets =
@@ -84,6 +102,8 @@ final class ReaderFaults {
     long startNanos = TimeUnit.SECONDS.toNanos(start);
     long durationNanos = TimeUnit.SECONDS.toNanos(scenario.durationSeconds());
     long endNanos = Math.min(startNanos + durationNanos, run.endNanos);
+    var initialReads =
+        CompletableFuture.supplyAsync(this::readGlobalBytes, Thread::startVirtualThread);
     switch (scenario.kind()) {
       case KILL -> interruptReaders(targets, SIGKILL, endNanos);
       case PAUSE -> interruptReaders(targets, SIGSTOP, endNanos);
@@ -105,7 +125,40 @@ final class ReaderFaults {
         targets.size() == readers.size()
             ? ""
             : targets.stream().map(ManagedProcess::getName).collect(joining(" "));
-    run.recorder.recordWindow(new Window(name, start, run.clock.getSecond() + 1, note, true));
+    int end = run.clock.getSecond() + 1;
+    if (scenario.kind() == Scenario.Kind.PAUSE || scenario.kind() == Scenario.Kind.STALL) {
+      run.recorder.recordWindow(new Window(name, start, end, note, Window.Kind.FAULT, null));
+      return;
+    }
+    int portsOpenSecond =
+        targets.stream()
+            .mapToInt(target -> portOpenSeconds.getOrDefault(target, end))
+            .max()
+            .orElse(end);
+    run.startTask(
+        "scenario",
+        () -> {
+          run.sleepUntilSecond(end + READ_OBSERVATION_SECONDS);
+          var restart =
+              new Window.Restart(portsOpenSecond, computeGlobalReads(initialReads.join()));
+          run.recorder.recordWindow(new Window(name, start, end, note, Window.Kind.FAULT, restart));
+        });
+  }
+
+  private Map<SegmentVersion, Long> readGlobalBytes() {
+    return globalSegments.stream()
+        .map(storeMonitor::readCurrentVersion)
+        .collect(toMap(version -> version, storeMonitor::readObjectBytes));
+  }
+
+  private Map<String, Double> computeGlobalReads(Map<SegmentVersion, Long> initialBytes) {
+    Map<String, Double> reads = new HashMap<>();
+    initialBytes.forEach((version, byteCount) ->
+        reads.put(
+            version.segment(),
+            (double) (storeMonitor.readObjectBytes(version) - byteCount)
+                / version.object().length()));
+    return reads;
   }
 
   /** Returns the readers that were restarted before the end of the run. */
@@ -128,8 +181,27 @@ final class ReaderFaults {
     StorageEnvironment.SYSTEM.forEachInParallel(group, group.size(), interruption.stop());
     run.clock.sleepUntil(Math.min(restoreNanos, run.endNanos));
     StorageEnvironment.SYSTEM.forEachInParallel(group, group.size(), interruption.restore());
+    if (!interruption.equals(SIGSTOP)) {
+      StorageEnvironment.SYSTEM.forEachInParallel(group, group.size(), this::waitForRestart);
+    }
     if (isOutage) {
       run.endOutage();
+    }
+  }
+
+  private void waitForRestart(ManagedProcess reader) {
+    waitUntil(reader, ManagedProcess::isListening);
+    portOpenSeconds.put(reader, run.clock.getSecond());
+    waitUntil(reader, ManagedProcess::isReady);
+    if (!reader.isAlive()) {
+      throw new IllegalStateException("a restarted reader has exited: see " + reader.getLogFile());
+    }
+  }
+
+  /** Also returns at the end of the run, and if the reader exits. */
+  private void waitUntil(ManagedProcess reader, Predicate<ManagedProcess> condition) {
+    while (run.clock.getNanos() < run.endNanos && reader.isAlive() && !condition.test(reader)) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.roost.bench.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,9 +19,12 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
 import io.roost.bench.workload.Query;
@@ -33,12 +37,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends HTTP GETs to readers without blocking. A connection carries one request at a time, so that
- * a miss delays no other request. Nothing is retried, and no last-seen version is passed.
+ * Sends HTTP requests to readers without blocking. A connection carries one request at a time, so
+ * that a miss delays no other request. Nothing is retried, and no last-seen version is passed.
  */
 final class ReaderHttpClient implements AutoCloseable {
   private static final int MAX_EVENT_LOOP_COUNT = 4;
@@ -46,7 +49,10 @@ final class ReaderHttpClient implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS_PER_READER = 2_048;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final int TIMEOUT_SECONDS = 5;
-  private static final ObjectReader ANSWER_READER = new JsonMapper().readerFor(CheckAnswer.class);
+  private static final String CHECK_PATH = "/v1/contains";
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private record SingleReply(boolean member, Map<String, Long> versions) {}
 
   private final @Nullable String token;
   private final Map<HostPort, ChannelPool> pools = new ConcurrentHashMap<>();
@@ -59,14 +65,29 @@ final class ReaderHttpClient implements AutoCloseable {
     this.token = token;
   }
 
-  CompletableFuture<CheckAnswer> sendCheck(HostPort reader, Query query, long id) {
-    String target = "/v1/contains?q=" + URLEncoder.encode(query.expression(), UTF_8) + "&id=" + id;
-    return fetchBody(reader, target).thenApply(ANSWER_READER::readValue);
+  CompletableFuture<CheckAnswer> sendCheck(HostPort reader, Query query, long[] ids) {
+    if (ids.length == 1) {
+      String text = URLEncoder.encode(query.expression(), UTF_8);
+      return fetchBody(reader, CHECK_PATH + "?q=" + text + "&id=" + ids[0])
+          .thenApply(body -> JSON.readValue(body, SingleReply.class))
+          .thenApply(reply -> new CheckAnswer(reply.member, reply.versions));
+    }
+    byte[] json = JSON.writeValueAsBytes(Map.of("q", query.expression(), "ids", ids));
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.POST, CHECK_PATH, Unpooled.wrappedBuffer(json));
+    request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    HttpUtil.setContentLength(request, json.length);
+    return sendRequest(reader, request).thenApply(body -> JSON.readValue(body, CheckAnswer.class));
   }
 
   /** Returns the body of a 200 response. Any other status is a failure. */
   CompletableFuture<String> fetchBody(HostPort reader, String target) {
-    var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
+    return sendRequest(
+        reader, new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target));
+  }
+
+  private CompletableFuture<String> sendRequest(HostPort reader, HttpRequest request) {
     request.headers().set(HttpHeaderNames.HOST, reader.toString());
     if (token != null) {
       request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);

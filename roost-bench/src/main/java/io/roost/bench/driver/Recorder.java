@@ -8,7 +8,7 @@ import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.Timing;
 import io.roost.bench.report.Window;
-import io.roost.bench.workload.CheckKind;
+import io.roost.bench.workload.CheckRequest;
 import io.roost.protocol.RoostException;
 import java.time.Instant;
 import java.util.List;
@@ -43,21 +43,29 @@ final class Recorder {
     return RunClock.toSecond(timeNanos) >= settings.warmUpSeconds();
   }
 
-  void recordCheck(CheckKind kind, long scheduledNanos, long answeredNanos) {
-    recordLatency(kind, scheduledNanos, Math.ceilDiv(answeredNanos - scheduledNanos, 1_000));
+  void recordCheck(CheckRequest request, long answeredNanos) {
+    recordLatency(request, Math.ceilDiv(answeredNanos - request.timeNanos(), 1_000));
   }
 
-  void recordFailedCheck(CheckKind kind, long scheduledNanos, Throwable failure) {
-    recordLatency(kind, scheduledNanos, Interval.FAILED_MICROS);
-    recordMetric(RunClock.toSecond(scheduledNanos), Metric.FAILED_CHECKS, 1);
-    recordFailure(Outcome.FAILED_CHECK, scheduledNanos, failure);
+  void recordFailedCheck(CheckRequest request, Throwable failure) {
+    recordLatency(request, Interval.FAILED_MICROS);
+    recordMetric(
+        RunClock.toSecond(request.timeNanos()), Metric.FAILED_CHECKS, request.ids().length);
+    recordFailure(Outcome.FAILED_CALL, request.timeNanos(), failure);
   }
 
-  private void recordLatency(CheckKind kind, long scheduledNanos, long micros) {
-    Interval interval = seconds.get(RunClock.toSecond(scheduledNanos));
-    interval.latencies().recordValue(Math.min(micros, Interval.FAILED_MICROS));
+  /** Every id of a batch has the batch's latency. */
+  private void recordLatency(CheckRequest request, long micros) {
+    Interval interval = seconds.get(RunClock.toSecond(request.timeNanos()));
+    int idCount = request.ids().length;
+    long value = Math.min(micros, Interval.FAILED_MICROS);
+    interval.latencies().recordValueWithCount(value, idCount);
+    if (idCount > 1) {
+      interval.batchLatencies().recordValueWithCount(value, idCount);
+      interval.recordMetric(Metric.BATCH_CALLS, 1);
+    }
     if (micros > Interval.SLOW_MICROS) {
-      interval.recordMetric(Metric.getSlowCheckMetric(kind), 1);
+      interval.recordMetric(Metric.getSlowCheckMetric(request.kind()), idCount);
     }
   }
 

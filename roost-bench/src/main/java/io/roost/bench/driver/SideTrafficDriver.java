@@ -2,12 +2,9 @@ package io.roost.bench.driver;
 
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.Window;
-import io.roost.bench.workload.Query;
+import io.roost.bench.workload.Dataset;
 import io.roost.bench.workload.SideTraffic;
 import io.roost.bench.workload.Traffic;
-import io.roost.client.RoostClient;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -23,19 +20,22 @@ final class SideTrafficDriver {
 
   /** Returns a summary of the requests, once all have ended. */
   static String sendRequests(
-      RunContext run, RoostClient client, Traffic traffic, Scenario scenario) {
+      RunContext run, CheckClient client, Dataset dataset, Scenario scenario) {
     var permits = new Semaphore(MAX_PENDING_REQUESTS);
     var latencies = new ConcurrentHistogram(3);
     var failedCount = new LongAdder();
     String name = "side traffic " + Formats.formatName(scenario.getSidePattern());
     run.recorder.recordWindow(new Window(name, scenario.startSecond(), scenario.getEndSecond()));
-    SideTraffic requests = scenario.createSideTraffic(traffic);
+    SideTraffic requests = scenario.createSideTraffic(new Traffic(dataset, run.settings.traffic()));
     while (requests.hasNext() && run.clock.getNanos() < run.endNanos) {
       SideTraffic.Request request = requests.next();
       long sentNanos = run.clock.sleepUntil(request.timeNanos());
       permits.acquireUninterruptibly();
       var _ =
-          sendRequest(run, client, request, sentNanos)
+          client
+              .sendCheck(request.query(), request.ids())
+              .thenAccept(answer ->
+                  run.verifier.verifyCheck(request.query(), request.ids(), sentNanos, answer))
               .whenComplete((_, failure) -> {
                 latencies.recordValue(run.clock.getNanos() - request.timeNanos());
                 failedCount.add(failure == null ? 0 : 1);
@@ -50,30 +50,5 @@ final class SideTrafficDriver {
             failedCount.sum(),
             latencies.getValueAtPercentile(50) / 1e6,
             latencies.getValueAtPercentile(99) / 1e6);
-  }
-
-  private static CompletableFuture<Void> sendRequest(
-      RunContext run, RoostClient client, SideTraffic.Request request, long sentNanos) {
-    Query query = request.query();
-    long[] ids = request.ids();
-    if (ids.length == 1) {
-      return client
-          .containsAsync(query.expression(), ids[0])
-          .thenAccept(answer ->
-              run.verifier.verifyCheck(
-                  query,
-                  ids[0],
-                  sentNanos,
-                  new CheckAnswer(answer.getValue(), answer.getVersions())));
-    }
-    return client
-        .containsEachAsync(query.expression(), ids)
-        .thenAccept(answer -> {
-          Map<String, Long> versions = answer.getVersions();
-          for (int i = 0; i < ids.length; i++) {
-            run.verifier.verifyCheck(
-                query, ids[i], sentNanos, new CheckAnswer(answer.getValue()[i], versions));
-          }
-        });
   }
 }

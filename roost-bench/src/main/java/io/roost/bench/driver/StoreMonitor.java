@@ -1,10 +1,16 @@
 package io.roost.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bench.report.Metric;
+import io.roost.bench.workload.SyntheticSegment;
 import io.roost.devstore.StoreControlClient;
 import io.roost.devstore.StoreOperation;
 import io.roost.devstore.StoreStatistics;
+import io.roost.devstore.cluster.LocalCluster;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +19,15 @@ import java.util.function.Supplier;
 /** Reads the counters of every shard of the test store. */
 final class StoreMonitor implements AutoCloseable {
   private final StoreLocation location;
+  private final ObjectStore store;
   private final List<StoreControlClient> shards;
 
   StoreMonitor(Fleet fleet) {
     location = fleet.store();
+    store = location.open();
     shards =
         location.endpoints().stream()
-            .map(endpoint -> new StoreControlClient(List.of(endpoint), fleet.storeToken()))
+            .map(endpoint -> new StoreControlClient(List.of(endpoint), fleet.tokens().store()))
             .toList();
   }
 
@@ -39,16 +47,25 @@ final class StoreMonitor implements AutoCloseable {
         Metric.STORE_READ_BYTES, statistics.getBytesSent());
   }
 
-  /** Returns how many bytes of the object of {@code version} the store has sent. */
+  SegmentVersion readCurrentVersion(SyntheticSegment segment) {
+    return requireNonNull(
+        new MetadataReader(store).readPointer(segment.getName()).getPublishedPointer().getData());
+  }
+
+  /**
+   * Returns how many bytes of the object of {@code version} the store has sent, except to writers.
+   */
   long readObjectBytes(SegmentVersion version) {
     String key = location.prefix() + version.getObjectKey();
     return shards.stream()
-        .mapToLong(shard -> shard.getObjectBytesSent(location.bucket(), key))
+        .mapToLong(shard ->
+            shard.getObjectBytesSent(location.bucket(), key, LocalCluster.WRITER_NAME_PREFIX))
         .sum();
   }
 
   @Override
   public void close() {
     shards.forEach(StoreControlClient::close);
+    store.close();
   }
 }

@@ -37,11 +37,17 @@ final class Verifier {
         (_, previous) -> new Deadline(version, acknowledgedNanos + FRESHNESS_NANOS, previous));
   }
 
-  void verifyCheck(Query query, long id, long sentNanos, CheckAnswer answer) {
+  void verifyCheck(Query query, long[] ids, long sentNanos, CheckAnswer answer) {
     long[] versions = verifyVersions(query, sentNanos, answer.versions());
-    if (answer.member() != query.contains(versions, id)) {
-      recorder.recordProblem(
-          Outcome.WRONG_ANSWER, sentNanos, query.expression() + " for id " + id + ": " + answer);
+    for (int index = 0; index < ids.length; index++) {
+      boolean member = answer.members()[index];
+      if (member != query.contains(versions, ids[index])) {
+        recorder.recordProblem(
+            Outcome.WRONG_ANSWER,
+            sentNanos,
+            "%s is %s for id %s on %s"
+                .formatted(query.expression(), member, ids[index], answer.versions()));
+      }
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
- * One client for each zone of a shard. They take the checks in turn, from one thread, and their
+ * One client for each zone of a driver. They take the checks in turn, from one thread, and their
  * requests are counted.
  */
 final class ZoneClients implements CheckClient, AutoCloseable {
@@ -31,10 +31,10 @@ final class ZoneClients implements CheckClient, AutoCloseable {
           .collect(toMap(metric -> metric, _ -> new LongAdder()));
   private int clientIndex;
 
-  ZoneClients(RunSettings settings, Fleet fleet, int shardIndex) {
+  ZoneClients(RunSettings settings, Fleet fleet, int driverIndex) {
     this.fleet = fleet;
     var zones = new Zones(settings.zoneCount());
-    for (int zone : zones.listClientZones(new Shard(shardIndex, settings.shardCount()))) {
+    for (int zone : zones.listClientZones(new Shard(driverIndex, settings.countDrivers()))) {
       Set<HostPort> zoneReaders = Set.copyOf(zones.selectReaders(fleet.readers(), zone));
       AttemptListener listener = (reader, kind) -> countRequest(kind, zoneReaders.contains(reader));
       clients.add(
@@ -49,20 +49,17 @@ final class ZoneClients implements CheckClient, AutoCloseable {
     RoostClient client =
         fleet.createClientBuilder().setZone(zone).setAttemptListener(listener).connect();
     closeActions.add(client::close);
-    return (query, id) ->
-        client
-            .containsAsync(query.expression(), id)
-            .thenApply(answer -> new CheckAnswer(answer.getValue(), answer.getVersions()));
+    return CheckClient.wrapClient(client);
   }
 
   private CheckClient createHttpClient(AttemptListener listener) {
-    var client = new ReaderHttpClient(fleet.token());
+    var client = new ReaderHttpClient(fleet.tokens().read());
     closeActions.add(client::close);
     List<HostPort> readers = fleet.readers();
-    return (query, id) -> {
+    return (query, ids) -> {
       HostPort reader = readers.get(ThreadLocalRandom.current().nextInt(readers.size()));
       listener.onAttempt(reader, AttemptListener.Kind.FIRST);
-      return client.sendCheck(reader, query, id);
+      return client.sendCheck(reader, query, ids);
     };
   }
 
@@ -85,9 +82,9 @@ final class ZoneClients implements CheckClient, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<CheckAnswer> sendCheck(Query query, long id) {
+  public CompletableFuture<CheckAnswer> sendCheck(Query query, long[] ids) {
     clientIndex = (clientIndex + 1) % clients.size();
-    return clients.get(clientIndex).sendCheck(query, id);
+    return clients.get(clientIndex).sendCheck(query, ids);
   }
 
   int getClientCount() {

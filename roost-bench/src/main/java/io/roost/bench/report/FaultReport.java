@@ -5,7 +5,11 @@ import static io.roost.bench.report.Formats.formatPercent;
 import static io.roost.bench.report.Formats.formatRow;
 
 import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Compares the seconds during and after a fault with those before it. */
 final class FaultReport {
@@ -47,13 +51,55 @@ final class FaultReport {
         + formatPeriod("After 30 s", settled, Math.min(end, settled + WINDOW_SECONDS))
         + formatPeriod("After the end", end, recoveryEnd)
         + (baseline.getCheckCount() == 0 ? "" : formatWorstWindows())
-        + formatRow(
-            "  Misses + failures under 1%",
-            "during: "
-                + formatRecovery(start, end)
-                + (end < recoveryEnd
-                    ? ", after the end: " + formatRecovery(end, recoveryEnd)
-                    : ""));
+        + formatRecoveries("Misses + failures under 1%", FaultReport::hasFewMisses, recoveryEnd)
+        + formatRecoveries("p99 within 10 ms", FaultReport::isFast, recoveryEnd)
+        + (fault.restart() == null ? "" : formatRestart(fault.restart(), nextFaultStart));
+  }
+
+  private static boolean hasFewMisses(Interval sum) {
+    return sum.getPerCheck(Metric.CACHE_MISSES) + sum.getPerCheck(Metric.FAILED_CHECKS)
+        < RECOVERED_MISS_RATIO;
+  }
+
+  private static boolean isFast(Interval sum) {
+    return sum.getTailShare() <= 0.01;
+  }
+
+  private String formatRecoveries(String label, Predicate<Interval> isRecovered, int recoveryEnd) {
+    return formatRow(
+        "  " + label,
+        "during: "
+            + formatRecovery(start, end, isRecovered)
+            + (end < recoveryEnd
+                ? ", after the end: " + formatRecovery(end, recoveryEnd, isRecovered)
+                : ""));
+  }
+
+  private String formatRestart(Window.Restart restart, int nextFaultStart) {
+    int open = restart.portsOpenSecond();
+    String reads =
+        formatRow(
+            "  Reads of global segments",
+            new TreeMap<>(restart.globalReads())
+                .entrySet().stream()
+                    .map(entry -> entry.getKey() + " " + Formats.formatRatio(entry.getValue()))
+                    .toArray(String[]::new));
+    if (open >= nextFaultStart) {
+      return formatRow("  Last port opened", "not before second " + nextFaultStart) + reads;
+    }
+    OptionalInt lastFailure =
+        IntStream.range(open, nextFaultStart)
+            .filter(second -> result.seconds().get(second).getMetric(Metric.FAILED_CHECKS) > 0)
+            .max();
+    return formatRow(
+            "  Last port opened",
+            "in second " + open,
+            lastFailure.isEmpty()
+                ? "then no failed check"
+                : "then failed checks for " + (lastFailure.getAsInt() + 1 - open) + " s",
+            "misses + failures under 1% "
+                + formatRecovery(open, nextFaultStart, FaultReport::hasFewMisses))
+        + reads;
   }
 
   private String formatPeriod(String label, int startSecond, int endSecond) {
@@ -88,14 +134,13 @@ final class FaultReport {
     return result.sumSeconds(worstStart, Math.min(end, worstStart + WINDOW_SECONDS));
   }
 
-  /** Returns from when, counted from {@code startSecond}, every 10 s is under the threshold. */
-  private String formatRecovery(int startSecond, int endSecond) {
+  /** Returns from when, counted from {@code startSecond}, every 10 s pass {@code isRecovered}. */
+  private String formatRecovery(int startSecond, int endSecond, Predicate<Interval> isRecovered) {
     int lastStart = Math.max(startSecond, endSecond - WINDOW_SECONDS);
     int second = lastStart;
     for (; second >= startSecond; second--) {
-      Interval sum = result.sumSeconds(second, Math.min(endSecond, second + WINDOW_SECONDS));
-      if (sum.getPerCheck(Metric.CACHE_MISSES) + sum.getPerCheck(Metric.FAILED_CHECKS)
-          >= RECOVERED_MISS_RATIO) {
+      if (!isRecovered.test(
+          result.sumSeconds(second, Math.min(endSecond, second + WINDOW_SECONDS)))) {
         break;
       }
     }

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * What happened in one or more seconds. A check belongs to the second for which it was scheduled.
  * An interval from {@link #createEmpty} accepts concurrent updates.
  *
- * @param latencies check latencies in microseconds
+ * @param latencies check latencies in microseconds, with one value for each id
+ * @param batchLatencies those of {@code latencies} whose ids were sent in batches
  * @param echoLatencies echo latencies in microseconds
  * @param readerLoads the values of the load metrics by reader address
  */
 public record Interval(
     Histogram latencies,
+    Histogram batchLatencies,
     Histogram echoLatencies,
     Map<Metric, Long> metrics,
     Map<Metric, Map<String, Long>> readerLoads) {
@@ -31,7 +33,11 @@ public record Interval(
 
   public static Interval createEmpty() {
     return new Interval(
-        createHistogram(), createHistogram(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+        createHistogram(),
+        createHistogram(),
+        createHistogram(),
+        new ConcurrentHashMap<>(),
+        new ConcurrentHashMap<>());
   }
 
   /** Returns a thread-safe histogram of microseconds, which rounds up by less than 1%. */
@@ -74,6 +80,19 @@ public record Interval(
     return latencies.getTotalCount();
   }
 
+  /** Returns the latencies of the ids that were sent singly. */
+  Histogram computeSingleLatencies() {
+    Histogram singles = latencies.copy();
+    singles.subtract(batchLatencies);
+    return singles;
+  }
+
+  /** Returns {@code metric} divided by the number of client calls. */
+  double getPerCall(Metric metric) {
+    long singleCount = getCheckCount() - batchLatencies.getTotalCount();
+    return (double) getMetric(metric) / (singleCount + getMetric(Metric.BATCH_CALLS));
+  }
+
   /** Returns {@code metric} divided by the number of checks. */
   public double getPerCheck(Metric metric) {
     return (double) getMetric(metric) / getCheckCount();
@@ -103,13 +122,14 @@ public record Interval(
     return latencies.getValueAtPercentile(99);
   }
 
-  /** Returns a lower bound of the share of the checks that none of {@code counters} counts. */
+  /** Returns a lower bound of the share of the calls that none of {@code counters} counts. */
   double getShareWithout(Metric... counters) {
-    return Math.max(0, 1 - Arrays.stream(counters).mapToDouble(this::getPerCheck).sum());
+    return Math.max(0, 1 - Arrays.stream(counters).mapToDouble(this::getPerCall).sum());
   }
 
   void addInterval(Interval other) {
     latencies.add(other.latencies);
+    batchLatencies.add(other.batchLatencies);
     echoLatencies.add(other.echoLatencies);
     other.metrics.forEach(this::recordMetric);
     other.readerLoads.forEach(

@@ -9,10 +9,20 @@ public enum Metric {
   SLOW_SHUFFLED_CAMPAIGN_CHECKS,
   SLOW_GLOBAL_CHECKS,
   SLOW_ZIPF_CHECKS,
-  /** Checks that the driver sent more than 1 ms after their scheduled time. */
+  SLOW_TRIGGERED_CHECKS,
+  /** Calls with several ids, each of which counts as a check. */
+  BATCH_CALLS,
+  /** Calls that the driver sent more than 1 ms after their scheduled time. */
   LATE_CHECKS,
+  /** Versions that were acknowledged. */
+  PUBLISHES,
   CACHE_MISSES,
   READER_CPU_MICROS,
+  DRIVER_CPU_MICROS,
+  /** Of the writers that the driver started. */
+  WRITER_CPU_MICROS,
+  /** Of the store, if the driver started it. */
+  STORE_CPU_MICROS,
   STORE_REQUESTS,
   STORE_GETS,
   STORE_THROTTLED_REQUESTS,
@@ -59,6 +69,7 @@ public enum Metric {
       case SHUFFLED_CAMPAIGN -> SLOW_SHUFFLED_CAMPAIGN_CHECKS;
       case GLOBAL -> SLOW_GLOBAL_CHECKS;
       case ZIPF -> SLOW_ZIPF_CHECKS;
+      case TRIGGERED -> SLOW_TRIGGERED_CHECKS;
     };
   }
 

@@ -18,7 +18,8 @@ public enum Outcome {
    * that stops every reader starts another warm-up.
    */
   FAILED_WARM_UP_COUNT(false),
-  FAILED_CHECK(false),
+  /** A call failed. It is one check, or a batch. */
+  FAILED_CALL(false),
   /** An echo got no reply, and counts as infinitely slow. */
   FAILED_ECHO(false),
   /** A reader answered a probe of a changed id. */

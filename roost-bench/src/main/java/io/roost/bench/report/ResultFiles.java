@@ -24,7 +24,7 @@ import tools.jackson.databind.module.SimpleModule;
 
 /** Reads and writes the files of a run. A result is JSON under gzip, which adds a checksum. */
 public final class ResultFiles {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final double[] TIMELINE_PERCENTILES = {50, 99, 99.9, 100};
   private static final JsonMapper MAPPER =
       JsonMapper.builder()

@@ -156,10 +156,11 @@ public record RunResult(
         .toList();
   }
 
-  /** Returns the windows that start inside the run, in time order. */
+  /** Returns the events and faults that start inside the run, in time order. */
   List<Window> sortWindows() {
     List<Window> sorted = new ArrayList<>(windows);
-    sorted.removeIf(window -> window.startSecond() >= seconds.size());
+    sorted.removeIf(
+        window -> window.kind() == Window.Kind.PHASE || window.startSecond() >= seconds.size());
     sorted.sort(Comparator.comparingInt(Window::startSecond));
     return sorted;
   }

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.joining;
 import io.roost.bench.workload.CheckKind;
 import io.roost.bench.workload.DatasetSettings;
 import io.roost.bench.workload.TrafficSettings;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.function.Function;
@@ -34,7 +35,7 @@ public final class TextReport {
     measured = result.sumMeasuredSeconds();
   }
 
-  /** Returns the summary of the measured period, the named windows and the verdict. */
+  /** Returns the summary of the measured period, the windows, the phases and the verdict. */
   public static String formatSummary(RunResult result, OptionalDouble lowestMissRatio) {
     var report = new TextReport(result);
     report.appendSettings();
@@ -45,8 +46,9 @@ public final class TextReport {
     report.text.append(DiskReport.formatRows(result));
     report.appendColdStart();
     report.appendTimings();
-    report.appendVerdict();
     report.appendWindows();
+    report.text.append('\n').append(PhaseTable.formatTable(result)).append('\n');
+    report.appendVerdict();
     return report.text.toString();
   }
 
@@ -70,11 +72,13 @@ public final class TextReport {
         formatName(traffic.variant()),
         formatDecimal(traffic.checksPerSecond(), 0) + " checks/s",
         formatName(settings.client()) + " client",
+        "drivers " + settings.countDrivers(),
         "zones " + settings.zoneCount(),
         "seed " + traffic.seed());
     appendRow(
         "Data",
         dataset.segmentCount() + " segments",
+        dataset.tenantCount() + " tenants",
         "median " + dataset.medianCardinality(),
         dataset.idSpace().idCount() + " possible ids",
         "seed " + dataset.seed());
@@ -106,6 +110,7 @@ public final class TextReport {
     appendRow(
         "Over 5 ms, of all checks",
         Stream.of(CheckKind.values())
+            .filter(kind -> measured.getMetric(Metric.getSlowCheckMetric(kind)) > 0)
             .map(kind ->
                 formatName(kind)
                     + " "
@@ -136,37 +141,40 @@ public final class TextReport {
           (double) idle.getMetric(Metric.ECHO_CPU_MICROS) / idle.getMetric(Metric.ECHO_REQUESTS);
       appendRow("Echo servers", formatDecimal(micros, 1) + " us of CPU per request");
     }
-    appendRow(
-        "p99 over the idle echo's",
-        Formats.formatP99Ratio(measured.latencies(), idle.echoLatencies()));
+    Histogram lower =
+        Stream.of(idle.echoLatencies(), measured.echoLatencies())
+            .filter(echo -> echo.getTotalCount() > 0)
+            .min(Comparator.comparingLong(echo -> echo.getValueAtPercentile(99)))
+            .orElseThrow();
+    appendRow("p99 over the lower echo's", Formats.formatP99Ratio(measured.latencies(), lower));
   }
 
   private void appendRouting() {
-    double hedges = measured.getPerCheck(Metric.HEDGES);
-    double retries = measured.getPerCheck(Metric.RETRIES);
+    double hedges = measured.getPerCall(Metric.HEDGES);
+    double retries = measured.getPerCall(Metric.RETRIES);
     double clientRequests = 1 + hedges + retries;
     appendRow(
         "Client requests",
         "hedges add " + formatPercent(hedges),
         "retries add " + formatPercent(retries),
-        formatPercent(1 - measured.getPerCheck(Metric.CROSS_ZONE_REQUESTS) / clientRequests)
+        formatPercent(1 - measured.getPerCall(Metric.CROSS_ZONE_REQUESTS) / clientRequests)
             + " go to the client's zone");
     if (!measured.metrics().containsKey(Metric.PEER_REQUESTS)) {
       return;
     }
-    double peerRequests = measured.getPerCheck(Metric.PEER_REQUESTS);
+    double peerRequests = measured.getPerCall(Metric.PEER_REQUESTS);
     appendRow(
-        "Round trips per check",
+        "Round trips per call",
         formatDecimal(clientRequests + peerRequests, 3),
         formatDecimal(peerRequests, 3) + " of them between readers");
     appendRow(
-        "Checks with one round trip",
+        "Calls with one round trip",
         "at least "
             + formatPercent(
                 measured.getShareWithout(Metric.FORWARDED_CHECKS, Metric.HEDGES, Metric.RETRIES)));
     if (result.settings().zoneCount() > 1) {
       appendRow(
-          "Checks inside their zone",
+          "Calls inside their zone",
           "at least "
               + formatPercent(
                   measured.getShareWithout(Metric.FORWARDED_CHECKS, Metric.CROSS_ZONE_REQUESTS)));
@@ -216,9 +224,20 @@ public final class TextReport {
           "peak RSS " + (measured.getMetric(Metric.READER_PEAK_RSS_BYTES) >> 20) + " MiB",
           "cache " + (measured.getMetric(Metric.READER_CACHE_CAPACITY_BYTES) >> 20) + " MiB");
     }
+    appendRow(
+        "Cores in use",
+        formatCores("readers", Metric.READER_CPU_MICROS),
+        formatCores("drivers", Metric.DRIVER_CPU_MICROS),
+        formatCores("writers", Metric.WRITER_CPU_MICROS),
+        formatCores("store", Metric.STORE_CPU_MICROS));
     if (measured.metrics().containsKey(Metric.STORE_REQUESTS)) {
       appendStoreUsage();
     }
+  }
+
+  private String formatCores(String label, Metric cpuMicros) {
+    double cores = measured.getMetric(cpuMicros) / 1e6 / result.settings().measuredSeconds();
+    return label + " " + (cores == 0 ? "-" : formatDecimal(cores, 1));
   }
 
   private void appendStoreUsage() {
@@ -270,9 +289,22 @@ public final class TextReport {
     appendRow("Errors, warm-up included", failures.isEmpty() ? "none" : formatCounts(failures));
     result.problems().forEach(problem -> text.append("  ").append(problem).append('\n'));
     List<Outcome> disqualifications = result.findDisqualifications();
+    long failedCount = measured.getMetric(Metric.FAILED_CHECKS);
+    String verdict = failedCount == 0 ? "valid" : "FAILED CHECKS";
     appendRow(
         "Verdict",
-        disqualifications.isEmpty() ? "valid" : "INVALID: " + formatCounts(disqualifications));
+        (disqualifications.isEmpty() ? verdict : "INVALID: " + formatCounts(disqualifications))
+            + "; failed checks: "
+            + formatFailures(measured)
+            + " after the warm-up",
+        formatFailures(result.sumSeconds(0, result.settings().warmUpSeconds())) + " in it");
+  }
+
+  private static String formatFailures(Interval period) {
+    long count = period.getMetric(Metric.FAILED_CHECKS);
+    return count == 0
+        ? "0"
+        : count + " (" + formatPercent(period.getPerCheck(Metric.FAILED_CHECKS)) + ")";
   }
 
   private String formatCounts(List<Outcome> outcomes) {

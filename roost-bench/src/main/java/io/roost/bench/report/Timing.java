@@ -6,7 +6,8 @@ public enum Timing {
   COUNT("Counts"),
   COLD_COUNT("Cold counts"),
   PUBLISH("Publishes"),
-  ACKNOWLEDGEMENT("Last chunk to acknowledgement");
+  UPDATE("Updates of hot segments"),
+  ACKNOWLEDGEMENT("Last byte to acknowledgement");
 
   private final String label;
 

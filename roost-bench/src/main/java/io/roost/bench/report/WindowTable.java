@@ -20,7 +20,7 @@ public final class WindowTable {
           new Column("> 10 ms", sum -> formatPercent(sum.getTailShare())),
           new Column("Misses", sum -> formatPercent(sum.getPerCheck(Metric.CACHE_MISSES))),
           new Column("Failed", sum -> sum.getMetric(Metric.FAILED_CHECKS)),
-          new Column("Hedges", sum -> formatPercent(sum.getPerCheck(Metric.HEDGES))),
+          new Column("Hedges", sum -> formatPercent(sum.getPerCall(Metric.HEDGES))),
           new Column("Echo p99", sum -> formatMillis(sum.echoLatencies(), 99)),
           new Column(
               "Store MB", sum -> formatDecimal(sum.getMetric(Metric.STORE_READ_BYTES) / 1e6, 0)),

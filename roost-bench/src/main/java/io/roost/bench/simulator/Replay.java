@@ -1,6 +1,7 @@
 package io.roost.bench.simulator;
 
 import io.roost.bench.workload.CheckStream;
+import io.roost.bench.workload.Publish;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.Traffic;
 import java.util.Comparator;
@@ -40,7 +41,7 @@ abstract class Replay {
 
   /** Replays one of {@code shardCount} equal random shares of the checks. */
   final ReplayStatistics replayTraffic(int shardCount) {
-    for (Traffic.Publish publish : traffic.getPublishes(settings.getEndNanos())) {
+    for (Publish publish : traffic.getPublishes(settings.getEndNanos())) {
       scheduleAt(publish.timeNanos(), () -> publishVersion(publish.segment().getIndex()));
     }
     CheckStream checks = traffic.createCheckStream(0, shardCount);

@@ -7,5 +7,7 @@ public enum CheckKind {
   /** A uniform id against a global segment. */
   GLOBAL,
   /** A member or a uniform id against another segment, chosen by popularity. */
-  ZIPF
+  ZIPF,
+  /** A recent id against one of a tenant's standing expressions. */
+  TRIGGERED
 }

@@ -20,9 +20,12 @@ public final class CountOracle {
 
   /** Returns the cardinality of {@code query} on {@code versions}, one per operand. */
   public long computeCount(Query query, long[] versions) {
+    if (query.isUnion()) {
+      throw new IllegalArgumentException("cannot count the union " + query.expression());
+    }
     List<SyntheticSegment> operands = query.operands();
     long count = countIntersection(operands);
-    if (query.excludesLast()) {
+    if (query.excludedCount() == 1) {
       count = countIntersection(operands.subList(0, operands.size() - 1)) - count;
     }
     long[] initialVersions = new long[operands.size()];

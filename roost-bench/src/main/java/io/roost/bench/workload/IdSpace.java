@@ -5,7 +5,7 @@ import io.roost.protocol.Arguments;
 /** The {@code idCount} consecutive ids from {@code firstId} that a dataset uses. */
 public record IdSpace(long firstId, long idCount) {
   private static final long ID_LIMIT = 1L << 32;
-  private static final long MIN_ID_COUNT = 1L << 16;
+  static final long MIN_ID_COUNT = 1L << 16;
 
   public IdSpace {
     Arguments.checkRange("firstId", firstId, 0, ID_LIMIT - MIN_ID_COUNT);

@@ -2,7 +2,6 @@ package io.roost.bench.workload;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +12,7 @@ final class Popularity {
   private static final long DRIFT_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
 
   private final int[] segmentIndexByRank;
-  private final double[] cumulativeShares;
+  private final Zipf ranks;
   private final boolean drifting;
   private final long seed;
 
@@ -26,27 +25,17 @@ final class Popularity {
       ranking.sort(Comparator.comparingLong(segment -> -segment.getCardinality()));
     }
     segmentIndexByRank = ranking.stream().mapToInt(SyntheticSegment::getIndex).toArray();
-    double[] sums = new double[ranking.size()];
-    double sum = 0;
-    for (int rank = 0; rank < sums.length; rank++) {
-      sum += StrictMath.pow(rank + 1, -settings.zipfExponent());
-      sums[rank] = sum;
-    }
-    cumulativeShares = Arrays.stream(sums).map(value -> value / sums[sums.length - 1]).toArray();
+    ranks = new Zipf(ranking.size(), settings.zipfExponent());
   }
 
   int sampleSegmentIndex(SplittableRandom random, long timeNanos) {
-    int found = Arrays.binarySearch(cumulativeShares, random.nextDouble());
-    return getSegmentIndex(found < 0 ? -found - 1 : found, timeNanos);
+    return getSegmentIndex(ranks.sampleRank(random), timeNanos);
   }
 
   /** Adds each segment's part of {@code totalShare} to {@code sharesBySegmentIndex}. */
   void addShares(double[] sharesBySegmentIndex, double totalShare, long timeNanos) {
-    double previous = 0;
-    for (int rank = 0; rank < cumulativeShares.length; rank++) {
-      sharesBySegmentIndex[getSegmentIndex(rank, timeNanos)] +=
-          totalShare * (cumulativeShares[rank] - previous);
-      previous = cumulativeShares[rank];
+    for (int rank = 0; rank < segmentIndexByRank.length; rank++) {
+      sharesBySegmentIndex[getSegmentIndex(rank, timeNanos)] += totalShare * ranks.getShare(rank);
     }
   }
 

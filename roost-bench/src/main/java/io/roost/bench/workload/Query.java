@@ -1,18 +1,21 @@
 package io.roost.bench.workload;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * An intersection of distinct segments, less one more segment if {@code excludesLast}.
+ * An intersection or a union of distinct segments, less the last {@code excludedCount} operands.
  *
  * @param expression the query in Roost's syntax, with the operands in order
  */
-public record Query(String expression, List<SyntheticSegment> operands, boolean excludesLast) {
+public record Query(
+    String expression, List<SyntheticSegment> operands, boolean isUnion, int excludedCount) {
   /** Returns {@code operands[0] AND operands[1] AND ...}, or a single segment. */
   public static Query createIntersection(SyntheticSegment... operands) {
     List<SyntheticSegment> list = List.of(operands);
-    List<String> names = list.stream().map(SyntheticSegment::getName).toList();
-    return new Query(String.join(" AND ", names), list, false);
+    return new Query(joinNames(list, " AND "), list, false, 0);
   }
 
   /** Returns {@code first AND second EXCLUDING excluded}. */
@@ -21,21 +24,50 @@ public record Query(String expression, List<SyntheticSegment> operands, boolean 
     return new Query(
         first.getName() + " AND " + second.getName() + " EXCLUDING " + excluded.getName(),
         List.of(first, second, excluded),
-        true);
+        false,
+        1);
+  }
+
+  /** Returns the union of {@code included}, less each of {@code excluded}. Neither is empty. */
+  static Query createUnion(List<SyntheticSegment> included, List<SyntheticSegment> excluded) {
+    return new Query(
+        "(" + joinNames(included, " OR ") + ") EXCLUDING " + joinNames(excluded, " EXCLUDING "),
+        Stream.concat(included.stream(), excluded.stream()).toList(),
+        true,
+        excluded.size());
+  }
+
+  private static String joinNames(List<SyntheticSegment> segments, String operator) {
+    return segments.stream().map(SyntheticSegment::getName).collect(joining(operator));
+  }
+
+  /** Returns the number of operands before the excluded ones. */
+  public int getIncludedCount() {
+    return operands.size() - excludedCount;
   }
 
   /** Returns whether a member of the result must be absent from the operand. */
   public boolean isExcluded(int operandIndex) {
-    return excludesLast && operandIndex == operands.size() - 1;
+    return operandIndex >= getIncludedCount();
   }
 
   /** Returns the expected answer of a check on {@code versions}, one per operand. */
   public boolean contains(long[] versions, long id) {
-    for (int index = 0; index < operands.size(); index++) {
-      if (operands.get(index).contains(versions[index], id) == isExcluded(index)) {
-        return false;
+    int includedCount = getIncludedCount();
+    boolean isIncluded =
+        isUnion
+            ? hasOperandWith(true, 0, includedCount, versions, id)
+            : !hasOperandWith(false, 0, includedCount, versions, id);
+    return isIncluded && !hasOperandWith(true, includedCount, operands.size(), versions, id);
+  }
+
+  private boolean hasOperandWith(
+      boolean membership, int fromIndex, int toIndex, long[] versions, long id) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      if (operands.get(index).contains(versions[index], id) == membership) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 }

@@ -10,24 +10,21 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
 /**
- * Every version of one generated segment, as a pure function of a seed. Immutable.
+ * Every version of one generated segment, as a pure function of a seed. Thread-safe.
  *
  * <p>The id space is cut into equal cells. Each cell holds one extent (a cluster or a run; for an
  * even segment, the whole space) at a random offset. The extents, laid end to end, are the
- * positions of a {@link Pattern}. That is version 1. Every later version is version 1 with {@link
- * #CHANGED_ID_COUNT} ids of its own inverted, so no version depends on the one before it.
+ * positions of a {@link Pattern}. That is version 1. Each later version adds or removes a few ids:
+ * see {@link ChangeHistory}.
  */
 public final class SyntheticSegment {
-  /** The number of ids in which a later version differs from version 1. */
-  public static final int CHANGED_ID_COUNT = 16;
-
   private final int index;
   private final String name;
   private final Shape shape;
   private final long cardinality;
   private final IdSpace idSpace;
   private final long extentSeed;
-  private final long changeSeed;
+  private final ChangeHistory history;
   private final long extentCount;
   private final long extentLength;
   private final long cellLength;
@@ -44,7 +41,7 @@ public final class SyntheticSegment {
     this.idSpace = idSpace;
     var random = new SplittableRandom(seed);
     extentSeed = random.nextLong();
-    changeSeed = random.nextLong();
+    history = new ChangeHistory(this, random.nextLong());
     double membersPerExtent =
         switch (shape) {
           case EVEN -> (double) cardinality;
@@ -76,6 +73,10 @@ public final class SyntheticSegment {
     return name;
   }
 
+  public IdSpace getIdSpace() {
+    return idSpace;
+  }
+
   public Shape getShape() {
     return shape;
   }
@@ -93,15 +94,19 @@ public final class SyntheticSegment {
   /** Answers in constant time. */
   public boolean contains(long version, long id) {
     return idSpace.contains(id)
-        && isInitialMember(id)
-            != (version > 1 && getChanges(version).contains(id - idSpace.firstId()));
+        && isInitialMember(id) != (version > 1 && history.isInverted(version, id));
+  }
+
+  /** Returns the difference between {@code version}, which is at least 2, and the one before. */
+  public Change getChange(long version) {
+    return history.getChange(version);
   }
 
   /** Returns the ascending ids in which {@code version} differs from version 1. */
   public long[] getChangedIds(long version) {
-    Pattern changes = getChanges(version);
-    return LongStream.range(0, version > 1 ? CHANGED_ID_COUNT : 0)
-        .map(rank -> idSpace.firstId() + changes.selectPosition(rank))
+    return LongStream.rangeClosed(2, version)
+        .flatMap(each -> Arrays.stream(getChange(each).getIds()))
+        .sorted()
         .toArray();
   }
 
@@ -204,11 +209,6 @@ public final class SyntheticSegment {
     return idSpace.firstId()
         + extent * cellLength
         + Hashing.computeBounded(extentSeed, extent, cellLength - extentLength + 1);
-  }
-
-  private Pattern.Sparse getChanges(long version) {
-    return new Pattern.Sparse(
-        Hashing.computeHash(changeSeed, version), CHANGED_ID_COUNT, idSpace.idCount());
   }
 
   @Override

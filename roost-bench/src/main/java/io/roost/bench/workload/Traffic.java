@@ -4,27 +4,26 @@ import io.roost.protocol.Arguments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * The seeded checks, publishes and counts of a benchmark. Times are nanoseconds from the start of
- * the warm-up. Immutable.
+ * The workloads {@code send}, {@code flat} and {@code burst}. Immutable.
  *
  * <p>Campaigns and popularity depend on the seed and the time alone, so the streams of several
  * shards add up to the same distribution as a single stream.
  */
-public final class Traffic {
+public final class Traffic implements TrafficModel {
   /** The length of the burst in {@link Workload#BURST}. */
   public static final Duration BURST_DURATION = Duration.ofMinutes(1);
 
   static final double CAMPAIGN_SHARE = 0.6;
   static final double GLOBAL_SHARE = 0.2;
 
-  private static final int BURST_RATE_FACTOR = 3;
+  static final int BURST_RATE_FACTOR = 3;
   private static final int BURST_PUBLISH_COUNT = 300;
   private static final int PUBLISHES_PER_GLOBAL_PUBLISH = 10;
   private static final int CAMPAIGNS_PER_SHUFFLED_CAMPAIGN = 4;
@@ -42,12 +41,6 @@ public final class Traffic {
   private final long checkSeed;
   private final long publishSeed;
   private final long countSeed;
-
-  /** The start of a load of the next version of {@code segment}. */
-  public record Publish(long timeNanos, SyntheticSegment segment) {}
-
-  /** The start of a count. */
-  public record Count(long timeNanos, Query query) {}
 
   public Traffic(Dataset dataset, TrafficSettings settings) {
     this.dataset = dataset;
@@ -73,6 +66,7 @@ public final class Traffic {
     }
   }
 
+  @Override
   public Dataset getDataset() {
     return dataset;
   }
@@ -86,6 +80,16 @@ public final class Traffic {
     Arguments.checkRange("shardIndex", shardIndex, 0, shardCount - 1L);
     return new CheckStream(
         this, popularity, Hashing.computeHash(checkSeed, shardIndex), shardCount);
+  }
+
+  @Override
+  public Supplier<CheckRequest> createRequestStream(int shardIndex, int shardCount) {
+    CheckStream checks = createCheckStream(shardIndex, shardCount);
+    return () -> {
+      checks.advance();
+      return new CheckRequest(
+          checks.getTimeNanos(), checks.getKind(), checks.getQuery(), new long[] {checks.getId()});
+    };
   }
 
   /** Returns the query that consists of one segment. */
@@ -144,7 +148,7 @@ public final class Traffic {
         sequence);
   }
 
-  /** Returns the publishes that start before {@code endNanos}, in time order. */
+  @Override
   public List<Publish> getPublishes(long endNanos) {
     var random = new SplittableRandom(publishSeed);
     SplittableRandom burstRandom = random.split();
@@ -155,7 +159,9 @@ public final class Traffic {
           publishes.size() % PUBLISHES_PER_GLOBAL_PUBLISH == PUBLISHES_PER_GLOBAL_PUBLISH / 2;
       int segmentIndex =
           global ? round % Dataset.GLOBAL_COUNT : popularity.sampleSegmentIndex(random, timeNanos);
-      publishes.add(new Publish(timeNanos, dataset.getSegments().get(segmentIndex)));
+      publishes.add(
+          new Publish(
+              timeNanos, dataset.getSegments().get(segmentIndex), Publish.Kind.REPLACEMENT));
     }
     for (int index = 0;
         settings.workload() == Workload.BURST && index < BURST_PUBLISH_COUNT;
@@ -163,29 +169,29 @@ public final class Traffic {
       long timeNanos = burstStartNanos + burstRandom.nextLong(BURST_DURATION.toNanos());
       int segmentIndex = popularity.sampleSegmentIndex(burstRandom, timeNanos);
       if (timeNanos < endNanos) {
-        publishes.add(new Publish(timeNanos, dataset.getSegments().get(segmentIndex)));
+        publishes.add(
+            new Publish(
+                timeNanos, dataset.getSegments().get(segmentIndex), Publish.Kind.REPLACEMENT));
       }
     }
     publishes.sort(Comparator.comparingLong(Publish::timeNanos));
     return publishes;
   }
 
-  /** Returns the counts that start before {@code endNanos}, in time order. */
+  @Override
   public List<Count> getCounts(long endNanos) {
-    List<SyntheticSegment> excluded = new ArrayList<>(dataset.getOtherSegments());
-    Collections.shuffle(excluded, new SplittableRandom(countSeed));
-    List<Count> counts = new ArrayList<>();
-    for (long timeNanos : getPeriodicTimes(settings.countsPerHour(), endNanos)) {
-      SyntheticSegment segment = excluded.get(counts.size() % excluded.size());
-      counts.add(
-          new Count(
-              timeNanos,
-              Query.createExclusion(dataset.getHighValue(), dataset.getEuResidents(), segment)));
-    }
-    return counts;
+    return Count.createSchedule(dataset, settings.countsPerHour(), countSeed, endNanos);
   }
 
-  private static long[] getPeriodicTimes(int eventsPerHour, long endNanos) {
+  @Override
+  public List<Phase> getPhases() {
+    int start = settings.burstStartSeconds();
+    return settings.workload() == Workload.BURST
+        ? List.of(new Phase("burst", start, start + (int) BURST_DURATION.toSeconds()))
+        : List.of();
+  }
+
+  static long[] getPeriodicTimes(int eventsPerHour, long endNanos) {
     if (eventsPerHour == 0) {
       return new long[0];
     }

@@ -7,5 +7,7 @@ public enum Workload {
   /** Only checks on the segments that are not global, Zipf 0.6, at a fifth of the rate. */
   FLAT,
   /** {@link #SEND} with one minute of three times the checks and 300 publishes. */
-  BURST
+  BURST,
+  /** The traffic of the peak scales: see {@link TenantTraffic}. */
+  TENANTS
 }

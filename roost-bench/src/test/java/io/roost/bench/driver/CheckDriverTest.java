@@ -9,6 +9,8 @@ import io.roost.bench.report.Outcome;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
 import io.roost.bench.report.TestSettings;
+import io.roost.bench.workload.CheckKind;
+import io.roost.bench.workload.CheckRequest;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.bench.workload.Traffic;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The run started a minute ago, so every check is overdue and nothing sleeps. */
@@ -31,21 +34,22 @@ class CheckDriverTest {
   private final RunContext run = new RunContext(SETTINGS, start);
   private final RunResult result = run.recorder.getResult(start, List.of(0));
 
-  private static CompletableFuture<CheckAnswer> answerCheck(Query query, long id, boolean wrong) {
+  private static CompletableFuture<CheckAnswer> answerCheck(
+      Query query, long[] ids, boolean wrong) {
     return CompletableFuture.completedFuture(
         new CheckAnswer(
-            query.contains(new long[] {1, 1, 1}, id) != wrong,
+            query.contains(new long[] {1, 1, 1}, ids[0]) != wrong,
             query.operands().stream().collect(toMap(SyntheticSegment::getName, _ -> 1L))));
   }
 
   private Interval sendChecks(CheckClient client) {
-    new CheckDriver(run, client).sendChecks(traffic.createCheckStream(0, 1));
+    new CheckDriver(run, client).sendChecks(traffic.createRequestStream(0, 1));
     return result.sumMeasuredSeconds();
   }
 
   @Test
   void measuresLatencyFromTheScheduledTime() {
-    Interval measured = sendChecks((query, id) -> answerCheck(query, id, false));
+    Interval measured = sendChecks((query, ids) -> answerCheck(query, ids, false));
 
     assertThat(measured.latencies().getMinValue()).isGreaterThan(58_000_000);
     assertThat(result.findDisqualifications()).isEmpty();
@@ -55,9 +59,24 @@ class CheckDriverTest {
   void oneWrongAnswerDisqualifiesTheRun() {
     var checkCount = new AtomicInteger();
 
-    sendChecks((query, id) -> answerCheck(query, id, checkCount.incrementAndGet() == 500));
+    sendChecks((query, ids) -> answerCheck(query, ids, checkCount.incrementAndGet() == 500));
 
     assertThat(result.findDisqualifications()).containsExactly(Outcome.WRONG_ANSWER);
+    assertThat(result.getCount(Outcome.WRONG_ANSWER)).isOne();
+  }
+
+  @Test
+  void everyIdOfABatchIsRecordedAndVerified() {
+    long[] ids = {optedOut.getMember(0), optedOut.getMember(1), optedOut.getMember(2)};
+    var answer = new CheckAnswer(new boolean[] {true, true, false}, Map.of("opted-out", 1L));
+    var timeNanos = new AtomicLong();
+
+    new CheckDriver(run, (_, _) -> CompletableFuture.completedFuture(answer))
+        .sendChecks(() ->
+            new CheckRequest(
+                timeNanos.getAndAdd(run.endNanos), CheckKind.GLOBAL, optedOutQuery, ids));
+
+    assertThat(result.sumMeasuredSeconds().getCheckCount()).isEqualTo(3);
     assertThat(result.getCount(Outcome.WRONG_ANSWER)).isOne();
   }
 
@@ -76,10 +95,11 @@ class CheckDriverTest {
     run.verifier.registerPublish(optedOut, 2, 0);
     run.verifier.registerPublish(optedOut, 3, Verifier.FRESHNESS_NANOS);
 
-    run.verifier.verifyCheck(optedOutQuery, id, Verifier.FRESHNESS_NANOS - 1, oldAnswer);
+    run.verifier.verifyCheck(
+        optedOutQuery, new long[] {id}, Verifier.FRESHNESS_NANOS - 1, oldAnswer);
     assertThat(result.findDisqualifications()).isEmpty();
 
-    run.verifier.verifyCheck(optedOutQuery, id, Verifier.FRESHNESS_NANOS, oldAnswer);
+    run.verifier.verifyCheck(optedOutQuery, new long[] {id}, Verifier.FRESHNESS_NANOS, oldAnswer);
     assertThat(result.findDisqualifications()).containsExactly(Outcome.STALE_ANSWER);
   }
 
@@ -88,7 +108,10 @@ class CheckDriverTest {
     long id = optedOut.getChangedIds(2)[0];
 
     run.verifier.verifyCheck(
-        optedOutQuery, id, 0, new CheckAnswer(optedOut.contains(1, id), Map.of("opted-out", 2L)));
+        optedOutQuery,
+        new long[] {id},
+        0,
+        new CheckAnswer(optedOut.contains(1, id), Map.of("opted-out", 2L)));
 
     assertThat(result.findDisqualifications()).containsExactly(Outcome.WRONG_ANSWER);
   }

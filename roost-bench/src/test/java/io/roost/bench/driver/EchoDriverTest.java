@@ -27,7 +27,7 @@ class EchoDriverTest {
     try (var client = new EchoClient(List.of(server.getAddress()), 1)) {
       new EchoDriver(run, client).sendEchoes();
 
-      assertThat(client.readTotals(0).get(Metric.ECHO_REQUESTS)).isBetween(6_100L, 7_500L);
+      assertThat(client.readTotals(0).get(Metric.ECHO_REQUESTS)).isBetween(4_900L, 6_100L);
       assertThat(client.readTotals(0).get(Metric.ECHO_CPU_MICROS)).isPositive();
     }
     assertThat(result.idlePeriod().echoLatencies().getTotalCount()).isBetween(3_500L, 4_500L);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -31,7 +32,7 @@ class RunResultTest {
         seconds,
         Map.of(),
         outcomes,
-        List.of(),
+        new ArrayList<>(),
         List.of());
   }
 

@@ -17,6 +17,7 @@ public final class TestSettings {
         /* echoSeconds= */ 2,
         warmUpSeconds,
         measuredSeconds,
-        shardCount);
+        shardCount,
+        /* driversPerShard= */ 1);
   }
 }

@@ -72,9 +72,7 @@ class SyntheticSegmentTest {
     assertThat(later.getLongCardinality()).isEqualTo(segment.getCardinality(7));
     long[] changedIds =
         RoaringBitmap.xor(initial, later).stream().mapToLong(Integer::toUnsignedLong).toArray();
-    assertThat(changedIds)
-        .hasSize(SyntheticSegment.CHANGED_ID_COUNT)
-        .isEqualTo(segment.getChangedIds(7));
+    assertThat(changedIds).isNotEmpty().isEqualTo(segment.getChangedIds(7));
     for (int sample = 0; sample < 300; sample++) {
       int rank = random.nextInt(initial.getCardinality());
       long member = segment.getMember(rank);
@@ -86,6 +84,23 @@ class SyntheticSegmentTest {
         assertThat(segment.contains(7, id)).isEqualTo(later.contains((int) id));
       }
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void changeLeadsFromOneVersionToTheNext(long seed) {
+    var random = new SplittableRandom(seed);
+    SyntheticSegment segment = createSegment(random, createIdSpace(random), 0);
+    long version = random.nextLong(2, 40);
+    RoaringBitmap ids = collectIds(segment, version - 1);
+
+    Change change = segment.getChange(version);
+
+    assertThat(change.getIds()).isNotEmpty();
+    assertThat(Arrays.stream(change.addedIds()).allMatch(id -> ids.checkedAdd((int) id))).isTrue();
+    assertThat(Arrays.stream(change.removedIds()).allMatch(id -> ids.checkedRemove((int) id)))
+        .isTrue();
+    assertThat(RoaringBitmap.xorCardinality(ids, collectIds(segment, version))).isZero();
   }
 
   @ParameterizedTest(name = "seed {0}")

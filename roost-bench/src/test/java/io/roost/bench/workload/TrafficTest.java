@@ -114,7 +114,7 @@ class TrafficTest {
 
   @Test
   void oneOfTenPublishesReplacesAGlobalSegment() {
-    List<Traffic.Publish> publishes =
+    List<Publish> publishes =
         createTraffic(Workload.SEND, Variant.STANDARD).getPublishes(60 * MINUTE);
 
     assertThat(publishes)

@@ -35,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public static final String BUCKET = "roost";
   public static final String STORE_URL = "s3://" + BUCKET;
+  public static final String WRITER_NAME_PREFIX = "writer-";
   public static final String REGION = "us-east-1";
 
   /** The test store does not verify signatures, but the AWS SDK needs a key to sign with. */
@@ -168,7 +169,8 @@ public final class LocalCluster implements AutoCloseable {
   public ManagedProcess startWriter(int port, List<String> options) {
     ManagedProcess writer;
     synchronized (this) {
-      writer = launchService("writer-" + writerCount++, "writer", port, "/healthz", options);
+      writer =
+          launchService(WRITER_NAME_PREFIX + writerCount++, "writer", port, "/healthz", options);
     }
     writer.waitUntilReady();
     return writer;
