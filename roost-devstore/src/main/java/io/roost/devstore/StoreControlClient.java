@@ -6,13 +6,11 @@ import io.roost.client.connection.Transports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,13 +85,12 @@ public final class StoreControlClient implements AutoCloseable {
   }
 
   /** Returns the bytes sent of the objects under {@code keyPrefix}, deleted ones included. */
-  public long getObjectBytesSent(String bucket, String keyPrefix, String... excludedClientPrefixes) {
+  public long getObjectBytesSent(
+      String bucket, String keyPrefix, String... excludedClientPrefixes) {
     var query = new QueryStringEncoder(ControlApi.OBJECT_BYTES_PATH);
     query.addParam("prefix", bucket + "/" + keyPrefix);
     List.of(excludedClientPrefixes).forEach(prefix -> query.addParam("except_client", prefix));
-    return sendToAll("GET", query.toString(), null).stream()
-        .mapToLong(Long::parseLong)
-        .sum();
+    return sendToAll("GET", query.toString(), null).stream().mapToLong(Long::parseLong).sum();
   }
 
   @Override

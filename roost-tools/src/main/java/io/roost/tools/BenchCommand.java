@@ -20,7 +20,8 @@ import picocli.CommandLine.Mixin;
       BenchLoadCommand.class,
       BenchEchoCommand.class,
       BenchDriveCommand.class,
-      BenchReportCommand.class
+      BenchReportCommand.class,
+      BenchValkeyCommand.class
     })
 final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchRunOptions run = new BenchRunOptions();

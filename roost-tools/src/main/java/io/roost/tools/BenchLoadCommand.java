@@ -22,7 +22,7 @@ final class BenchLoadCommand implements Runnable {
   public void run() {
     var dataset = new Dataset(data.createSettings());
     try (SegmentWriter writer = SegmentWriter.open(store.getLocation(), List.of(), null)) {
-      DatasetLoader.loadShard(dataset, shard.getShard(), writer, System.err::println);
+      DatasetLoader.loadShard(dataset.getSegments(), shard.getShard(), writer, System.err::println);
     }
   }
 }

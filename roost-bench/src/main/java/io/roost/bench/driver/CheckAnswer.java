@@ -8,7 +8,7 @@ import java.util.Map;
  * @param members the answer for each id
  */
 @SuppressWarnings("ArrayRecordComponent")
-record CheckAnswer(boolean[] members, Map<String, Long> versions) {
+public record CheckAnswer(boolean[] members, Map<String, Long> versions) {
   CheckAnswer(boolean member, Map<String, Long> versions) {
     this(new boolean[] {member}, versions);
   }

@@ -1,6 +1,5 @@
 package io.roost.bench.driver;
 
-import io.roost.bench.workload.Dataset;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.storage.StorageEnvironment;
 import java.util.Comparator;
@@ -27,9 +26,12 @@ public final class DatasetLoader {
    * by size, so all get about the same work. A load that failed can be repeated.
    */
   public static void loadShard(
-      Dataset dataset, Shard shard, SegmentWriter writer, Consumer<String> progress) {
+      List<SyntheticSegment> allSegments,
+      Shard shard,
+      SegmentWriter writer,
+      Consumer<String> progress) {
     List<SyntheticSegment> bySize =
-        dataset.getSegments().stream()
+        allSegments.stream()
             .sorted(Comparator.comparingLong(segment -> -segment.getCardinality()))
             .toList();
     List<SyntheticSegment> segments =

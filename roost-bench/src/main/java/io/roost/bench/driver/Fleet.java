@@ -37,7 +37,7 @@ public record Fleet(
     }
   }
 
-  RoostClientBuilder createClientBuilder() {
+  public RoostClientBuilder createClientBuilder() {
     return RoostClient.builder(readers.stream().map(HostPort::toString).toList())
         .setToken(tokens.read);
   }

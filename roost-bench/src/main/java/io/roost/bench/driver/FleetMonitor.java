@@ -1,5 +1,7 @@
 package io.roost.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bench.report.Metric;
 import io.roost.bench.report.Outcome;
 import io.roost.protocol.HostPort;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Samples each reader's metrics, the store's counters and this machine's load. */
-final class FleetMonitor {
+public final class FleetMonitor {
 
   private static final Map<Metric, String> SAMPLE_NAMES =
       Map.of(
@@ -56,6 +58,12 @@ final class FleetMonitor {
             (long) readers.size(),
             Metric.LOAD_AVERAGE,
             Math.round(system.getSystemLoadAverage())));
+  }
+
+  /** Returns a reader's current total of one of the metrics that it has a single sample of. */
+  public static long readCounter(ReaderHttpClient http, HostPort reader, Metric metric) {
+    String text = http.fetchBody(reader, "/metrics").join();
+    return (long) parseSample(text, requireNonNull(SAMPLE_NAMES.get(metric)));
   }
 
   /** Returns the value of one sample from Prometheus text. {@code name} includes any labels. */

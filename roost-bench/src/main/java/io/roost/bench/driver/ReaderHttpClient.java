@@ -43,7 +43,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Sends HTTP requests to readers without blocking. A connection carries one request at a time, so
  * that a miss delays no other request. Nothing is retried, and no last-seen version is passed.
  */
-final class ReaderHttpClient implements AutoCloseable {
+public final class ReaderHttpClient implements AutoCloseable {
   private static final int MAX_EVENT_LOOP_COUNT = 4;
   private static final int MAX_CONNECTIONS_PER_READER = 256;
   private static final int MAX_QUEUED_REQUESTS_PER_READER = 2_048;
@@ -61,11 +61,11 @@ final class ReaderHttpClient implements AutoCloseable {
           Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
           NioIoHandler.newFactory());
 
-  ReaderHttpClient(@Nullable String token) {
+  public ReaderHttpClient(@Nullable String token) {
     this.token = token;
   }
 
-  CompletableFuture<CheckAnswer> sendCheck(HostPort reader, Query query, long[] ids) {
+  public CompletableFuture<CheckAnswer> sendCheck(HostPort reader, Query query, long[] ids) {
     if (ids.length == 1) {
       String text = URLEncoder.encode(query.expression(), UTF_8);
       return fetchBody(reader, CHECK_PATH + "?q=" + text + "&id=" + ids[0])

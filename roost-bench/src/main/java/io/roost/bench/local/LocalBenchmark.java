@@ -34,6 +34,10 @@ public record LocalBenchmark(
   private static final Duration DISCOVERY_TIME = Duration.ofSeconds(5);
 
   public LocalBenchmark {
+    if (ServerSettings.isAnotherBuild(servers.launcher()) && servers.writerCount() == 0) {
+      throw Arguments.createError(
+          "writerCount must be at least 1 with the servers of another build");
+    }
     for (Scenario scenario : scenarios) {
       if (scenario.target() instanceof FaultTarget.Count(int targetCount)) {
         Arguments.checkRange("scenario readers", targetCount, 1, servers.readerCount());

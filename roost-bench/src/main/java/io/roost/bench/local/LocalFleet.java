@@ -8,6 +8,7 @@ import io.roost.bench.driver.Shard;
 import io.roost.bench.driver.Zones;
 import io.roost.bench.report.Formats;
 import io.roost.bench.workload.Dataset;
+import io.roost.bench.workload.SyntheticSegment;
 import io.roost.devstore.StoreControlClient;
 import io.roost.devstore.StoreSettings;
 import io.roost.devstore.cluster.LocalCluster;
@@ -58,36 +59,46 @@ public final class LocalFleet implements AutoCloseable {
 
   /** Starts the store with {@code dataset} in it. Latency and limits are off during a load. */
   public void startStore(Dataset dataset) throws IOException {
-    DatasetDirectory saved =
-        dataDirectory == null ? null : new DatasetDirectory(dataDirectory, dataset.getSettings());
-    boolean isLoaded = saved != null && saved.isLoaded();
-    if (saved != null && isLoaded) {
-      saved.restoreTo(storeDirectory);
+    if (dataDirectory == null) {
+      startStore(dataset.getSegments());
+      return;
     }
-    ManagedProcess store =
-        cluster.services.startStore(storeDirectory, LocalCluster.ANY_PORT, List.of());
-    cluster.services.setLauncher(settings.launcher());
-    if (!isLoaded) {
-      loadDataset(dataset);
-      if (saved != null) {
-        store.kill();
-        saved.saveFrom(storeDirectory);
-        store.restart();
-      }
-      // Otherwise the kernel would write the dataset to the disk during the measurement.
-      new ProcessBuilder("sync", "-f", storeDirectory.toString()).start().onExit().join();
+    var saved = new DatasetDirectory(dataDirectory, dataset.getSettings());
+    if (saved.isLoaded()) {
+      saved.restoreTo(storeDirectory);
+      launchStore();
+    } else {
+      startStore(dataset.getSegments());
+      cluster.services.getStore().kill();
+      saved.saveFrom(storeDirectory);
+      cluster.services.getStore().restart();
     }
     configureStore(settings.store());
   }
 
-  private void loadDataset(Dataset dataset) {
+  /** Starts an empty store, and loads {@code segments}. */
+  public void startStore(List<SyntheticSegment> segments) throws IOException {
+    launchStore();
+    loadSegments(segments);
+    // Otherwise the kernel would write the data to the disk during the measurement.
+    new ProcessBuilder("sync", "-f", storeDirectory.toString()).start().onExit().join();
+    configureStore(settings.store());
+  }
+
+  /** The store is part of the benchmark, so it is always of this build. */
+  private void launchStore() {
+    cluster.services.startStore(storeDirectory, LocalCluster.ANY_PORT, List.of());
+    cluster.services.setLauncher(settings.launcher());
+  }
+
+  private void loadSegments(List<SyntheticSegment> segments) {
     configureStore(StoreSettings.UNLIMITED);
     List<ManagedProcess> writers =
         ServerSettings.isAnotherBuild(settings.launcher())
             ? List.of(startWriter(List.of("--max-loads=" + DatasetLoader.MAX_PARALLELISM)))
             : List.of();
     try (SegmentWriter writer = SegmentWriter.open(getLocation(), getUris(writers), null)) {
-      DatasetLoader.loadShard(dataset, Shard.WHOLE, writer, progress);
+      DatasetLoader.loadShard(segments, Shard.WHOLE, writer, progress);
     }
     writers.forEach(ManagedProcess::stop);
     try (var control = new StoreControlClient(cluster.services.getStore().getUri())) {
@@ -131,6 +142,10 @@ public final class LocalFleet implements AutoCloseable {
         processes.readers().stream().map(ManagedProcess::getAddress).map(HostPort::parse).toList();
     return new Fleet(
         getLocation(), readers, echoServers, getUris(processes.writers()), Fleet.Tokens.NONE);
+  }
+
+  public int findFreePort() {
+    return cluster.services.findFreePort();
   }
 
   private StoreLocation getLocation() {

@@ -27,7 +27,7 @@ public record ServerSettings(
     if (!Files.isRegularFile(launcher) || !Files.isExecutable(launcher)) {
       throw Arguments.createError("launcher must be an executable file, got " + launcher);
     }
-    Arguments.checkRange("writerCount", writerCount, isAnotherBuild(launcher) ? 1 : 0, 100);
+    Arguments.checkRange("writerCount", writerCount, 0, 100);
   }
 
   /** Only the writers of another build are sure to store a format that its readers know. */

@@ -20,11 +20,7 @@ final class ChangeApplier implements ChunkVisitor {
       output.visitValues(key, values, valueCount);
       return;
     }
-    long[] words = new long[WORDS_PER_CHUNK];
-    for (int index = 0; index < valueCount; index++) {
-      words[values[index] >>> 6] |= 1L << values[index];
-    }
-    emitChunk(key, words);
+    emitChunk(key, ChunkVisitor.createWords(values, valueCount));
   }
 
   @Override

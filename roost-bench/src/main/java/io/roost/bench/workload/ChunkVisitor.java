@@ -13,4 +13,13 @@ public interface ChunkVisitor {
 
   /** Receives a chunk as a bitmap. */
   void visitWords(int key, long[] words);
+
+  /** Returns the bitmap of the arguments of {@link #visitValues}. */
+  static long[] createWords(char[] values, int valueCount) {
+    long[] words = new long[WORDS_PER_CHUNK];
+    for (int index = 0; index < valueCount; index++) {
+      words[values[index] >>> 6] |= 1L << values[index];
+    }
+    return words;
+  }
 }

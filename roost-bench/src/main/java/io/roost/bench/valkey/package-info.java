@@ -1,0 +1,5 @@
+/** The comparison of cached checks with Valkey. */
+@NullMarked
+package io.roost.bench.valkey;
+
+import org.jspecify.annotations.NullMarked;
