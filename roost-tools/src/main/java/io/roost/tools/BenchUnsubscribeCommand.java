@@ -29,6 +29,12 @@ final class BenchUnsubscribeCommand implements Callable<Integer> {
       description = "Additions a second from all producers.")
   private int rate = 300;
 
+  @Option(
+      names = "--removal-rate",
+      paramLabel = "N",
+      description = "Removals a second from all producers.")
+  private double removalRate = 0.2;
+
   @Option(names = "--producers", paramLabel = "N", description = "The number of producers.")
   private int producerCount = 8;
 
@@ -78,11 +84,17 @@ final class BenchUnsubscribeCommand implements Callable<Integer> {
             "--seconds",
             seconds)
         .forEach((name, value) -> Arguments.checkRange(name, value, 1, 1 << 30));
+    if (!(removalRate >= 0 && removalRate * ((long) warmUpSeconds + seconds) <= cardinality)) {
+      throw Arguments.createError(
+          "--removal-rate must be at least 0, and remove at most --cardinality ids: "
+              + removalRate);
+    }
     var settings =
         new UnsubscribeBenchmark.Settings(
             seed,
             cardinality,
             rate,
+            removalRate,
             producerCount,
             writerCount,
             readerCount,

@@ -51,7 +51,6 @@ public final class UnsubscribeBenchmark {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
-  private static final double REMOVALS_PER_SECOND = 0.2;
 
   /**
    * The size of a run. Only {@code duration}, which follows {@code warmUp}, is in the latencies.
@@ -60,6 +59,7 @@ public final class UnsubscribeBenchmark {
       long seed,
       int cardinality,
       int rate,
+      double removalRate,
       int producerCount,
       int writerCount,
       int readerCount,
@@ -162,7 +162,7 @@ public final class UnsubscribeBenchmark {
                   () ->
                       sendAtRate(
                           startNanos, settings.rate(), "add", settings.cardinality(), additions),
-                  () -> sendAtRate(startNanos, REMOVALS_PER_SECOND, "remove", 0, removals),
+                  () -> sendAtRate(startNanos, settings.removalRate(), "remove", 0, removals),
                   () -> killWriters(measuredNanos));
               return Stream.concat(additions.stream(), removals.stream())
                   .mapToLong(Acknowledgement::version)
