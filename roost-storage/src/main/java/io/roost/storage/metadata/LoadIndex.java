@@ -94,8 +94,8 @@ public final class LoadIndex {
   }
 
   /**
-   * Writes the marker without which a publisher of release b4ced8b ignores the blocks. Call it
-   * before the compare-and-swap of a combined version.
+   * Writes the marker that tells collectors to write the keys of combined loads. Call it before the
+   * compare-and-swap of a combined version.
    */
   public void createMarker() {
     if (!hasMarker) {

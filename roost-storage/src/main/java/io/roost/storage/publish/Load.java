@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Load {
   /** The failures that another attempt may not have, because they depend on the segment's state. */
   private static final Set<ErrorCode> REFUSAL_CODES =
-      Set.of(ErrorCode.GUARD_REFUSED, ErrorCode.VERSION_NOT_FOUND);
+      Set.of(ErrorCode.GUARD_REFUSED, ErrorCode.VERSION_NOT_FOUND, ErrorCode.VERSION_EXPIRED);
 
   private final PointerTransaction transaction;
   private final ObjectLoader loader;
@@ -276,16 +276,21 @@ public final class Load {
         guard.run();
         passedPolicy = getPolicy();
       } catch (RoostException error) {
-        // A generated load id has no other attempt, and version 0 has no policy that could change.
-        if (!REFUSAL_CODES.contains(error.getCode())
-            || options.loadId() == null
-            || getBaseVersion() == 0) {
-          throw error;
-        }
-        String request = options.describeRequest(content.get());
-        abortLoad(AbortLog.createRefusal(getLoadId(), request, error), error);
+        refuseLoad(content, error);
       }
     }
+  }
+
+  /** Throws {@code error}, unless it is a refusal and another attempt has won. */
+  private void refuseLoad(Supplier<String> content, RoostException error) {
+    // A generated load id has no other attempt, and version 0 has no policy that could change.
+    if (!REFUSAL_CODES.contains(error.getCode())
+        || options.loadId() == null
+        || getBaseVersion() == 0) {
+      throw error;
+    }
+    String request = options.describeRequest(content.get());
+    abortLoad(AbortLog.createRefusal(getLoadId(), request, error), error);
   }
 
   private void abortLoad(AbortRecord record, RoostException error) {
@@ -344,7 +349,13 @@ public final class Load {
     long seenVersion = Math.max(startVersion, version);
     IdUpdate laterUpdates = rules.readUpdates(getPointer(), seenVersion);
     beforeDownload.accept(data);
-    var ids = new UpdatedSet(loader.loadObject(data), laterUpdates);
+    UpdatedSet ids;
+    try {
+      ids = new UpdatedSet(loader.loadObject(data), laterUpdates);
+    } catch (RoostException error) {
+      refuseLoad(content, error); // Another attempt may have read the object before it expired.
+      return repeatVersion(isCopy);
+    }
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
     notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(version));
     if (seenVersion < getBaseVersion()) {

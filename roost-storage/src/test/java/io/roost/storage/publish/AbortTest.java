@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
@@ -41,6 +42,7 @@ class AbortTest extends StorageFixture {
     assertThatThrownBy(() -> stalled.publishSegment("a", IdSet.of(3), NAMED))
         .hasMessageContaining("load id x was cancelled");
     runCollections(3);
+    assertThat(new StoreInspector(store, environment).verifySegments(List.of()).errors()).isEmpty();
 
     assertFails(ErrorCode.CONFLICT, () -> publisher.addIds("a", IdSet.of(4), NAMED));
     assertContent("a", 1, 2);
@@ -74,6 +76,7 @@ class AbortTest extends StorageFixture {
     runCollections(2);
 
     assertFails(ErrorCode.CONFLICT, () -> publisher.publishSegment("b", IdSet.of(1), NAMED));
+    assertThat(new StoreInspector(store, environment).verifySegments(List.of()).errors()).isEmpty();
     assertThat(publisher.publishSegment("b", IdSet.of(1)).version()).isEqualTo(1);
   }
 
@@ -143,6 +146,20 @@ class AbortTest extends StorageFixture {
     publisher.addIds("a", IdSet.of(3), LoadOptions.DEFAULT);
 
     assertFails(ErrorCode.VERSION_NOT_FOUND, rollback);
+  }
+
+  @Test
+  void rollbackWhoseTargetExpiredEndsAnAttemptThatHadReadIt() {
+    publisher.publishSegment("a", IdSet.of(3));
+    Runnable otherAttempt =
+        () -> {
+          store.delete(metadata.findArchivedRecord("a", 1).orElseThrow().data().getObjectKey());
+          assertFails(ErrorCode.VERSION_EXPIRED, () -> publisher.rollBackSegment("a", 1, NAMED));
+        };
+    var stalled = new Publisher(stallFirstPut("pointers/", otherAttempt), environment);
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> stalled.rollBackSegment("a", 1, NAMED));
+    assertContent("a", 3);
   }
 
   @Test
