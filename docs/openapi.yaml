@@ -364,6 +364,9 @@ paths:
               required: [q]
               properties:
                 q: {type: string}
+                last_seen:
+                  type: string
+                  description: An expression whose version constraints the store must meet. It may differ when a load id is repeated.
       responses:
         "200": {$ref: "#/components/responses/Published"}
         default: {$ref: "#/components/responses/Error"}

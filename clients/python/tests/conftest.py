@@ -46,10 +46,11 @@ class Cluster:
     def launch_service(self, *arguments: str) -> str:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             address = f"127.0.0.1:{listener.getsockname()[1]}"
-        self.processes[f"http://{address}"] = subprocess.Popen(
-            ["roost", *arguments, "--listen", address], env=self.environment, cwd=self.directory
-        )
-        return f"http://{address}"
+        return self.launch_command(f"http://{address}", ["roost", *arguments, "--listen", address])
+
+    def launch_command(self, url: str, command: Any) -> str:
+        self.processes[url] = subprocess.Popen(command, env=self.environment, cwd=self.directory)
+        return url
 
     def launch_reader(self) -> str:
         return self.launch_service("reader", "--memory-limit", "512MiB", "--token", "read")

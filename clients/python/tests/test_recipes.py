@@ -94,15 +94,15 @@ def test_each_send_of_a_campaign_has_its_own_audience(client: roost.Client) -> N
 def test_a_send_skips_an_id_that_another_client_has_just_unsubscribed(
     client: roost.Client, cluster: Cluster
 ) -> None:
-    client.publish_ids("readers", range(6000))
+    audience = f"readers@{client.publish_ids('readers', range(6000)).version}"
     sent: list[int] = []
-    with roost.Client(**cluster.settings) as producer:
+    with roost.Client(cluster.settings["readers"], token="read") as sender:
 
         def send_batch(ids: list[int]) -> None:
             sent.extend(ids)
-            producer.add_ids("opted-out", [ids[-1] + 1])
+            client.add_ids("opted-out", [ids[-1] + 1])
 
-        RECIPES["send_campaign"](client, "daily", "readers", send_batch, {})
+        RECIPES["send_audience"](sender, audience, send_batch, {})
 
     assert set(range(6000)) - set(sent) == {0, 1000, 1500, 2500, 3000, 4000, 4500, 5500}
 

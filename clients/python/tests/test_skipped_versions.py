@@ -1,4 +1,6 @@
-"""Version numbers that a restore has skipped."""
+"""Last-seen versions that a restore may have lost: the requests that carry them."""
+
+import json
 
 import httpx
 import pytest
@@ -7,35 +9,57 @@ from mock_servers import PUBLISHED, MockServers, create_error
 import roost
 
 FLOOR = 1_799_506_637_000_001
-COUNT = httpx.Response(200, json={"count": 1, "versions": {"vip": FLOOR + 1}})
+
+
+def create_tag(version: int) -> str:
+    return f"{version:016x}"
+
+
+def create_reply(version: int, **fields: object) -> httpx.Response:
+    versions = {"versions": {"vip": version}, "version_tags": {"vip": create_tag(version)}}
+    return httpx.Response(200, json={"count": 1, **versions, **fields})
+
+
+def format_minimum(version: int) -> str:
+    return f"@>={version}~{create_tag(version)}"
 
 
 def get_expressions(servers: MockServers) -> list[str]:
     return [request.parameters["q"] for request in servers.requests]
 
 
-@pytest.mark.parametrize(("expression", "recorded"), [("vip@>=3", {}), ("vip", {"vip": 3})])
+@pytest.mark.parametrize(("expression", "recorded"), [("vip@>=1", {}), ("vip", {"vip": 1})])
 def test_a_last_seen_version_does_not_hide_a_skipped_minimum(
     servers: MockServers, expression: str, recorded: dict[str, int]
 ) -> None:
-    client = servers.create_client(COUNT, create_error(404, "version_not_found"))
+    client = servers.create_client(create_reply(FLOOR), create_error(410, "version_expired"))
     client.count("vip")
     client.last_seen.record_versions(recorded)
 
-    with pytest.raises(roost.RoostError):
+    with pytest.raises(roost.VersionExpiredError):
         client.count(expression)
-    assert get_expressions(servers) == ["vip", "vip@>=3"]
+    assert get_expressions(servers) == ["vip", f"vip@>=1{format_minimum(FLOOR)}"]
 
 
-def test_a_version_from_before_a_gap_is_checked_once(servers: MockServers) -> None:
-    client = servers.create_client(*[COUNT] * 4)
-    client.last_seen.record_versions({"vip": FLOOR + 1})
-    client.last_seen.record_versions({"vip": 3})
+def test_a_version_is_sent_until_a_reader_has_accepted_it(servers: MockServers) -> None:
+    client = servers.create_client(*map(create_reply, [5, 2, 7, 8, 8]))
+    client.last_seen.record_versions({"vip": 3}, {"vip": create_tag(3)})
 
-    for expression in ("vip", f"vip@>={FLOOR}", "vip@>=1"):
-        client.count(expression)
+    for expression in ("vip@5", "vip@2", "vip@latest", "vip@>=4", "vip"):
+        assert client.count(expression).version_tags.keys() == {"vip"}
 
-    assert get_expressions(servers) == ["vip@>=3", *[f"vip@>={FLOOR + 1}"] * 3]
+    assert get_expressions(servers) == [
+        "vip@5",
+        "vip@2",
+        f"vip@latest{format_minimum(3)}{format_minimum(5)}",
+        f"vip{format_minimum(7)}",
+        f"vip{format_minimum(8)}",
+    ]
+
+
+def test_a_malformed_tag_is_refused_before_it_reaches_an_expression() -> None:
+    with roost.Client() as client, pytest.raises(ValueError, match="version tag of vip"):
+        client.last_seen.record_versions({"vip": 3}, {"vip": "0 OR other"})
 
 
 def test_a_lost_history_entry_is_no_minimum(servers: MockServers) -> None:
@@ -44,7 +68,7 @@ def test_a_lost_history_entry_is_no_minimum(servers: MockServers) -> None:
         {"version": version, "state": state, "combined_load_ids": [], **fields}
         for version, state in [(3, "lost"), (2, "retained")]
     ]
-    client = servers.create_client(httpx.Response(200, json={"history": history}), COUNT)
+    client = servers.create_client(httpx.Response(200, json={"history": history}), create_reply(2))
 
     client.get_history("vip", max_version=3)
     client.count("vip")
@@ -52,58 +76,28 @@ def test_a_lost_history_entry_is_no_minimum(servers: MockServers) -> None:
     assert servers.requests[-1].parameters["q"] == "vip@>=2"
 
 
-def test_a_tombstone_below_the_higher_minimum_is_no_answer(servers: MockServers) -> None:
-    client = servers.create_client(create_error(404, "segment_not_found"), COUNT)
-    client.last_seen.record_versions({"vip": 2})
-    client.last_seen.record_versions({"vip": FLOOR})
-
-    assert client.count("vip").value == 1
-    assert get_expressions(servers) == ["vip@>=2", f"vip@>={FLOOR}"]
-
-
-def test_only_the_first_page_checks_a_hidden_minimum(servers: MockServers) -> None:
-    first_page, last_page = (
-        httpx.Response(200, json={"ids": [1], "next_cursor": cursor, "versions": {"vip": FLOOR}})
-        for cursor in ("next", None)
-    )
-    servers.outcomes += [first_page, last_page]
+def test_a_cursor_repeats_the_first_expression_on_another_client(servers: MockServers) -> None:
+    servers.outcomes += [
+        create_reply(5, ids=[1], next_cursor=cursor) for cursor in ("a", None, None)
+    ]
     with roost.Client(servers.urls) as client:
-        assert len(list(client.iterate_pages("vip@>=2"))) == 2
+        client.last_seen.record_versions({"vip": 3}, {"vip": create_tag(3)})
+        cursor = next(client.iterate_pages("vip")).next_cursor
+    with roost.Client(servers.urls) as client:
+        for saved in (cursor, json.dumps(["a", {"vip": 3}])):
+            assert len(list(client.iterate_pages("vip", cursor=saved))) == 1
 
-    assert get_expressions(servers) == ["vip@>=2"] * 2
-
-
-def create_history(version: int, state: str, source: str = "") -> httpx.Response:
-    entry = roost.HistoryEntry(version, state, 0, "", "", source, {}, [])
-    return httpx.Response(200, json={"history": [vars(entry)]})
-
-
-@pytest.mark.parametrize(
-    ("current_version", "history", "code"),
-    [
-        (FLOOR, create_history(2, "lost", "skipped"), "version_expired"),
-        (FLOOR, create_history(3, "lost", "unknown"), "version_expired"),
-        (2, None, "version_not_found"),
-    ],
-)
-def test_a_freeze_refuses_a_recorded_version_that_was_lost(
-    servers: MockServers, current_version: int, history: httpx.Response | None, code: str
-) -> None:
-    servers.current_version = current_version
-    client = servers.create_client(history)
-    client.last_seen.record_versions({"vip": 3})
-
-    with pytest.raises(roost.RoostError) as failure:
-        client.freeze_query("a", "vip")
-    assert failure.value.code == code
-    assert [request.parameters["cursor"] for request in servers.requests] == ["3"] * bool(history)
+    assert get_expressions(servers) == [*[f"vip{format_minimum(3)}"] * 2, "vip@>=3"]
 
 
-def test_a_freeze_checks_only_recorded_versions_before_a_gap(servers: MockServers) -> None:
-    servers.current_version = FLOOR + 1
-    client = servers.create_client(COUNT, create_history(3, "collected"), PUBLISHED)
+def test_a_freeze_sends_last_seen_versions_beside_its_expression(servers: MockServers) -> None:
+    client = servers.create_client(create_reply(5), PUBLISHED)
     client.count("vip")
-    client.last_seen.record_versions({"pinned": 4, "old": 3, "recent": FLOOR})
+    client.last_seen.record_versions({"pinned": 4, "old": 3})
 
-    assert client.freeze_query("a", "vip OR pinned@2 OR old OR recent").version == 8
-    assert [request.parameters.get("cursor") for request in servers.requests] == [None, "3", None]
+    client.freeze_query("a", "vip OR pinned@2 OR old")
+
+    assert json.loads(servers.requests[-1].content) == {
+        "q": "vip OR pinned@2 OR old",
+        "last_seen": f"vip{format_minimum(5)} OR old@>=3",
+    }

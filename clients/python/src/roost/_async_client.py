@@ -62,7 +62,7 @@ def _bind_pager(
     ) -> AsyncIterator[Page]:
         """Yield the members in ascending pages, which all read the same versions."""
         pager = create(*args, **kwargs)
-        versions = self.last_seen.get_versions(pager.expression)
+        versions = self.last_seen.get_minimums(pager.expression)
         while not pager.is_finished:
             yield await self._execute_call(pager.create_call(versions))
 

@@ -1,8 +1,10 @@
 """The description of one request, without I/O, and the validation of its response."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field, fields, is_dataclass, replace
+from dataclasses import MISSING, dataclass, field, fields, is_dataclass, replace
 from typing import Any, Generic, Literal, TypeVar, cast, get_args, get_origin
+
+from ._versions import SavedVersions
 
 T = TypeVar("T")
 Service = Literal["reader", "writer"]
@@ -19,13 +21,13 @@ class Call(Generic[T]):
     parameters: dict[str, str | int | float | None] = field(default_factory=dict)
     expression: str | None = None
     """Sent as `q`, in `json` if that is set and otherwise as a parameter."""
-    minimum_versions: dict[str, int] | None = None
+    minimum_versions: SavedVersions | None = None
     """Replaces the client's last-seen versions in `expression`."""
     json: dict[str, Any] | None = None
     get_attempt_parameters: Callable[[], dict[str, int]] = dict
     """Called just before each attempt is sent."""
-    get_result_versions: Callable[[T], dict[str, int]] | None = None
-    """Returns the last-seen versions of a response that has no `versions` field."""
+    get_result_versions: Callable[[T], tuple[dict[str, int], dict[str, str]]] | None = None
+    """Returns the last-seen versions and tags of a response that has no `versions` field."""
     uses_check_timeout: bool = False
     is_large_batch: bool = False
     """Whether a reader may need longer than the check timeout to load the data."""
@@ -40,7 +42,11 @@ def parse_value(expected: type[T], value: Any) -> T:
     """Convert JSON to a dataclass, list, dict or scalar. A mismatch raises, and is not coerced."""
     container, arguments = get_origin(expected), get_args(expected)
     if is_dataclass(expected):
-        types: dict[str, Any] = {item.name: item.type for item in fields(expected)}
+        types: dict[str, Any] = {
+            item.name: item.type
+            for item in fields(expected)
+            if item.default is MISSING or item.name in value
+        }
         return expected(**{name: parse_value(types[name], value[name]) for name in types})
     if type(value) not in (container, expected):
         raise TypeError(f"expected {expected}, got {type(value).__name__}")

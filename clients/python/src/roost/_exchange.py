@@ -4,7 +4,6 @@ import errno
 import random
 import time
 from collections.abc import Callable, Generator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
@@ -14,8 +13,8 @@ from ._addresses import AddressSelector
 from ._call import Call, Service, parse_value
 from ._keepalive import enable_keepalive
 from ._upload import FileChangedError, Upload
-from ._versions import LastSeenVersions, require_versions
-from .errors import ERROR_TYPES, RoostError, SegmentNotFoundError
+from ._versions import LastSeenVersions, SavedVersions, require_versions
+from .errors import ERROR_TYPES, RoostError
 
 T = TypeVar("T")
 
@@ -199,44 +198,17 @@ class Exchange(Generic[T]):
             name: value for name, value in call.parameters.items() if value is not None
         }
         self._json = None if call.json is None else dict(call.json)
+        self._minimums: SavedVersions = {}
         if call.expression is not None:
-            versions = call.minimum_versions
-            if versions is None:
-                versions = last_seen.get_versions(call.expression)
+            minimums = call.minimum_versions
+            self._minimums = (
+                last_seen.get_minimums(call.expression) if minimums is None else minimums
+            )
             target = self._parameters if self._json is None else self._json
-            target["q"] = require_versions(call.expression, versions)
+            target["q"] = require_versions(call.expression, self._minimums)
 
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
-        if "cursor" not in self._parameters:  # A cursor's first page has checked its minimums.
-            yield from self._check_hidden_minimums()
-        return (yield from self._repeat_attempt(content))
-
-    def _check_hidden_minimums(self) -> Operation[None]:
-        """An operand carries only its highest minimum, so a reader checks the others first."""
-        for name, version in self._last_seen.list_hidden_minimums(self._call.expression or ""):
-            call = Call(
-                "reader",
-                "GET",
-                "/v1/contains",
-                lambda _: None,
-                {"id": 0, "q": f"{name}@>={version}"},
-                uses_check_timeout=self._call.uses_check_timeout,
-            )
-            # A reader reports a lost minimum before a tombstone, which may precede the higher one.
-            with suppress(SegmentNotFoundError):
-                yield from Exchange(
-                    call,
-                    self._servers,
-                    self._store,
-                    self._last_seen,
-                    self._timeout,
-                    self._retry_timeout,
-                ).run_attempts()
-                self._last_seen.mark_checked(name, version)
-            self._index = self._servers.index
-
-    def _repeat_attempt(self, content: Upload | None) -> Operation[T]:
         while True:
             url = self._servers.urls[self._index % len(self._servers.urls)]
             attempt = self._create_attempt(url, content)
@@ -351,17 +323,18 @@ class Exchange(Generic[T]):
         try:
             body = parse_value(dict, response.json())
             versions = parse_value(dict[str, int], body.get("versions", {}))
-            self._last_seen.record_response_versions(versions)
+            tags = parse_value(dict[str, str], body.get("version_tags", {}))
+            self._last_seen.record_response(versions, tags, self._minimums)
             if response.status_code != httpx.codes.OK:
                 code = parse_value(str, body["code"])
                 retry_after = body.get("retry_after_ms", 0) / 1000 if is_retryable else None
                 raise ERROR_TYPES.get(code, RoostError)(code, body["message"], retry_after)
             result = self._call.parse(body)
+            if self._call.get_result_versions:
+                self._last_seen.record_response(*self._call.get_result_versions(result), {})
         except (KeyError, TypeError, ValueError) as failure:
             message = f"HTTP {response.status_code} with an unexpected body: {failure!r}"
             raise RoostError("invalid_response", message, 0 if is_retryable else None) from failure
-        if self._call.get_result_versions:
-            self._last_seen.record_response_versions(self._call.get_result_versions(result))
         return result
 
     def _prepare_retry(self, error: Exception, is_connect_failure: bool) -> float:

@@ -20,16 +20,15 @@ from ._exchange import BeginExchange, Exchange, Operation
 from ._ids import IdInput
 from ._unsettled import UnsettledLoad, UnsettledLoads
 from ._upload import FileUpload, MemoryUpload, Upload
-from ._versions import LastSeenVersions, may_be_skipped
+from ._versions import LastSeenVersions, map_version, require_versions
 from .errors import (
     ConflictError,
     OutcomeUnknownError,
     RoostError,
-    VersionExpiredError,
     convert_settled_failure,
 )
 from .options import LoadOptions
-from .results import HistoryEntry, SegmentVersion
+from .results import SegmentVersion
 
 # A generated load id holds its start version, so that a repeat with only that id is safe.
 _GENERATED_LOAD_ID = re.compile(r"[0-9a-f-]{36}\.start-([0-9]+)")
@@ -80,9 +79,10 @@ class Loader:
         if options.base in (None, 0) and options.start_version is None:
             version = yield from self._read_start_version(load, start)
             options = replace(options, start_version=version)
-        if load.json is not None and not options.may_have_published:
-            for name, version in self._last_seen.list_imported_minimums(load.json["q"]):
-                yield from self._check_operand_version(name, version)
+        if load.json and (minimums := self._last_seen.get_minimums(load.json["q"])):
+            # They are not part of `q`, because a repeat of the load id needs the same text.
+            last_seen = require_versions(" OR ".join(minimums), minimums)
+            load = replace(load, json={**load.json, "last_seen": last_seen})
 
         with ExitStack() as resources:
             content: Upload | None = None
@@ -92,30 +92,6 @@ class Loader:
                 text, row_count = state.read_ids(load.content, options.expect_rows)
                 content, options = MemoryUpload(text), _bind_row_count(options, row_count)
             return (yield from self._send_load(load, options, content, state))
-
-    def _check_operand_version(self, name: str, version: int) -> Operation[None]:
-        """Raise if a restore has lost `version`. A repeat needs the same expression, without it."""
-        path = f"/v1/segments/{name}"
-        version_call = Call(
-            "writer", "GET", path + "/version", lambda body: parse_value(int, body["version"])
-        )
-        latest: int = yield from self._begin_exchange(version_call).run_attempts()
-        if 0 < latest < version:  # The freeze itself reports a missing segment.
-            message = f"segment {name} has no version {version}; the latest is {latest}"
-            raise RoostError("version_not_found", message)
-        if not may_be_skipped(version, latest):
-            return
-        history_call = Call(
-            "writer",
-            "GET",
-            path + "/history",
-            lambda body: parse_value(HistoryEntry, next(iter(body["history"]), None)),
-            {"limit": 1, "cursor": version},
-        )
-        entry: HistoryEntry = yield from self._begin_exchange(history_call).run_attempts()
-        if entry.state == "lost":
-            message = f"last-seen version {version} of segment {name} was lost in a restore"
-            raise VersionExpiredError("version_expired", message)
 
     def _send_load(
         self, load: Load, options: LoadOptions, content: Upload | None, state: UnsettledLoad
@@ -198,6 +174,10 @@ class Loader:
         return found.version
 
 
+def _map_published(result: SegmentVersion | None) -> tuple[dict[str, int], dict[str, str]]:
+    return map_version(result.segment, result.version, result.version_tag) if result else ({}, {})
+
+
 def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None]:
     # httpx would resolve a path element that is only dots.
     element = quote(load_id, safe="").replace(".", "%2E")
@@ -206,7 +186,7 @@ def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None
         "DELETE",
         f"/v1/segments/{segment}/loads/{element}",
         lambda body: None if body["cancelled"] is True else parse_value(SegmentVersion, body),
-        get_result_versions=lambda result: {segment: result.version} if result else {},
+        get_result_versions=_map_published,
     )
 
 
@@ -250,5 +230,5 @@ def _create_call(load: Load, options: LoadOptions) -> Call[SegmentVersion]:
         partial(parse_value, SegmentVersion),
         parameters,
         json=load.json,
-        get_result_versions=lambda published: {published.segment: published.version},
+        get_result_versions=_map_published,
     )

@@ -7,7 +7,7 @@ from typing import Any, SupportsIndex, TypeVar
 
 from ._call import Call, parse_value
 from ._ids import MAX_ID, check_ids
-from ._versions import check_segment_name
+from ._versions import SavedVersion, SavedVersions, check_segment_name
 from .results import Explanation, Page, Part, Result, SegmentVersion
 
 T = TypeVar("T")
@@ -52,7 +52,8 @@ def get_segment(segment: str) -> Call[SegmentVersion]:
     """Return the version that a reader serves, which may be 2 s old."""
 
     def parse_segment(body: Any) -> SegmentVersion:
-        return SegmentVersion(segment, body["versions"][segment], parse_value(int, body["count"]))
+        version, tag = body["versions"][segment], body.get("version_tags", {}).get(segment, "")
+        return SegmentVersion(segment, version, parse_value(int, body["count"]), tag)
 
     # Unlike /v1/segments/NAME, a count takes a minimum version. Both read only the catalog.
     return Call("reader", "GET", "/v1/count", parse_segment, expression=check_segment_name(segment))
@@ -93,10 +94,11 @@ class Pager:
         self._page_size = page_size
         self._cursor = cursor
 
-    def create_call(self, minimum_versions: dict[str, int]) -> Call[Page]:
+    def create_call(self, minimum_versions: SavedVersions) -> Call[Page]:
         position: dict[str, Any] = self._range
         if self._cursor is not None:
-            reader_cursor, minimum_versions = json.loads(self._cursor)
+            reader_cursor, saved = json.loads(self._cursor)
+            minimum_versions = {name: _parse_minimums(value) for name, value in saved.items()}
             position = {"cursor": parse_value(str, reader_cursor)}
         return Call(
             "reader",
@@ -108,12 +110,19 @@ class Pager:
             minimum_versions,
         )
 
-    def _parse_page(self, body: Any, minimum_versions: dict[str, int]) -> Page:
+    def _parse_page(self, body: Any, minimum_versions: SavedVersions) -> Page:
         self.is_finished = body["next_cursor"] is None
         self._cursor = (
             None if self.is_finished else json.dumps([body["next_cursor"], minimum_versions])
         )
-        return Page(parse_value(list[int], body["ids"]), self._cursor, body["versions"])
+        ids = parse_value(list[int], body["ids"])
+        return Page(ids, self._cursor, body["versions"], body.get("version_tags", {}))
+
+
+def _parse_minimums(value: Any) -> list[SavedVersion]:
+    """A saved cursor holds [number, tag] pairs, or one number if it predates tags."""
+    pairs = [[value]] if isinstance(value, int) else value
+    return [SavedVersion(*pair) for pair in pairs]
 
 
 def _create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> Call[Result[T]]:
@@ -121,7 +130,7 @@ def _create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> 
         "reader",
         "GET",
         f"/v1/{endpoint}",
-        lambda body: Result(parse(body), body["versions"]),
+        lambda body: Result(parse(body), body["versions"], body.get("version_tags", {})),
         expression=expression,
     )
 

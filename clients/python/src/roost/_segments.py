@@ -11,7 +11,7 @@ from ._call import Call, parse_value
 from ._ids import IdInput
 from ._load import Load, create_cancel_call
 from ._policy import PolicyChange
-from ._versions import check_segment_name
+from ._versions import check_segment_name, map_version
 from .options import LoadOptions
 from .results import HistoryEntry, Policy, SegmentVersion
 
@@ -81,15 +81,20 @@ def get_history(
     segment: str, *, limit: int = 100, max_version: int | None = None
 ) -> Call[list[HistoryEntry]]:
     """Return the latest `limit` versions up to `max_version`, newest first."""
+
+    def get_newest_version(history: list[HistoryEntry]) -> tuple[dict[str, int], dict[str, str]]:
+        newest = next((entry for entry in history if entry.state != "lost"), None)
+        return (
+            ({}, {}) if newest is None else map_version(segment, newest.version, newest.version_tag)
+        )
+
     return Call(
         "writer",
         "GET",
         _format_path(segment, "/history"),
         lambda body: [parse_value(HistoryEntry, entry) for entry in body["history"]],
         {"limit": limit, "cursor": max_version},
-        get_result_versions=lambda history: {
-            segment: max((entry.version for entry in history if entry.state != "lost"), default=0)
-        },
+        get_result_versions=get_newest_version,
     )
 
 

@@ -28,7 +28,7 @@ class SegmentNotFoundError(RoostError):
 
 
 class VersionExpiredError(RoostError):
-    """A pinned version, or a version of a cursor, has been collected."""
+    """A pinned version, or a version of a cursor, has been collected, or lost in a restore."""
 
 
 class ConflictError(RoostError):

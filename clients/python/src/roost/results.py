@@ -12,6 +12,8 @@ class Result(Generic[T]):
 
     value: T
     versions: dict[str, int]
+    version_tags: dict[str, str] = field(default_factory=dict, compare=False)
+    """Save them with `versions`, and pass both as `name@>=N~TAG` or `name@N~TAG`."""
 
     def __bool__(self) -> bool:
         """Return a single check's answer. Other results have no truth value."""
@@ -44,6 +46,7 @@ class Page:
     ids: list[int]
     next_cursor: str | None
     versions: dict[str, int]
+    version_tags: dict[str, str] = field(default_factory=dict, compare=False)
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,7 @@ class SegmentVersion:
     segment: str
     version: int
     cardinality: int
+    version_tag: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
@@ -67,6 +71,8 @@ class HistoryEntry:
     source: str
     notes: dict[str, str]
     combined_load_ids: list[str]
+    version_tag: str = field(default="", compare=False)
+    """Empty for a lost version."""
 
 
 @dataclass(frozen=True)

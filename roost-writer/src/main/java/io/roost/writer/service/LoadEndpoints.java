@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
 import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
@@ -119,18 +120,24 @@ final class LoadEndpoints {
   }
 
   Map<String, ?> freezeQuery(SegmentRequest request) {
-    String query = parseQuery(request.readSmallBody());
+    JsonNode body = parseFreezeBody(request.readSmallBody());
+    String query = body.path("q").asString();
+    String lastSeen = body.path("last_seen").asString("");
     LoadOptions options = preconditions.checkLoad(request, parseOptions(request, false), true);
     Long rowCount = request.getCount("expect_rows");
     return runLoad(
         request,
-        query,
+        lastSeen.isEmpty() ? query : query + "\0" + lastSeen,
         options,
-        resolved ->
-            executeLoad(
-                request,
-                QueryLoad.createRequest(
-                    store, publisher, request.segment(), query, resolved, rowCount)));
+        resolved -> {
+          LoadRequest load =
+              QueryLoad.createRequest(
+                  store, publisher, request.segment(), query, resolved, rowCount);
+          if (!lastSeen.isEmpty() && !(load.change() instanceof SegmentChange.Repeat)) {
+            QueryLoad.checkConstraints(store, Expression.parse(lastSeen));
+          }
+          return executeLoad(request, load);
+        });
   }
 
   Map<String, ?> deleteSegment(SegmentRequest request) {
@@ -273,17 +280,19 @@ final class LoadEndpoints {
         };
   }
 
-  private static String parseQuery(byte[] content) {
+  private static JsonNode parseFreezeBody(byte[] content) {
     try {
       JsonNode json =
           JsonMapper.shared()
               .reader()
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readTree(content);
-      if (json.size() != 1 || !json.path("q").isString()) {
-        throw Arguments.createError("The body must be {\"q\": EXPRESSION}");
+      if (json.size() != (json.path("last_seen").isString() ? 2 : 1)
+          || !json.path("q").isString()) {
+        throw Arguments.createError(
+            "The body must be {\"q\": EXPRESSION}, with an optional \"last_seen\": EXPRESSION");
       }
-      return json.path("q").asString();
+      return json;
     } catch (JacksonException failure) {
       throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
     }
