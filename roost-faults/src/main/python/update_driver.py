@@ -1,7 +1,7 @@
 """Runs the fault test's calls on the Python client, and injects faults below it, in httpx.
 
-The arguments are the writers' URLs. Each input line is a call in JSON, which runs on its own thread
-and prints one line. PythonClient.java is the other side.
+The arguments are the balancer's URL and the writers' URLs. Each input line is a call in JSON, which
+runs on its own thread and prints one line. PythonClient.java is the other side.
 """
 
 import contextlib
@@ -34,6 +34,7 @@ class CallState:
     fault: str
     start_versions: list[int] = field(default_factory=list)
     """The `start_version` parameter of each attempt."""
+    sent_cancellation: bool = False
     sent_time: float | None = None
     """When the client first read the input or sent a request, except an addition's read."""
 
@@ -56,6 +57,9 @@ def send_with_fault(transport: httpx.HTTPTransport, request: httpx.Request) -> h
     if request.method == "GET":
         if request.url.params.get("mode") != "add":
             call.record_sent_time()
+        return send_request(transport, request)
+    if "/loads/" in request.url.path:
+        call.sent_cancellation = True
         return send_request(transport, request)
     call.record_sent_time()
     call.start_versions.append(int(request.url.params.get("start_version", NO_VERSION)))
@@ -104,23 +108,32 @@ def run_call(client: Client, request: dict[str, Any]) -> None:
     except Exception as error:
         reply.update(code="malformed", message=repr(error))
     end_time = time.monotonic()
+    reply["sentCancellation"] = call.sent_cancellation
     reply["microsSinceSent"] = int((end_time - (call.sent_time or end_time)) * 1e6)
     with output_lock:
         print(json.dumps(reply), flush=True)
 
 
-def main() -> None:
-    client = Client(
-        writers=sys.argv[1:],
+def create_client(writers: list[str]) -> Client:
+    return Client(
+        writers=writers,
         publish_token=os.environ["ROOST_PUBLISH_TOKEN"],
         check_timeout=TIMEOUT_SECONDS,
         timeout=TIMEOUT_SECONDS,
         retry_timeout=RETRY_TIMEOUT_SECONDS,
         ssl_context=ssl.create_default_context(cafile=os.environ["ROOST_TLS_CA"] or None),
     )
-    with client, patch.object(httpx.HTTPTransport, "handle_request", send_with_fault):
-        for line in sys.stdin:
-            threading.Thread(target=run_call, args=(client, json.loads(line)), daemon=True).start()
+
+
+def main() -> None:
+    with (
+        create_client(sys.argv[1:2]) as balancer_client,
+        create_client(sys.argv[2:]) as writer_client,
+        patch.object(httpx.HTTPTransport, "handle_request", send_with_fault),
+    ):
+        for request in map(json.loads, sys.stdin):
+            client = balancer_client if request["fault"] == "BALANCER" else writer_client
+            threading.Thread(target=run_call, args=(client, request), daemon=True).start()
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ final class FaultTestCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "mixed (default), outage, lossy or fleet.")
+      description = "mixed (default), writes, outage, lossy or fleet.")
   private FaultRun.Scenario scenario = FaultRun.Scenario.MIXED;
 
   @Option(
@@ -55,7 +55,7 @@ final class FaultTestCommand implements Callable<Integer> {
       paramLabel = "FILE",
       defaultValue = "${env:ROOST_PYTHON:-python3}",
       description =
-          "A Python interpreter with httpx, for the mixed scenario. Default: ROOST_PYTHON or python3.")
+          "A Python interpreter with httpx, for mixed and writes. Default: ROOST_PYTHON or python3.")
   private String python = "";
 
   @Option(

@@ -1,6 +1,6 @@
 package io.roost.faults.check;
 
-/** What a violation breaks. P1 to P11 are listed in docs/guarantees.md. */
+/** What a violation breaks. P1 to P15 are listed in docs/guarantees.md. */
 public enum Promise {
   P1,
   P2,
@@ -13,6 +13,10 @@ public enum Promise {
   P9,
   P10,
   P11,
+  P12,
+  P13,
+  P14,
+  P15,
   /** The run reached every case of the update rules. */
   COVERAGE,
   /** An error code has only its documented causes. */

@@ -91,7 +91,7 @@ final class PublishChecker {
               Promise.ERROR_CODES, "publish reported damage to a healthy segment", attempt);
         }
       }
-      case INTERNAL, MALFORMED, UNAUTHENTICATED, GUARD_REFUSED ->
+      case INTERNAL, MALFORMED, UNAUTHENTICATED, GUARD_REFUSED, PRECONDITION_REQUIRED ->
           report.addViolation(Promise.ERROR_CODES, "unexpected publish error", attempt);
       case INVALID_ARGUMENT, SEGMENT_NOT_FOUND, VERSION_NOT_FOUND, VERSION_EXPIRED -> {
         // The base, an operand or the version to copy may be a tombstone or have been collected.
@@ -140,12 +140,12 @@ final class PublishChecker {
       return storedVersion == null
           && history.getStartMicros(load.baseVersion() + 1) <= attempt.endMicros();
     }
-    // A repeat starts with the first attempt. One that overtakes it may win a later version.
+    // A repeat starts with the first attempt.
     long oldestLostVersion =
         history.findAcknowledgedVersion(
                 firstAttemptMicros.getOrDefault(load, attempt.startMicros()))
             + 1;
-    return (storedVersion == null || storedVersion > oldestLostVersion)
+    return storedVersion == null
         && history.getStartMicros(oldestLostVersion) <= attempt.endMicros();
   }
 

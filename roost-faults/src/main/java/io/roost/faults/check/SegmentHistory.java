@@ -28,7 +28,10 @@ final class SegmentHistory {
 
   private final Set<Long> skippedVersions = new HashSet<>();
 
-  private final NavigableMap<Long, Long> targetByRollback = new TreeMap<>();
+  /** It has the ids of {@code targetVersion}, and the updates after {@code startVersion}. */
+  private record Rollback(long targetVersion, long startVersion) {}
+
+  private final NavigableMap<Long, Rollback> rollbackByVersion = new TreeMap<>();
 
   /** Returns the caller's load id. The history shows an addition that was applied again as ID~V. */
   static String parseLoadId(String storedLoadId) {
@@ -47,21 +50,29 @@ final class SegmentHistory {
   }
 
   /** Records that the latest version is a rollback to the earlier {@code targetVersion}. */
-  void markRollback(long targetVersion) {
-    targetByRollback.put((long) getLatestVersion(), targetVersion);
+  void markRollback(long targetVersion, long startVersion) {
+    rollbackByVersion.put((long) getLatestVersion(), new Rollback(targetVersion, startVersion));
   }
 
   /**
-   * Returns whether {@code version} is no ancestor of the equal or later {@code currentVersion}.
+   * Returns whether the equal or later {@code currentVersion} lacks the loads of {@code version}.
    */
   boolean isUndone(long version, long currentVersion) {
     long ancestor = currentVersion;
-    for (var rollback = targetByRollback.floorEntry(ancestor);
-        rollback != null && rollback.getKey() > version;
-        rollback = targetByRollback.floorEntry(ancestor)) {
-      ancestor = rollback.getValue();
+    for (var rollback = rollbackByVersion.floorEntry(ancestor);
+        rollback != null && version <= rollback.getValue().startVersion();
+        rollback = rollbackByVersion.floorEntry(ancestor)) {
+      ancestor = rollback.getValue().targetVersion();
     }
     return ancestor < version;
+  }
+
+  /** Returns whether a rollback up to {@code currentVersion} applied {@code version} again. */
+  boolean isReapplied(long version, long currentVersion) {
+    var next = rollbackByVersion.higherEntry(version);
+    return next != null
+        && next.getKey() <= currentVersion
+        && next.getValue().startVersion() < version;
   }
 
   boolean isSkipped(long version) {

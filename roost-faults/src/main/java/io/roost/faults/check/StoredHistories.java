@@ -98,7 +98,7 @@ final class StoredHistories {
     history.appendVersion(content, startMicros);
     Event.Load load = loads.getFirst().getFirst().load();
     if (load.kind() == Event.LoadKind.ROLLBACK) {
-      history.markRollback(load.argument());
+      history.markRollback(load.argument(), stored.version() - 1);
     }
   }
 

@@ -43,7 +43,7 @@ public final class TraceChecker {
     var publishChecker = new PublishChecker(stored, faults, report);
     publishChecker.checkAttempts(attempts);
     publishChecker.checkPointerReads(trace.readEvents(Event.PointerRead.class));
-    UpdateChecker.checkUpdates(trace, faults, report);
+    checkWrites(trace, histories, faults);
     var retentionChecker = new RetentionChecker(trace, report);
     trace
         .readEvents(Event.Listing.class)
@@ -68,6 +68,19 @@ public final class TraceChecker {
     queryChecker.reportMeasurements();
     availabilityChecker.reportResults(report);
     fleetChecker.reportResults(report);
+  }
+
+  private void checkWrites(Trace trace, List<SegmentHistory> histories, FaultTimeline faults)
+      throws IOException {
+    var coverage = new Coverage();
+    Map<String, UpdateHistory> updateHistories =
+        UpdateChecker.checkUpdates(trace, faults, coverage, report);
+    new BackupChecker(histories, updateHistories, faults, coverage, report).checkBackups(trace);
+    // Not every scenario has this workload.
+    if (!updateHistories.isEmpty()) {
+      UpdateChecker.reportMeasurements(trace, report);
+      coverage.reportResults(report);
+    }
   }
 
   private void countQuery(QueryEvent event) {

@@ -1,26 +1,28 @@
 package io.roost.faults.check;
 
-import io.roost.faults.check.UpdateCoverage.Case;
+import static java.util.Objects.requireNonNull;
+
+import io.roost.faults.check.Coverage.Case;
+import io.roost.faults.check.Coverage.Delivery;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Event.LoadKind;
 import io.roost.faults.trace.Event.UpdateCall;
+import io.roost.faults.trace.Exchange;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.Update;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * Checks P11, the update rules, on one segment.
+ * Checks P11 to P13, the rules of loads, on one segment.
  *
  * <p>The history only proposes which load ids each version applied. Their kinds, ids, options and
  * start versions come from the clients' calls, and the proposal must explain every response and
@@ -28,6 +30,9 @@ import java.util.stream.Stream;
  * allows.
  */
 final class UpdateChecker {
+  /** A client's default start version may include loads that were called this long after it. */
+  private static final long START_RESOLUTION_MICROS = 30_000;
+
   /** A load is found without the index of load ids in this many latest versions. */
   private static final int SHORT_HISTORY_LENGTH = 8;
 
@@ -37,101 +42,125 @@ final class UpdateChecker {
 
   private final UpdateHistory history = new UpdateHistory();
   private final SegmentHistory timeline = history.timeline;
-  private final Map<String, List<UpdateCall>> callsByLoadId;
+  private final Map<String, LoadRecord> loadByStoredId;
+  private final UpdateRecord record;
+  private final PolicyChecker policies;
   private final FaultTimeline faults;
-  private final UpdateCoverage coverage;
+  private final Coverage coverage;
   private final Report report;
 
   private UpdateChecker(
-      List<UpdateCall> calls, FaultTimeline faults, UpdateCoverage coverage, Report report) {
+      UpdateRecord record, FaultTimeline faults, Coverage coverage, Report report) {
+    this.record = record;
     this.faults = faults;
     this.coverage = coverage;
     this.report = report;
-    callsByLoadId =
-        calls.stream()
-            .sorted(Comparator.comparingLong(UpdateCall::startMicros))
-            .collect(Collectors.groupingBy(call -> call.update().loadId()));
+    loadByStoredId = new HashMap<>(record.loadById());
+    policies = new PolicyChecker(record, faults, coverage, report);
   }
 
-  static void checkUpdates(Trace trace, FaultTimeline faults, Report report) throws IOException {
-    List<UpdateCall> allCalls = trace.readEvents(UpdateCall.class);
-    if (allCalls.isEmpty()) {
-      return; // Only the mixed scenario has this workload.
-    }
-    List<Event.UpdateVersion> versions = trace.readEvents(Event.UpdateVersion.class);
-    List<Event.UpdateRead> reads = trace.readEvents(Event.UpdateRead.class);
-    var coverage = new UpdateCoverage();
-    allCalls.stream()
-        .collect(Collectors.groupingBy(call -> call.update().segment()))
-        .forEach((segment, calls) -> {
-          new UpdateChecker(calls, faults, coverage, report)
-              .checkSegment(
-                  calls,
-                  versions.stream()
-                      .filter(version -> version.segment().equals(segment))
-                      .sorted(Comparator.comparingLong(Event.UpdateVersion::version))
-                      .toList(),
-                  reads.stream().filter(read -> read.segment().equals(segment)).toList());
-          new UpdateOrderChecker(coverage, report).checkCalls(calls);
+  /** Returns the history of each segment of the update rules, by name. */
+  static Map<String, UpdateHistory> checkUpdates(
+      Trace trace, FaultTimeline faults, Coverage coverage, Report report) throws IOException {
+    Map<String, UpdateHistory> historyBySegment = new HashMap<>();
+    UpdateRecord.readRecords(trace)
+        .forEach((segment, record) -> {
+          var checker = new UpdateChecker(record, faults, coverage, report);
+          checker.policies.checkPolicies();
+          checker.checkSegment();
+          historyBySegment.put(segment, checker.history);
         });
-    report.addMeasurement("Update versions", versions.size());
+    return historyBySegment;
+  }
+
+  static void reportMeasurements(Trace trace, Report report) throws IOException {
+    List<UpdateCall> calls = trace.readEvents(UpdateCall.class);
+    report.addMeasurement("Update versions", trace.readEvents(Event.UpdateVersion.class).size());
     report.addMeasurement(
-        "Update calls by kind", TraceChecker.countByKey(allCalls, call -> call.update().kind()));
+        "Update calls by kind", TraceChecker.countByKey(calls, call -> call.update().kind()));
     report.addMeasurement(
-        "Update calls by publisher", TraceChecker.countByKey(allCalls, UpdateCall::publisher));
+        "Update calls by server", TraceChecker.countByKey(calls, call -> call.exchange().server()));
     report.addMeasurement(
         "Update calls by outcome",
-        TraceChecker.countByKey(allCalls, call -> call.response().outcome()));
-    coverage.reportResults(report);
+        TraceChecker.countByKey(calls, call -> call.exchange().getOutcome()));
+    report.addMeasurement(
+        "Cancellations",
+        TraceChecker.countByKey(
+            trace.readEvents(Event.Cancellation.class), call -> call.exchange().getOutcome()));
+    report.addMeasurement(
+        "Policy changes",
+        TraceChecker.countByKey(
+            trace.readEvents(Event.PolicyCall.class), call -> call.exchange().getOutcome()));
   }
 
-  private void checkSegment(
-      List<UpdateCall> calls, List<Event.UpdateVersion> versions, List<Event.UpdateRead> reads) {
-    for (Event.UpdateVersion version : versions) {
+  private void checkSegment() {
+    for (Event.UpdateVersion version : record.versions()) {
       if (!appendVersion(version)) {
-        addViolation("history has a gap or an unknown load", version);
+        report.addViolation(Promise.P11, "history has a gap or an unknown load", version);
         return;
       }
     }
-    for (UpdateCall call : calls) {
-      if (call.response().outcome() == Outcome.SUCCESS) {
-        if (call.response().value() > timeline.getLatestVersion()) {
-          addViolation("acknowledged version is not in the history", call);
-          return;
+    for (LoadRecord load : record.loadById().values()) {
+      for (Exchange exchange : load.getAttemptsAndCancellations().toList()) {
+        if (exchange.getOutcome() == Outcome.SUCCESS) {
+          if (exchange.response().value() > timeline.getLatestVersion()) {
+            report.addViolation(Promise.P11, "acknowledged version is not in the history", load);
+            return;
+          }
+          timeline.addAcknowledgement(exchange.response().value(), exchange.endMicros());
         }
-        timeline.addAcknowledgement(call.response().value(), call.endMicros());
       }
     }
-    reads.forEach(this::checkRead);
+    record.reads().forEach(this::checkRead);
     for (long version = 1; version <= timeline.getLatestVersion(); version++) {
       for (Update update : history.getUpdates(version)) {
-        checkCommit(update, version);
+        checkCommit(requireNonNull(record.loadById().get(update.loadId())), version);
       }
     }
-    calls.forEach(this::checkResponse);
-    calls.stream().filter(UpdateCall::usesPython).forEach(this::checkStartVersion);
+    for (LoadRecord load : record.loadById().values()) {
+      load.getAttempts().forEach(attempt -> checkResponse(load, attempt));
+      load.cancellations().forEach(cancellation -> checkCancellation(load, cancellation));
+      load.calls().stream()
+          .filter(UpdateCall::usesPython)
+          .forEach(call -> checkStartVersion(load, call));
+      countDeliveries(load);
+    }
   }
 
   private boolean appendVersion(Event.UpdateVersion stored) {
     List<String> loadIds = new ArrayList<>(stored.combinedLoadIds());
-    // A version that only combines additions has a generated load id.
-    if (loadIds.isEmpty() || !getCalls(stored.loadId()).isEmpty()) {
+    // A version that only combines updates has a generated load id.
+    if (loadIds.isEmpty()
+        || (record.loadById().containsKey(stored.loadId()) && !loadIds.contains(stored.loadId()))) {
       loadIds.addFirst(stored.loadId());
     }
-    List<List<UpdateCall>> loads = loadIds.stream().map(this::getCalls).toList();
-    if (stored.version() != timeline.getLatestVersion() + 1L
-        || loads.stream().anyMatch(List::isEmpty)) {
+    List<LoadRecord> loads =
+        loadIds.stream().flatMap(loadId -> findLoad(loadId, stored.version()).stream()).toList();
+    if (stored.version() != timeline.getLatestVersion() + 1L || loads.size() < loadIds.size()) {
       return false;
     }
     history.appendVersion(
-        loads.stream().map(calls -> calls.getFirst().update()).toList(),
-        loads.stream().mapToLong(calls -> calls.getFirst().startMicros()).max().orElseThrow());
+        loads.stream().map(LoadRecord::getUpdate).toList(),
+        loads.getFirst().findStartVersion().orElse(stored.version() - 1),
+        loads.stream().mapToLong(LoadRecord::getStartMicros).max().orElseThrow());
     return true;
   }
 
-  /** The calls of one load id differ at most in their start versions. */
-  private List<UpdateCall> getCalls(String loadId) {
-    return callsByLoadId.getOrDefault(SegmentHistory.parseLoadId(loadId), List.of());
+  /**
+   * An id that no caller sent belongs to the last load without one that can have preceded {@code
+   * version}, because such loads run one at a time, each from the current version.
+   */
+  private Optional<LoadRecord> findLoad(String storedLoadId, long version) {
+    return Optional.ofNullable(
+        loadByStoredId.computeIfAbsent(
+            SegmentHistory.parseLoadId(storedLoadId),
+            _ ->
+                record.loadById().values().stream()
+                    .filter(load ->
+                        !load.getUpdate().sendsLoadId()
+                            && load.findStartVersion().orElse(version) < version)
+                    .reduce((_, later) -> later)
+                    .orElse(null)));
   }
 
   private void checkRead(Event.UpdateRead read) {
@@ -139,231 +168,325 @@ final class UpdateChecker {
       return;
     }
     coverage.countCase(Case.VERSION_READ, true);
-    Outcome expected =
-        history.isAbsent(read.version()) ? Outcome.SEGMENT_NOT_FOUND : Outcome.SUCCESS;
-    if (read.outcome() != expected || !read.ids().equals(history.getIds(read.version()))) {
-      addViolation(
+    if (!history.matchesRead(read)) {
+      report.addViolation(
+          Promise.P11,
           "a version's ids differ from the result of its loads",
           read + ", expected " + history.getIds(read.version()));
     }
   }
 
-  private void checkCommit(Update update, long version) {
+  private void checkCommit(LoadRecord load, long version) {
+    Update update = load.getUpdate();
     long baseVersion = version - 1;
-    List<UpdateCall> calls = getCalls(update.loadId());
-    String evidence = "version " + version + " by " + calls;
+    String evidence = "version " + version + " by " + load;
     boolean isUndone = history.isUndone(update, baseVersion);
     coverage.countCase(Case.UNDONE_ADDITION_REPEAT, isUndone);
-    if (history.isInEffect(update, baseVersion) || (isUndone && update.kind() != LoadKind.ADD)) {
-      addViolation("a repeated load was applied again", evidence);
+    if (history.isInEffect(update, baseVersion)
+        || (isUndone && update.kind() != LoadKind.ADD)
+        || history.getUpdates(version).stream().filter(update::equals).count() > 1) {
+      report.addViolation(Promise.P13, "a repeated load was applied again", evidence);
+      return;
     }
     if (history.dropsGuardedIds(update, baseVersion)) {
       coverage.countCase(Case.GUARD_WAIVER, update.waivesGuard());
       if (!update.waivesGuard()) {
-        addViolation("a replacement dropped ids after an addition", evidence);
+        report.addViolation(Promise.P11, "a replacement dropped ids after an addition", evidence);
       }
     }
-    List<UpdateCall> candidates =
-        calls.stream().filter(call -> canHaveCommitted(call, version)).toList();
-    if (candidates.isEmpty()) {
-      addViolation("a load committed although it was reported as failed", evidence);
-    } else if (candidates.stream().allMatch(this::isAbandonedInPause)) {
-      addViolation("a load committed although its caller had disconnected", evidence);
-    } else if (candidates.stream()
-        .noneMatch(call -> history.canRebase(update, getMaxStartVersion(call), baseVersion))) {
-      addViolation(update.kind() + " overwrote a version after its start", evidence);
+    List<Exchange> candidates =
+        load.calls().stream()
+            .map(UpdateCall::exchange)
+            .filter(call -> canHaveCommitted(call, version))
+            .toList();
+    long startVersion = getMaxStartVersion(load, version);
+    if (load.getFirstCall().lacksPreconditions()) {
+      report.addViolation(Promise.P12, "a load without preconditions committed", evidence);
+    } else if (candidates.isEmpty()
+        || load.getAttemptsAndCancellations()
+            .anyMatch(exchange -> excludesCommit(load, exchange, version))) {
+      report.addViolation(
+          Promise.P13, "a load committed although it was reported as failed", evidence);
+    } else if (candidates.stream().allMatch(call -> isAbandonedInPause(update, call))) {
+      report.addViolation(
+          Promise.P13, "a load committed although its caller had disconnected", evidence);
+    } else if (!history.canCommit(update, startVersion, version)) {
+      report.addViolation(
+          Promise.P11, update.kind() + " overwrote a version after its start", evidence);
     } else {
-      boolean isRebased =
-          candidates.stream().allMatch(call -> getMaxStartVersion(call) < baseVersion);
+      boolean isRebased = startVersion < baseVersion;
       coverage.countCase(Case.REBASED_REMOVAL, isRebased && update.kind() == LoadKind.REMOVE);
       coverage.countCase(Case.REBASED_ROLLBACK, isRebased && update.kind() == LoadKind.ROLLBACK);
       coverage.countCase(
+          Case.COMBINED_ADDITION_AND_REMOVAL,
+          update.kind() == LoadKind.REMOVE && history.hasAddition(version));
+      coverage.countCase(
           Case.COMMIT_WITH_UNKNOWN_OUTCOME,
-          candidates.stream().allMatch(call -> call.response().outcome().isUnknown()));
+          candidates.stream().allMatch(call -> call.getOutcome().isUnknown()));
     }
   }
 
-  private boolean canHaveCommitted(UpdateCall call, long version) {
-    Outcome outcome = call.response().outcome();
+  /** An error can follow a commit that a rollback has undone. */
+  private boolean canHaveCommitted(Exchange call, long version) {
     return call.startMicros() <= timeline.getAcknowledgementMicros(version)
-        && (outcome == Outcome.SUCCESS || outcome == Outcome.CONFLICT || outcome.isUnknown())
-        && findCallsWithSameStart(call).noneMatch(other -> excludesCommit(other, version));
+        && (call.canHaveWritten() || call.isDefinite());
   }
 
-  private Stream<UpdateCall> findCallsWithSameStart(UpdateCall call) {
-    return call.findStartVersion().isEmpty()
-        ? Stream.of(call)
-        : getCalls(call.update().loadId()).stream()
-            .filter(other -> other.findStartVersion().equals(call.findStartVersion()));
-  }
-
-  /** A conflict is permanent. It follows a commit only if a rollback has undone that commit. */
-  private boolean excludesCommit(UpdateCall call, long version) {
-    return call.response().outcome() == Outcome.CONFLICT
+  /**
+   * A definite error holds for every attempt of its load, unless a rollback had undone {@code
+   * version}. Two say nothing about the load: damaged data, and the absence of the segment for an
+   * addition, whose repeat must succeed once the segment exists.
+   */
+  private boolean excludesCommit(LoadRecord load, Exchange exchange, long version) {
+    Outcome outcome = exchange.getOutcome();
+    boolean holdsForOneAttempt =
+        outcome == Outcome.CORRUPT_DATA
+            || (outcome == Outcome.SEGMENT_NOT_FOUND
+                && load.getKind() == LoadKind.ADD
+                && load.getUpdate().findStartVersion().isEmpty());
+    if (holdsForOneAttempt) {
+      return load.getAttempts().noneMatch(Exchange::canHaveWritten);
+    }
+    return exchange.isDefinite()
+        && outcome != Outcome.SUCCESS
         && !holdsDuringCall(
-            call, current -> current > version && timeline.isUndone(version, current));
+            exchange, current -> current > version && timeline.isUndone(version, current));
   }
 
   /**
    * Returns whether the writer must drop the request, whose connection closed before it was read.
    */
-  private boolean isAbandonedInPause(UpdateCall call) {
-    return call.update().kind() != LoadKind.ADD
-        && !call.update().replacesContent()
+  private boolean isAbandonedInPause(Update update, Exchange call) {
+    return update.kind() != LoadKind.ADD
+        && !update.replacesContent()
         && faults
-            .findPauses(call.publisher())
+            .findPauses(call.server())
             .anyMatch(pause ->
                 pause.startMicros() <= call.startMicros() && call.endMicros() <= pause.endMicros());
   }
 
-  private void checkResponse(UpdateCall call) {
-    Update update = call.update();
-    Outcome outcome = call.response().outcome();
-    coverage.countCase(Case.ABANDONED_AT_PAUSED_WRITER, isAbandonedInPause(call));
+  private void checkResponse(LoadRecord load, Exchange attempt) {
+    Update update = load.getUpdate();
+    Outcome outcome = attempt.getOutcome();
+    coverage.countCase(Case.ABANDONED_AT_PAUSED_WRITER, isAbandonedInPause(update, attempt));
+    if (!attempt.isDefinite()) {
+      return;
+    }
+    if (load.getFirstCall().lacksPreconditions()) {
+      if (outcome != Outcome.PRECONDITION_REQUIRED && !isExplainedCorruption(attempt)) {
+        report.addViolation(Promise.P12, "a load without preconditions got no 428", load);
+      }
+      return;
+    }
     coverage.countCase(Case.GUARD_REFUSAL, outcome == Outcome.GUARD_REFUSED);
     coverage.countCase(Case.REFUSAL_AFTER_DELETION, outcome == Outcome.SEGMENT_NOT_FOUND);
     boolean copiesTombstone = update.copiesVersion() && history.isAbsent(update.targetVersion());
     boolean hasCause =
         switch (outcome) {
-          case SUCCESS -> checkAcknowledgement(call);
-          case CONFLICT -> checkConflict(call);
-          case GUARD_REFUSED ->
-              !update.waivesGuard()
-                  && findBaseVersions(call)
-                      .anyMatch(version -> history.dropsGuardedIds(update, version));
+          case SUCCESS -> checkAcknowledgement(load, attempt);
+          case CONFLICT ->
+              checkConflict(load, attempt) || load.wasCancellationSentBy(attempt.endMicros());
+          case GUARD_REFUSED -> canBeRefusedByGuard(load, attempt);
           case SEGMENT_NOT_FOUND ->
-              copiesTombstone || findBaseVersions(call).anyMatch(history::isAbsent);
+              copiesTombstone || findBaseVersions(load, attempt).anyMatch(history::isAbsent);
           case INVALID_ARGUMENT -> copiesTombstone;
           case VERSION_EXPIRED ->
               update.copiesVersion()
-                  && holdsDuringCall(call, current -> current > update.targetVersion());
-          case CORRUPT_DATA ->
-              faults.overlapsInjection(
-                  Event.Effect.CORRUPTION, Trace.ANY_READER, call.startMicros(), call.endMicros());
-          default -> outcome.isUnknown() || outcome.isRefusal();
+                  && holdsDuringCall(attempt, current -> current > update.targetVersion());
+          default -> isExplainedCorruption(attempt);
         };
     if (!hasCause) {
-      addViolation(
+      report.addViolation(
+          Promise.P13,
           outcome == Outcome.SUCCESS
               ? "an acknowledged load is not in effect"
               : outcome + " without its cause",
-          call);
+          List.of(attempt, load));
     } else if (REJECTIONS.contains(outcome)
-        && !holdsDuringCall(call, current -> !history.isInEffect(update, current))) {
-      addViolation("a repeat did not return its original version", call);
+        && !holdsDuringCall(attempt, current -> !history.isInEffect(update, current))) {
+      report.addViolation(
+          Promise.P13, "a repeat did not return its original version", List.of(attempt, load));
     }
+  }
+
+  private boolean isExplainedCorruption(Exchange exchange) {
+    return exchange.getOutcome() == Outcome.CORRUPT_DATA
+        && faults.overlapsInjection(
+            Event.Effect.CORRUPTION,
+            Trace.ANY_READER,
+            exchange.startMicros(),
+            exchange.endMicros());
+  }
+
+  /** {@link #checkCommit} finds a cancelled load that committed. */
+  private void checkCancellation(LoadRecord load, Exchange cancellation) {
+    Outcome outcome = cancellation.getOutcome();
+    coverage.countCase(Case.CANCELLATION_AFTER_COMMIT, outcome == Outcome.SUCCESS);
+    boolean hasCause =
+        switch (outcome) {
+          case CANCELLED -> true;
+          case SUCCESS -> isAcknowledgedInEffect(load, cancellation);
+          case CONFLICT ->
+              holdsDuringCall(cancellation, current -> history.isUndone(load.getUpdate(), current));
+          default -> !cancellation.isDefinite() || isExplainedCorruption(cancellation);
+        };
+    if (!hasCause) {
+      report.addViolation(
+          Promise.P13, "a cancellation got a wrong result", List.of(cancellation, load));
+    }
+  }
+
+  private boolean canBeRefusedByGuard(LoadRecord load, Exchange attempt) {
+    Update update = load.getUpdate();
+    boolean canBeGrowOnly = policies.canBeGrowOnly(load.getStartMicros(), attempt.endMicros());
+    return findBaseVersions(load, attempt)
+        .anyMatch(version ->
+            (canBeGrowOnly && history.dropsIds(update, getMinStartVersion(load, attempt), version))
+                || (!update.waivesGuard() && history.dropsGuardedIds(update, version)));
+  }
+
+  private boolean checkAcknowledgement(LoadRecord load, Exchange attempt) {
+    long version = attempt.response().value();
+    long acknowledgedVersion = timeline.findAcknowledgedVersion(attempt.startMicros());
+    coverage.countCase(Case.REPEAT, acknowledgedVersion >= version);
+    coverage.countCase(
+        Case.REPEAT_WITH_LATER_START,
+        load.calls().stream()
+            .anyMatch(call ->
+                call.exchange().equals(attempt) && call.update().startVersion() >= version));
+    coverage.countCase(
+        Case.REPEAT_OF_REAPPLIED_UPDATE, timeline.isReapplied(version, acknowledgedVersion));
+    coverage.countCase(
+        Case.REPEAT_AFTER_INDEX_DAMAGE,
+        load.getKind() == LoadKind.ADD
+            && acknowledgedVersion - version >= SHORT_HISTORY_LENGTH
+            && faults.overlapsInjection(
+                Event.Effect.LOAD_INDEX_DAMAGE,
+                Trace.ANY_READER,
+                timeline.getAcknowledgementMicros(version),
+                attempt.startMicros()));
+    return isAcknowledgedInEffect(load, attempt);
   }
 
   /**
    * Returns whether the acknowledged version applied the load, and was not undone before the call.
    */
-  private boolean checkAcknowledgement(UpdateCall call) {
-    long version = call.response().value();
-    long laterVersionCount = timeline.findAcknowledgedVersion(call.startMicros()) - version;
-    coverage.countCase(Case.REPEAT, laterVersionCount >= 0);
-    coverage.countCase(
-        Case.REPEAT_AFTER_INDEX_DAMAGE,
-        call.update().kind() == LoadKind.ADD
-            && laterVersionCount >= SHORT_HISTORY_LENGTH
-            && faults.overlapsInjection(
-                Event.Effect.LOAD_INDEX_DAMAGE,
-                Trace.ANY_READER,
-                timeline.getAcknowledgementMicros(version),
-                call.startMicros()));
-    return history.findVersions(call.update(), version).anyMatch(applied -> applied == version)
+  private boolean isAcknowledgedInEffect(LoadRecord load, Exchange exchange) {
+    long version = exchange.response().value();
+    return history.findVersions(load.getUpdate(), version).anyMatch(applied -> applied == version)
         && holdsDuringCall(
-            call, current -> current >= version && !timeline.isUndone(version, current));
+            exchange, current -> current >= version && !timeline.isUndone(version, current));
   }
 
-  /** Returns whether the rules allow the conflict. */
-  private boolean checkConflict(UpdateCall call) {
-    Update update = call.update();
-    boolean isUndone = holdsDuringCall(call, current -> history.isUndone(update, current));
+  /** Returns whether the rules allow the conflict of a load that nobody has cancelled. */
+  private boolean checkConflict(LoadRecord load, Exchange attempt) {
+    Update update = load.getUpdate();
+    if (update.kind() == LoadKind.ADD) {
+      return false;
+    }
+    long startVersion = getMinStartVersion(load, attempt);
+    boolean isUndone = holdsDuringCall(attempt, current -> history.isUndone(update, current));
     boolean isStale =
         holdsDuringCall(
-            call,
+            attempt,
             current ->
                 !history.isInEffect(update, current)
-                    && !history.canRebase(update, getMinStartVersion(call), current));
+                    && !history.canRebase(update, startVersion, current));
     coverage.countCase(Case.UNDONE_LOAD_CONFLICT, isUndone);
-    coverage.countCase(Case.REPLACEMENT_CONFLICT, !isUndone && update.replacesContent());
-    coverage.countCase(Case.REMOVAL_CONFLICT, !isUndone && update.kind() == LoadKind.REMOVE);
-    return update.kind() != LoadKind.ADD && (isUndone || isStale);
+    if (isStale && !isUndone) {
+      coverage.countCase(Case.REPLACEMENT_CONFLICT, update.replacesContent());
+      coverage.countCase(Case.REMOVAL_CONFLICT, update.kind() == LoadKind.REMOVE);
+      coverage.countCase(Case.DELETION_CONFLICT, update.kind() == LoadKind.DELETE);
+    }
+    return isUndone || isStale;
   }
 
-  private void checkStartVersion(UpdateCall call) {
+  private void checkStartVersion(LoadRecord load, UpdateCall call) {
     List<Long> versions = call.startVersions();
     coverage.countCase(Case.PYTHON_RETRY, versions.size() > 1);
     if (versions.isEmpty() || call.update().baseVersion() != Update.NO_VERSION) {
       return;
     }
     long version = versions.getFirst();
-    if (version == Update.NO_VERSION
-        // A concurrent call of the load id may have recorded its start first.
-        || findCallsThatShareStart(call, other -> other.startMicros() <= call.endMicros())
-            .allMatch(other -> version > findVersionAtCall(other))
+    boolean isAddition = load.getKind() == LoadKind.ADD;
+    if ((version == Update.NO_VERSION && !isAddition)
+        || version > findVersionAtCall(call)
         || versions.stream().anyMatch(other -> other != version)) {
-      addViolation("a client did not fix its start version first", call);
+      report.addViolation(Promise.P11, "a client did not fix its start version first", call);
     }
   }
 
-  private boolean holdsDuringCall(UpdateCall call, LongPredicate currentVersionTest) {
+  private void countDeliveries(LoadRecord load) {
+    String kind = load.getKind().name();
+    for (UpdateCall call : load.calls()) {
+      coverage.countDelivery(Delivery.CONNECTION_CLOSED, kind, call.exchange().isClosedAtWriter());
+      coverage.countDelivery(
+          Delivery.WITHOUT_PRECONDITIONS,
+          kind,
+          call.exchange().getOutcome() == Outcome.PRECONDITION_REQUIRED);
+    }
+    for (Event.ForwardedCopy copy : load.copies()) {
+      if (!copy.exchange().isDefinite() || load.getFirstCall().lacksPreconditions()) {
+        continue;
+      }
+      coverage.countDelivery(Delivery.RESENT, kind, copy.kind() == Event.CopyKind.RESENT);
+      if (copy.kind() == Event.CopyKind.STALLED) {
+        List<Outcome> earlier =
+            load.getAttemptsAndCancellations()
+                .filter(exchange -> exchange.endMicros() < copy.exchange().startMicros())
+                .map(Exchange::getOutcome)
+                .toList();
+        coverage.countDelivery(Delivery.STALLED, kind, true);
+        coverage.countDelivery(
+            Delivery.STALLED_WITHOUT_LOAD_ID,
+            kind,
+            !load.getUpdate().sendsLoadId() && earlier.contains(Outcome.SUCCESS));
+        coverage.countDelivery(
+            Delivery.STALLED_PAST_CANCELLATION, kind, earlier.contains(Outcome.CANCELLED));
+        coverage.countDelivery(
+            Delivery.STALLED_PAST_REFUSAL, kind, earlier.contains(Outcome.GUARD_REFUSED));
+      }
+    }
+  }
+
+  private boolean holdsDuringCall(Exchange call, LongPredicate currentVersionTest) {
     return timeline
         .findCurrentVersions(call.startMicros(), call.endMicros())
         .anyMatch(currentVersionTest);
   }
 
-  private LongStream findBaseVersions(UpdateCall call) {
+  private LongStream findBaseVersions(LoadRecord load, Exchange attempt) {
     return LongStream.rangeClosed(
-        getMinStartVersion(call), timeline.findStartedVersion(call.endMicros()));
+        getMinStartVersion(load, attempt), timeline.findStartedVersion(attempt.endMicros()));
   }
 
-  /** Unless it only adds, a repeat starts as early as any call of its load id. */
-  private long getMinStartVersion(UpdateCall call) {
-    return findCallsThatShareStart(call, other -> other.startMicros() <= call.endMicros())
-        .mapToLong(other ->
-            other.findStartVersion().orElse(timeline.findAcknowledgedVersion(other.startMicros())))
-        .min()
+  /** Each call of an addition has its own start, unless its caller names one. */
+  private long getMinStartVersion(LoadRecord load, Exchange attempt) {
+    if (load.getKind() != LoadKind.ADD) {
+      return load.findStartVersion()
+          .orElse(timeline.findAcknowledgedVersion(load.getStartMicros()));
+    }
+    return load.calls().stream()
+        .filter(call -> call.exchange().equals(attempt))
+        .findFirst()
+        .flatMap(UpdateCall::findStartVersion)
+        .or(load.getUpdate()::findStartVersion)
+        .orElse(timeline.findAcknowledgedVersion(attempt.startMicros()));
+  }
+
+  /** A plain addition that names no start version starts when a writer applies it. */
+  private long getMaxStartVersion(LoadRecord load, long version) {
+    List<UpdateCall> calls =
+        load.getKind() == LoadKind.ADD ? load.calls() : List.of(load.getFirstCall());
+    return calls.stream()
+        .mapToLong(call ->
+            call.findStartVersion().orElse(call.usesCommand() ? findVersionAtCall(call) : version))
+        .max()
         .orElseThrow();
-  }
-
-  /** A repeat must keep the start of each earlier call that a writer has provably started. */
-  private long getMaxStartVersion(UpdateCall call) {
-    return findCallsThatShareStart(
-            call, other -> other.endMicros() < call.startMicros() && hasRecordedStart(other))
-        .mapToLong(other -> other.findStartVersion().orElse(findVersionAtCall(other)))
-        .min()
-        .orElseThrow();
-  }
-
-  private Stream<UpdateCall> findCallsThatShareStart(
-      UpdateCall call, Predicate<UpdateCall> filter) {
-    return getCalls(call.update().loadId()).stream()
-        .filter(other ->
-            other.equals(call) || (call.update().kind() != LoadKind.ADD && filter.test(other)));
-  }
-
-  private static boolean hasRecordedStart(UpdateCall call) {
-    Outcome outcome = call.response().outcome();
-    return outcome == Outcome.CONFLICT
-        || outcome == Outcome.GUARD_REFUSED
-        || (call.usesPython()
-            && call.update().startVersion() == Update.NO_VERSION
-            && !call.startVersions().isEmpty());
   }
 
   /** Returns the last version whose loads were all called before {@code call} was sent. */
   private long findVersionAtCall(UpdateCall call) {
-    // The last bytes of an abandoned request are its close_notify. Only an addition survives that.
-    boolean isAbandonedAddition =
-        call.usesPlainHttp()
-            && call.response().outcome().isUnknown()
-            && call.update().kind() == LoadKind.ADD;
-    long sentMicros = isAbandonedAddition ? call.endMicros() : call.sentMicros();
-    return timeline.findStartedVersion(sentMicros + UpdateOrderChecker.MIN_INTERVAL_MICROS - 1);
-  }
-
-  private void addViolation(String rule, Object evidence) {
-    report.addViolation(Promise.P11, rule, evidence);
+    return timeline.findStartedVersion(call.sentMicros() + START_RESOLUTION_MICROS - 1);
   }
 }

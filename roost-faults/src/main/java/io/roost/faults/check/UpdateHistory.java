@@ -1,6 +1,8 @@
 package io.roost.faults.check;
 
+import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Event.LoadKind;
+import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Update;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The model of one segment under the update rules: each version's loads and expected ids. */
 final class UpdateHistory {
@@ -19,16 +22,35 @@ final class UpdateHistory {
   private final List<Version> versions = new ArrayList<>(List.of(new Version(List.of(), Set.of())));
 
   /** Appends the version that applies {@code updates} in their order. */
-  void appendVersion(List<Update> updates, long startMicros) {
-    Set<Long> ids = versions.getLast().ids();
-    for (Update update : updates) {
+  void appendVersion(List<Update> updates, long startVersion, long startMicros) {
+    long baseVersion = timeline.getLatestVersion();
+    Update first = updates.getFirst();
+    Set<Long> ids = computeIds(first, startVersion, baseVersion);
+    for (Update update : updates.subList(1, updates.size())) {
       ids = applyUpdate(update, ids);
     }
     versions.add(new Version(updates, ids));
     timeline.appendVersion(null, startMicros);
-    if (updates.getFirst().kind() == LoadKind.ROLLBACK) {
-      timeline.markRollback(updates.getFirst().targetVersion());
+    if (first.kind() == LoadKind.ROLLBACK) {
+      timeline.markRollback(first.targetVersion(), Math.min(startVersion, baseVersion));
     }
+  }
+
+  /** A rollback applies the updates after its start again. */
+  private Set<Long> computeIds(Update update, long startVersion, long baseVersion) {
+    Set<Long> ids = applyUpdate(update, getIds(baseVersion));
+    if (update.kind() == LoadKind.ROLLBACK) {
+      for (Update later : findUpdates(startVersion, baseVersion).toList()) {
+        ids = applyUpdate(later, ids);
+      }
+    }
+    return ids;
+  }
+
+  private Stream<Update> findUpdates(long startVersion, long lastVersion) {
+    return LongStream.rangeClosed(startVersion + 1, lastVersion)
+        .mapToObj(this::getUpdates)
+        .flatMap(List::stream);
   }
 
   private Set<Long> applyUpdate(Update update, Set<Long> baseIds) {
@@ -60,6 +82,16 @@ final class UpdateHistory {
     return version == 0 || getUpdates(version).getFirst().kind() == LoadKind.DELETE;
   }
 
+  boolean hasAddition(long version) {
+    return getUpdates(version).stream().anyMatch(update -> update.kind() == LoadKind.ADD);
+  }
+
+  boolean matchesRead(Event.UpdateRead read) {
+    return read.outcome()
+            == (isAbsent(read.version()) ? Outcome.SEGMENT_NOT_FOUND : Outcome.SUCCESS)
+        && read.ids().equals(getIds(read.version()));
+  }
+
   /** Returns the versions up to {@code lastVersion} that applied {@code update}. */
   LongStream findVersions(Update update, long lastVersion) {
     return LongStream.rangeClosed(1, lastVersion)
@@ -81,17 +113,21 @@ final class UpdateHistory {
   boolean dropsGuardedIds(Update update, long baseVersion) {
     return update.replacesContent()
         && isGuarded(baseVersion)
-        && !applyUpdate(update, Set.of()).containsAll(getIds(baseVersion));
+        && dropsIds(update, baseVersion, baseVersion);
+  }
+
+  boolean dropsIds(Update update, long startVersion, long baseVersion) {
+    return !computeIds(update, startVersion, baseVersion).containsAll(getIds(baseVersion));
   }
 
   /** Returns whether an addition follows the last load that allowed removals and is not undone. */
   private boolean isGuarded(long baseVersion) {
     for (long version = baseVersion; version > 0; version--) {
-      Update update = getUpdates(version).getLast();
-      if (update.kind() == LoadKind.ADD) {
+      if (hasAddition(version)) {
         return true;
       }
-      if (update.allowsRemovals() && !timeline.isUndone(version, baseVersion)) {
+      if (getUpdates(version).getFirst().allowsRemovals()
+          && !timeline.isUndone(version, baseVersion)) {
         return false;
       }
     }
@@ -100,19 +136,25 @@ final class UpdateHistory {
 
   /** Returns whether {@code update} may move from {@code startVersion} to {@code baseVersion}. */
   boolean canRebase(Update update, long startVersion, long baseVersion) {
-    return LongStream.rangeClosed(startVersion + 1, baseVersion)
-        .allMatch(
-            version -> getUpdates(version).stream().allMatch(other -> canFollow(update, other)));
+    return findUpdates(startVersion, baseVersion).allMatch(other -> canFollow(update, other));
+  }
+
+  /** Returns whether {@code update} may also follow the loads before it in {@code version}. */
+  boolean canCommit(Update update, long startVersion, long version) {
+    List<Update> updates = getUpdates(version);
+    return canRebase(update, Math.min(startVersion, version - 1), version - 1)
+        && updates.subList(0, updates.indexOf(update)).stream()
+            .allMatch(other -> canFollow(update, other));
   }
 
   private static boolean canFollow(Update update, Update other) {
     return switch (update.kind()) {
-      case REPLACE, QUERY -> false;
+      case REPLACE, QUERY, DELETE -> false;
       case ADD -> other.kind() != LoadKind.DELETE;
       case REMOVE ->
           other.kind() == LoadKind.REMOVE
               || (other.kind() == LoadKind.ADD && Collections.disjoint(update.ids(), other.ids()));
-      case ROLLBACK, DELETE -> other.kind() == LoadKind.ADD || other.kind() == LoadKind.REMOVE;
+      case ROLLBACK -> other.kind() == LoadKind.ADD || other.kind() == LoadKind.REMOVE;
     };
   }
 }

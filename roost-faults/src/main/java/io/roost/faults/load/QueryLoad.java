@@ -204,6 +204,13 @@ public final class QueryLoad {
     }
   }
 
+  /** Exports {@code segment} from a reader of another cluster. */
+  public static Response exportWithoutTrace(URI reader, Segment segment) {
+    return new HttpTransport(List.of(reader), 0, Duration.ZERO, new TaskGroup())
+        .sendQuery(Query.createExport(segment))
+        .join();
+  }
+
   /** Reads every id of {@code operand} from each reader, while faults continue. */
   public void readFromEachReader(Operand operand) {
     try (var exports = new TaskGroup()) {

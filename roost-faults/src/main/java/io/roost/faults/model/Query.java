@@ -36,6 +36,11 @@ public record Query(
     return new Query(Kind.ROARING_EXPORT, formula, operands, 0, MAX_ID, 0);
   }
 
+  /** Returns an export of the current version of {@code segment}. */
+  public static Query createExport(Segment segment) {
+    return createExport(Formula.SINGLE, List.of(new Operand(segment, Operand.Constraint.NONE, 0)));
+  }
+
   /** Returns whether a pinned segment also occurs without that pin, which must be refused. */
   public boolean hasMixedPins() {
     for (Operand pinned : operands) {

@@ -14,6 +14,7 @@ import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
 import io.roost.faults.update.PythonClient;
+import io.roost.faults.update.RetryingBalancer;
 import io.roost.faults.update.UpdateClients;
 import io.roost.faults.update.UpdateLoad;
 import io.roost.storage.publish.Publisher;
@@ -49,6 +50,8 @@ public final class FaultRun {
   public enum Scenario {
     /** Every fault, several at once, under every kind of query and publish. */
     MIXED,
+    /** The update rules, policies and backups alone, under faults of the store and the writers. */
+    WRITES,
     /** Total store outages under checks that the caches hold. */
     OUTAGE,
     /** 5% of store responses lost, then 5% throttled, under checks and publishes. */
@@ -63,7 +66,7 @@ public final class FaultRun {
    * @param seed fixes the data, the queries and the order of faults, but not their interleaving
    * @param duration the minimum; a run also lasts until it has injected each of its faults once
    * @param usesTls whether every connection to the store, a reader or a writer uses TLS
-   * @param python the interpreter that runs the Python client in the mixed scenario
+   * @param python the interpreter that runs the Python client for the update rules
    */
   public record Settings(
       Scenario scenario,
@@ -96,7 +99,7 @@ public final class FaultRun {
   /** Leaves the trace and the services' logs in the trace's directory, and deletes the bucket. */
   public static void recordTrace(Settings settings, Trace trace)
       throws IOException, InterruptedException {
-    if (settings.scenario() == Scenario.MIXED) {
+    if (settings.scenario() == Scenario.MIXED || settings.scenario() == Scenario.WRITES) {
       PythonClient.checkInterpreter(settings.python());
     }
     try (var writer = new TraceWriter(trace);
@@ -116,6 +119,7 @@ public final class FaultRun {
       try (var load = new TaskGroup()) {
         switch (settings.scenario()) {
           case MIXED -> runMixedFaults(load);
+          case WRITES -> runUpdates(this::injectWriteFaults);
           case OUTAGE -> runOutages(load);
           case LOSSY -> runLossyStore(load);
           case FLEET -> runFleetFaults(load);
@@ -163,20 +167,40 @@ public final class FaultRun {
     queries.startScans(load, MAX_PAGE_PAUSE.dividedBy(clockSpeed));
     queries.startRepeatedSegments(load);
     publishes.startOverlappingRepeats(load, queries);
+    runUpdates(() -> injectMixedFaults(load, firstPointerFault, pointerRandom));
+  }
+
+  /**
+   * Runs the workload of the update rules, and backups, during and after {@code faultInjection}.
+   */
+  private void runUpdates(TaskGroup.Task faultInjection) throws IOException, InterruptedException {
     var updateRandom = new SplittableRandom(settings.seed() + 3);
-    try (var python =
-        new PythonClient(
-            settings.python(), testbed.writers, testbed.certificateFile, testbed.trace)) {
+    var backups = new BackupRun(testbed, new SplittableRandom(settings.seed() + 4));
+    try (var network = new WriterNetwork(testbed, new SplittableRandom(settings.seed() + 5));
+        var balancer = new RetryingBalancer(network.getUris(), testbed.trace);
+        var python =
+            new PythonClient(
+                settings.python(),
+                testbed.writers,
+                balancer.getUri(),
+                testbed.certificateFile,
+                testbed.trace)) {
       var updates =
           new UpdateLoad(
-              new UpdateClients(python, testbed.writers, testbed.commands, testbed.trace),
+              new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace),
               updateRandom);
       try (var updateTasks = new TaskGroup()) {
         updates.startUpdates(updateTasks);
         new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
-        injectMixedFaults(load, firstPointerFault, pointerRandom);
+        network.startCuttingOff(updateTasks);
+        backups.startBackups(updateTasks);
+        faultInjection.run();
       }
-      updates.finishUpdates();
+      try (var finalTasks = new TaskGroup()) {
+        finalTasks.startTask("last-backup", backups::runLastBackup);
+        updates.finishUpdates();
+      }
+      updates.recordFinalState();
     }
   }
 
@@ -195,12 +219,7 @@ public final class FaultRun {
             nameFaults(new FleetFaults(testbed, queries, fleetRandom.split()).listProcessFaults()));
       }
       startFaults(faults, "reader-faults", () -> {}, readerFaults);
-      startFaults(
-          faults,
-          "writer-faults",
-          storeFaults::jumpPastRetention,
-          new ProcessFaults(testbed, "writer", testbed.writers, random.split())
-              .listFaults(Event.Effect.NONE));
+      startFaults(faults, "writer-faults", storeFaults::jumpPastRetention, listWriterFaults());
       startFaults(
           faults,
           "catalog-faults",
@@ -227,6 +246,19 @@ public final class FaultRun {
           nameFaults(new FleetFaults(testbed, queries, fleetRandom).listConcurrentFaults()));
       faults.awaitStop(settings.duration());
     }
+  }
+
+  private void injectWriteFaults() throws InterruptedException {
+    try (var faults = new TaskGroup()) {
+      startFaults(faults, "store-faults", () -> {}, storeFaults.listFaults());
+      startFaults(faults, "writer-faults", () -> {}, listWriterFaults());
+      faults.awaitStop(settings.duration());
+    }
+  }
+
+  private List<FaultAction> listWriterFaults() {
+    return new ProcessFaults(testbed, "writer", testbed.writers, random.split())
+        .listFaults(Event.Effect.NONE);
   }
 
   private List<FaultAction> nameFaults(Map<String, FaultAction> faultByName) {

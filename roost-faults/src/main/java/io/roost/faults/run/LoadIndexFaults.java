@@ -33,7 +33,8 @@ record LoadIndexFaults(Testbed testbed, SplittableRandom random) {
 
   private void damageKeys(String name, String keyPrefix, Consumer<String> damage)
       throws IOException, InterruptedException {
-    String segment = UpdateLoad.SEGMENTS.get(random.nextInt(UpdateLoad.SEGMENTS.size()));
+    String segment =
+        UpdateLoad.UPDATE_SEGMENTS.get(random.nextInt(UpdateLoad.UPDATE_SEGMENTS.size()));
     List<String> keys = testbed.backups.listKeys("history/" + segment + "/combined/" + keyPrefix);
     if (!keys.isEmpty()) {
       testbed.recordFault(

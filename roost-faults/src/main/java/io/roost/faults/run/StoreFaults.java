@@ -50,6 +50,7 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
     faults.add(duration -> failPublishStep("uploads", Fault.OUTAGE, "data/", duration));
     faults.add(duration -> failPublishStep("swaps", Fault.LATE_APPLY, "pointers/", duration));
     faults.add(duration -> failPublishStep("announcements", Fault.OUTAGE, "catalog/", duration));
+    faults.add(this::cutOffWriter);
     faults.add(this::killStore);
     faults.add(this::damageObject);
     faults.add(
@@ -115,6 +116,15 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
                     name, Event.Effect.NONE, rule, duration.plus(FaultAction.FRESHNESS_LIMIT)));
       }
     }
+  }
+
+  private void cutOffWriter(Duration duration) throws IOException, InterruptedException {
+    ManagedProcess writer = testbed.writers.get(random.nextInt(testbed.writers.size()));
+    applyRule(
+        "one-writer-lost-request",
+        Event.Effect.NONE,
+        FaultRule.of(Fault.LOST_REQUEST, 1).withClient(writer.getName()),
+        duration.plus(FaultAction.FRESHNESS_LIMIT));
   }
 
   void applyRule(String name, Event.Effect effect, FaultRule rule, Duration duration)

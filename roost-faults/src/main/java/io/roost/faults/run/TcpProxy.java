@@ -8,7 +8,7 @@ import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
-/** Forwards a loopback address to a reader's real port, and can cut that path. */
+/** Forwards a loopback address to a service's real port, and can cut that path. */
 final class TcpProxy implements AutoCloseable {
   /** What happens to traffic. */
   enum Mode {
@@ -62,7 +62,7 @@ final class TcpProxy implements AutoCloseable {
       startThread(() -> copyBytes(client, target));
       copyBytes(target, client);
     } catch (IOException _) {
-      // The reader is down, which the client sees as a closed connection.
+      // The service is down, which the client sees as a closed connection.
     }
   }
 

@@ -37,6 +37,10 @@ final class Testbed implements AutoCloseable {
   static final String COLLECTOR_CLOCK = "collector";
 
   private static final String JVM_OPTIONS = "-XX:ActiveProcessorCount=4";
+
+  /** Commands end too soon to gain from the optimizing compiler. */
+  static final String COMMAND_JVM_OPTIONS = JVM_OPTIONS + " -XX:TieredStopAtLevel=1";
+
   private static final String PUBLISH_TOKEN_VARIABLE = "ROOST_PUBLISH_TOKEN";
   private static final int WRITER_COUNT = 2;
 
@@ -95,8 +99,7 @@ final class Testbed implements AutoCloseable {
     }
     clocks.setOffset(COLLECTOR_CLOCK, 0);
     clocks.selectClock(cluster, "command");
-    // Commands end too soon to gain from the optimizing compiler.
-    cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS + " -XX:TieredStopAtLevel=1");
+    cluster.setEnvironment("ROOST_JAVA_OPTS", COMMAND_JVM_OPTIONS);
     cluster.setEnvironment("ROOST_READER", String.join(",", cluster.getReaderAddresses()));
     readers.forEach(ManagedProcess::waitUntilReady);
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything in a trace other than queries. Times are microseconds since the trace began. */
@@ -65,41 +64,85 @@ public sealed interface Event {
   /**
    * One call of a client, with its retries.
    *
-   * @param publisher {@link #PYTHON}, {@link #PUBLISH_ALL} or the writer of a plain HTTP request
-   * @param startVersions the start version that each attempt sent, or {@link Update#NO_VERSION}
-   * @param sentMicros a time by which a plain request was complete, or by which the Python client
-   *     had sent its first request, other than an addition's read of a version
+   * @param startVersions the start version that each attempt of the Python client sent, or {@link
+   *     Update#NO_VERSION}
+   * @param sentMicros a time by which the call counts as sent. For the Python client, that is its
+   *     first request, other than an addition's read of a version.
    */
-  record UpdateCall(
-      Update update,
-      String publisher,
-      List<Long> startVersions,
-      long startMicros,
-      long sentMicros,
-      long endMicros,
-      Response response)
+  record UpdateCall(Update update, List<Long> startVersions, long sentMicros, Exchange exchange)
       implements Event {
-    public static final String PYTHON = "python";
-    public static final String PUBLISH_ALL = "publish-all";
-
     public boolean usesPython() {
-      return publisher.equals(PYTHON);
+      return exchange.server().equals(Exchange.PYTHON);
     }
 
-    public boolean usesPlainHttp() {
-      return !usesPython() && !publisher.equals(PUBLISH_ALL);
+    public boolean usesCommand() {
+      return exchange.server().equals(Exchange.PUBLISH_ALL);
     }
 
     /** Returns the version that the caller or its client fixed as the base or the start. */
     public Optional<Long> findStartVersion() {
-      return Stream.concat(
-              Stream.of(update.baseVersion(), update.startVersion()), startVersions.stream())
-          .filter(version -> version != Update.NO_VERSION)
-          .findFirst();
+      return update
+          .findStartVersion()
+          .or(() ->
+              startVersions.stream().filter(version -> version != Update.NO_VERSION).findFirst());
+    }
+
+    /** Returns whether this is a plain request without the preconditions of its kind. */
+    public boolean lacksPreconditions() {
+      return !usesPython()
+          && !usesCommand()
+          && findStartVersion().isEmpty()
+          && !(update.kind() == LoadKind.ADD && update.sendsLoadId());
     }
   }
 
-  /** A reader's answer for all ids of a pinned version. */
+  /** A request to settle a load. A success has the version that the load has won. */
+  record Cancellation(String segment, String loadId, Exchange exchange) implements Event {}
+
+  /** A request to change a policy. A success has the new revision. */
+  record PolicyCall(PolicyChange change, Exchange exchange) implements Event {}
+
+  /** A writer's answer for a segment's policy. */
+  record PolicyRead(
+      String segment, long startMicros, long endMicros, long revision, PolicyChange.Policy policy)
+      implements Event {}
+
+  /** Why the balancer sent a copy of a request. */
+  enum CopyKind {
+    FIRST,
+    RESENT,
+    /** It was delivered after its caller's later requests. */
+    STALLED
+  }
+
+  /** A request of the balancer. {@code requestId} is a load id or a policy change's id. */
+  record ForwardedCopy(String segment, String requestId, CopyKind kind, Exchange exchange)
+      implements Event {}
+
+  /**
+   * One run of {@code roost backup}, which may have been killed. All runs share a location.
+   *
+   * @param damagedSegments those that a complete backup reported, and kept at their previous copy
+   */
+  record Backup(long startMicros, long endMicros, Response response, Set<String> damagedSegments)
+      implements Event {}
+
+  /**
+   * A run of {@code roost restore} after a backup, and what the restored store held.
+   *
+   * @param verification the result of {@code roost verify}, or null if the restore failed
+   * @param exports a reader's export of each of {@link Segment#ALL}
+   * @param updateReads its answer for each segment of the update rules
+   */
+  record Restore(
+      long startMicros,
+      Response response,
+      @Nullable Response verification,
+      List<Response> exports,
+      List<UpdateRead> updateReads)
+      implements Event {}
+
+  /** A reader's answer for all ids of a version. */
   record UpdateRead(String segment, long version, Outcome outcome, Set<Long> ids)
       implements Event {}
 

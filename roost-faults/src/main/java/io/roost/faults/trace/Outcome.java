@@ -21,7 +21,10 @@ public enum Outcome {
   /** The connection failed or timed out, or the process was killed. */
   DISCONNECTED,
   /** The response cannot be parsed or contradicts itself. */
-  MALFORMED;
+  MALFORMED,
+  PRECONDITION_REQUIRED,
+  /** A writer confirmed that a load will never commit. */
+  CANCELLED;
 
   public static Outcome parseCode(String code) {
     return valueOf(code.toUpperCase(Locale.ROOT));

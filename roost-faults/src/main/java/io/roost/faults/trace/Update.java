@@ -1,10 +1,13 @@
 package io.roost.faults.trace;
 
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A load of one of the small segments on which the update rules are checked.
  *
+ * @param sendsLoadId false if {@code loadId} names the load only in the trace
  * @param ids the input of an addition, a removal or a replacement
  * @param targetVersion the version that a rollback or a frozen query copies
  * @param baseVersion the base that the caller names, or {@link #NO_VERSION}
@@ -13,6 +16,7 @@ import java.util.Set;
 public record Update(
     String segment,
     String loadId,
+    boolean sendsLoadId,
     Event.LoadKind kind,
     Set<Long> ids,
     long targetVersion,
@@ -23,21 +27,59 @@ public record Update(
 
   public static Update create(
       String segment, String loadId, Event.LoadKind kind, Set<Long> ids, long targetVersion) {
-    return new Update(segment, loadId, kind, ids, targetVersion, false, NO_VERSION, NO_VERSION);
+    return new Update(
+        segment, loadId, true, kind, ids, targetVersion, false, NO_VERSION, NO_VERSION);
   }
 
   public Update withAllowRemovals() {
-    return new Update(segment, loadId, kind, ids, targetVersion, true, baseVersion, startVersion);
+    return new Update(
+        segment, loadId, sendsLoadId, kind, ids, targetVersion, true, baseVersion, startVersion);
   }
 
   public Update withBaseVersion(long version) {
     return new Update(
-        segment, loadId, kind, ids, targetVersion, allowsRemovals, version, startVersion);
+        segment,
+        loadId,
+        sendsLoadId,
+        kind,
+        ids,
+        targetVersion,
+        allowsRemovals,
+        version,
+        startVersion);
   }
 
   public Update withStartVersion(long version) {
     return new Update(
-        segment, loadId, kind, ids, targetVersion, allowsRemovals, baseVersion, version);
+        segment,
+        loadId,
+        sendsLoadId,
+        kind,
+        ids,
+        targetVersion,
+        allowsRemovals,
+        baseVersion,
+        version);
+  }
+
+  public Update withoutLoadId() {
+    return new Update(
+        segment,
+        loadId,
+        false,
+        kind,
+        ids,
+        targetVersion,
+        allowsRemovals,
+        baseVersion,
+        startVersion);
+  }
+
+  /** Returns the version that the caller names as the base or the start. */
+  public Optional<Long> findStartVersion() {
+    return Stream.of(baseVersion, startVersion)
+        .filter(version -> version != NO_VERSION)
+        .findFirst();
   }
 
   public boolean replacesContent() {

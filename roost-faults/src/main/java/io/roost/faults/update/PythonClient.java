@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.faults.load.ClusterAccess;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Exchange;
+import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.Response;
 import io.roost.faults.trace.TraceWriter;
 import io.roost.faults.trace.Update;
 import java.io.Closeable;
@@ -37,7 +40,9 @@ public final class PythonClient implements Closeable {
     /** The first attempt is processed, and its response is lost. */
     LOST_RESPONSE,
     /** The first attempt times out, and reaches its writer after the retry. */
-    LATE_REQUEST
+    LATE_REQUEST,
+    /** Every request goes through the balancer, which may resend it. */
+    BALANCER
   }
 
   private static final int REPLY_TIMEOUT_SECONDS = 120;
@@ -51,12 +56,13 @@ public final class PythonClient implements Closeable {
   public PythonClient(
       String interpreter,
       List<ManagedProcess> writers,
+      URI balancer,
       @Nullable Path certificateFile,
       TraceWriter trace)
       throws IOException {
     this.trace = trace;
     logFile = writers.getFirst().getLogFile().resolveSibling("python.log");
-    ProcessBuilder command = createCommand(interpreter, "-m", "update_driver");
+    ProcessBuilder command = createCommand(interpreter, "-m", "update_driver", balancer.toString());
     writers.forEach(writer -> command.command().add(writer.getUri().toString()));
     command.environment().put("ROOST_PUBLISH_TOKEN", ClusterAccess.PUBLISH_TOKEN);
     command
@@ -114,14 +120,24 @@ public final class PythonClient implements Closeable {
               .formatted(update, REPLY_TIMEOUT_SECONDS, logFile));
     }
     long endMicros = trace.getTimeMicros();
+    if (reply.required("sentCancellation").booleanValue()) {
+      // The call's own result says what the client learned from it.
+      var unknown = Response.ofError(Outcome.OUTCOME_UNKNOWN, 0, "");
+      trace.writeEvent(
+          new Event.Cancellation(
+              update.segment(),
+              update.loadId(),
+              new Exchange(Exchange.PYTHON, startMicros, endMicros, unknown)));
+    }
     return new Event.UpdateCall(
         update,
-        Event.UpdateCall.PYTHON,
         reply.required("startVersions").valueStream().map(JsonNode::longValue).toList(),
-        startMicros,
         endMicros - reply.required("microsSinceSent").longValue(),
-        endMicros,
-        UpdateClients.parseResponse(reply));
+        new Exchange(
+            Exchange.PYTHON,
+            startMicros,
+            endMicros,
+            UpdateClients.parseResponse(reply.toString())));
   }
 
   private void readReplies() {

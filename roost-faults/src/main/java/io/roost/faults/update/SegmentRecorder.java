@@ -4,36 +4,36 @@ import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.faults.load.ClusterAccess;
 import io.roost.faults.load.HttpCalls;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Exchange;
 import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.PolicyChange;
 import io.roost.faults.trace.TraceWriter;
-import io.roost.faults.trace.Update;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Records one segment's calls, the readers' answer for each version, and the final history. */
+/** Records the readers' answer for each version of one segment, its policies and its history. */
 final class SegmentRecorder {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final String MEMBERS_PATH = "/v1/members?limit=100000&q=";
   private static final int MAX_ATTEMPT_COUNT = 900;
 
   final String segment;
   private final UpdateClients clients;
   private final TraceWriter trace;
   private final AtomicLong acknowledgedVersion = new AtomicLong();
-  private final Queue<Update> sentUpdates = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
   private volatile Set<Long> lastReadIds = Set.of();
 
   // One thread at a time reads versions or the history.
   private long lastReadVersion;
-  private int requestCount;
 
   SegmentRecorder(String segment, UpdateClients clients) {
     this.segment = segment;
@@ -42,17 +42,34 @@ final class SegmentRecorder {
   }
 
   /** Thread-safe. */
-  void recordCall(Event.UpdateCall call) {
-    trace.writeEvent(call);
-    sentUpdates.add(call.update());
-    if (call.response().outcome() == Outcome.SUCCESS) {
-      acknowledgedVersion.accumulateAndGet(call.response().value(), Math::max);
+  void addAcknowledgement(Exchange exchange) {
+    if (exchange.getOutcome() == Outcome.SUCCESS) {
+      acknowledgedVersion.accumulateAndGet(exchange.response().value(), Math::max);
     }
   }
 
-  /** Returns the update of each recorded call, oldest first. */
-  Stream<Update> getSentUpdates() {
-    return sentUpdates.stream();
+  long readCurrentVersion() throws IOException, InterruptedException {
+    return fetchFromWriters("/version").required("version").longValue();
+  }
+
+  /** Returns nothing if the segment has no policy, because it does not exist. */
+  Optional<Event.PolicyRead> readPolicy() throws IOException, InterruptedException {
+    long startMicros = trace.getTimeMicros();
+    JsonNode body = fetchFromWriters("/policy");
+    if (body.path("code").asString("").equals("segment_not_found")) {
+      return Optional.empty();
+    }
+    var read =
+        new Event.PolicyRead(
+            segment,
+            startMicros,
+            trace.getTimeMicros(),
+            body.required("revision").longValue(),
+            new PolicyChange.Policy(
+                body.required("max_removed_share").doubleValue() == 0,
+                body.required("retention_seconds").longValue()));
+    trace.writeEvent(read);
+    return Optional.of(read);
   }
 
   long getAcknowledgedVersion() {
@@ -70,24 +87,37 @@ final class SegmentRecorder {
   private void readVersions(long lastVersion) throws IOException, InterruptedException {
     while (lastReadVersion < lastVersion) {
       long version = ++lastReadVersion;
-      String path = "/v1/members?limit=100000&q=" + segment + "@" + version;
-      JsonNode body =
-          fetchJson(clients.commands().cluster().getReaders(), ClusterAccess.READ_TOKEN, path);
-      Set<Long> ids =
-          body.path("ids").valueStream().map(JsonNode::longValue).collect(Collectors.toSet());
-      Outcome outcome = Outcome.parseCode(body.path("code").asString("success"));
-      trace.writeEvent(new Event.UpdateRead(segment, version, outcome, ids));
-      lastReadIds = ids;
+      List<ManagedProcess> readers = clients.commands().cluster().getReaders();
+      String path = MEMBERS_PATH + segment + "@" + version;
+      Event.UpdateRead read =
+          parseRead(segment, version, fetchJson(readers, ClusterAccess.READ_TOKEN, path));
+      trace.writeEvent(read);
+      lastReadIds = read.ids();
     }
+  }
+
+  /** Reads from another cluster. The version of an absent segment may be 0. */
+  static Event.UpdateRead readCurrentIds(ManagedProcess reader, String segment)
+      throws IOException, InterruptedException {
+    JsonNode body =
+        HttpCalls.parseBody(
+            HttpCalls.sendRequest("GET", reader.getUri().resolve(MEMBERS_PATH + segment)));
+    return parseRead(segment, body.path("versions").path(segment).asLong(0), body);
+  }
+
+  private static Event.UpdateRead parseRead(String segment, long version, JsonNode body) {
+    return new Event.UpdateRead(
+        segment,
+        version,
+        Outcome.parseCode(body.path("code").asString("success")),
+        body.path("ids").valueStream().map(JsonNode::longValue).collect(Collectors.toSet()));
   }
 
   /** Records the history, and reads its remaining versions. */
   void recordHistory() throws IOException, InterruptedException {
     String cursor = "";
     do {
-      String path =
-          "/v1/segments/" + segment + "/history" + (cursor.isEmpty() ? "" : "?cursor=" + cursor);
-      JsonNode body = fetchJson(clients.writers(), ClusterAccess.PUBLISH_TOKEN, path);
+      JsonNode body = fetchFromWriters("/history" + (cursor.isEmpty() ? "" : "?cursor=" + cursor));
       for (JsonNode entry : body.required("history")) {
         long version = entry.required("version").longValue();
         trace.writeEvent(
@@ -106,11 +136,18 @@ final class SegmentRecorder {
     } while (!cursor.isEmpty());
   }
 
+  private JsonNode fetchFromWriters(String pathSuffix) throws IOException, InterruptedException {
+    return fetchJson(
+        clients.writers(),
+        ClusterAccess.PUBLISH_TOKEN,
+        WriteRequest.PATH_PREFIX + segment + pathSuffix);
+  }
+
   /** Tries each of {@code services} in turn while they fail or are overloaded. */
   private JsonNode fetchJson(List<ManagedProcess> services, String token, String path)
       throws IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
-      ManagedProcess service = services.get(requestCount++ % services.size());
+      ManagedProcess service = services.get(requestCount.getAndIncrement() % services.size());
       try {
         HttpResponse<byte[]> response =
             HttpCalls.sendWithToken(token, "GET", service.getUri().resolve(path));

@@ -3,6 +3,7 @@ package io.roost.faults.update;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.faults.load.Commands;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Exchange;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Response;
 import io.roost.faults.trace.TraceWriter;
@@ -15,10 +16,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/** The three ways to send an update: the Python client, plain HTTP and {@code publish-all}. */
+/**
+ * The ways to send an update: Python, {@code publish-all}, and HTTP to a writer or the balancer.
+ */
 public record UpdateClients(
-    PythonClient python, List<ManagedProcess> writers, Commands commands, TraceWriter trace) {
+    PythonClient python,
+    List<ManagedProcess> writers,
+    RetryingBalancer balancer,
+    Commands commands,
+    TraceWriter trace) {
+  /** Longer than most publishes that follow the balancer's timeout. */
+  private static final Duration BALANCER_TIMEOUT = Duration.ofSeconds(12);
+
   private static final int MAX_CONNECT_COUNT = 200;
   private static final Duration CONNECT_INTERVAL = Duration.ofMillis(100);
 
@@ -26,8 +37,7 @@ public record UpdateClients(
   HttpUpdateConnection openConnection(int firstIndex) throws IOException, InterruptedException {
     for (int failureCount = 0; ; failureCount++) {
       try {
-        return new HttpUpdateConnection(
-            writers.get((firstIndex + failureCount) % writers.size()), trace);
+        return connectToWriter(writers.get((firstIndex + failureCount) % writers.size()));
       } catch (IOException failure) {
         if (failureCount == MAX_CONNECT_COUNT) {
           throw failure;
@@ -35,6 +45,16 @@ public record UpdateClients(
         Thread.sleep(CONNECT_INTERVAL);
       }
     }
+  }
+
+  HttpUpdateConnection connectToWriter(ManagedProcess writer) throws IOException {
+    return new HttpUpdateConnection(writer.getName(), writer.getUri(), trace);
+  }
+
+  Exchange callBalancer(WriteRequest request) throws IOException {
+    return new HttpUpdateConnection(Exchange.BALANCER, balancer.getUri(), trace)
+        .sendRequest(request)
+        .readResponse(BALANCER_TIMEOUT);
   }
 
   /** Publishes a replacement or an addition that names no version. */
@@ -55,24 +75,28 @@ public record UpdateClients(
     long endMicros = trace.getTimeMicros();
     return new Event.UpdateCall(
         update,
-        Event.UpdateCall.PUBLISH_ALL,
-        List.of(Update.NO_VERSION),
-        startMicros,
+        List.of(),
         endMicros,
-        endMicros,
-        response);
+        new Exchange(Exchange.PUBLISH_ALL, startMicros, endMicros, response));
   }
 
   static String formatIds(Update update) {
     return update.ids().stream().map(id -> id + "\n").collect(Collectors.joining());
   }
 
-  static Response parseResponse(JsonNode body) {
-    return body.has("code")
-        ? Response.ofError(
-            Outcome.parseCode(body.required("code").asString()),
-            0,
-            body.required("message").asString())
-        : Response.ofSuccess(List.of(), body.required("version").longValue());
+  /** A success has the version of a load or the revision of a policy. */
+  static Response parseResponse(String json) {
+    JsonNode body = JsonMapper.shared().readTree(json);
+    if (body.has("code")) {
+      return Response.ofError(
+          Outcome.parseCode(body.required("code").asString()),
+          0,
+          body.required("message").asString());
+    }
+    if (body.path("cancelled").asBoolean(false)) {
+      return Response.ofError(Outcome.CANCELLED, 0, "");
+    }
+    return Response.ofSuccess(
+        List.of(), body.required(body.has("revision") ? "revision" : "version").longValue());
   }
 }

@@ -383,7 +383,7 @@ class TraceCheckerTest {
   @CsvSource({
     "20500, SUCCESS,",
     "20500, INVALID_ARGUMENT, ERROR_CODES",
-    "10000, CONFLICT,",
+    "10000, CONFLICT, P3",
     "10001, CONFLICT, P3",
     "7999, CONFLICT, P3"
   })

@@ -10,39 +10,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Event.LoadKind;
 import io.roost.faults.trace.Event.UpdateCall;
+import io.roost.faults.trace.Exchange;
 import io.roost.faults.trace.Outcome;
-import io.roost.faults.trace.Response;
+import io.roost.faults.trace.PolicyChange;
 import io.roost.faults.trace.Trace;
-import io.roost.faults.trace.TraceWriter;
 import io.roost.faults.trace.Update;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Plants one violation of each update rule beside a similar valid trace. Times are in ms. */
-class UpdateCheckerTest {
-  private static final String SEGMENT = "updates";
-  private static final String WRITER = "writer-0";
-  private static final int CALL_MILLIS = 100;
-
-  @TempDir Path directory;
-  private TraceWriter writer;
-  private int loadCount;
-  private long latestVersion;
-
-  /** Version 1 has the ids 1 and 2. */
-  @BeforeEach
-  void createSegment() throws IOException {
-    writer = new TraceWriter(new Trace(directory));
-    publishUpdate(Update.create(SEGMENT, "first", REPLACE, Set.of(1L, 2L), 0), 0);
-  }
-
+/** Plants one violation of each update rule beside a similar valid trace. */
+class UpdateCheckerTest extends UpdateTraceFixture {
   @ParameterizedTest
   @CsvSource({"3,", "4, ids differ"})
   void comparesAnswersWithTheCalls(long readId, String expected) throws IOException {
@@ -103,6 +84,8 @@ class UpdateCheckerTest {
     "ROLLBACK, ADD, 3,",
     "ROLLBACK, REPLACE, 3, ROLLBACK overwrote",
     "DELETE, REPLACE, 3, DELETE overwrote",
+    "DELETE, ADD, 3, DELETE overwrote",
+    "DELETE, REMOVE, 1, DELETE overwrote",
     "ADD, REPLACE, 3,",
     "ADD, DELETE, 0, ADD overwrote"
   })
@@ -114,18 +97,137 @@ class UpdateCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "REMOVE, 1029,",
-    "REMOVE, 1030, REMOVE overwrote",
-    "QUERY, 1029,",
-    "QUERY, 1030, QUERY overwrote"
-  })
-  void rejectsALoadThatUndoesALaterCall(LoadKind kind, long additionMillis, String expected)
+  @CsvSource({"1029,", "1030, REPLACE overwrote"})
+  void rejectsACommandThatUndoesALaterCall(long additionMillis, String expected)
       throws IOException {
-    Update update = createUpdate(kind, 1);
-    writeCall(update, 1000, Outcome.DISCONNECTED, 0);
+    Update update =
+        createUpdate(REPLACE, 1).withStartVersion(Update.NO_VERSION).withAllowRemovals();
+    writeCall(update, createExchange(Exchange.PUBLISH_ALL, 1000, Outcome.OUTCOME_UNKNOWN, 0));
     publishUpdate(createUpdate(ADD, 1), additionMillis);
     commitUpdate(update);
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3,", "1, 2, ids differ", "2, 2,", "2, 3, ids differ"})
+  void rollbackAppliesTheUpdatesAfterItsStartAgain(long startVersion, long lastId, String expected)
+      throws IOException {
+    publishUpdate(createUpdate(ADD, 3), 1000);
+    publishUpdate(createRollback(1).withStartVersion(startVersion), 2000);
+    writer.writeEvent(
+        new Event.UpdateRead(SEGMENT, 3, Outcome.SUCCESS, Set.copyOf(List.of(1L, 2L, lastId))));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,", "1, applied again"})
+  void updateThatARollbackAppliedAgainIsInEffect(long startVersion, String expected)
+      throws IOException {
+    Update addition = createUpdate(ADD, 3);
+    publishUpdate(addition, 1000);
+    publishUpdate(createRollback(1).withStartVersion(startVersion), 2000);
+    publishUpdate(addition, 3000);
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"load-2 load-1,", "load-1 load-2, REMOVE overwrote", "load-2 load-1 load-1, again"})
+  void checksTheOrderWithinAVersion(String loadIds, String expected) throws IOException {
+    writeCall(createUpdate(ADD, 1), 1000, Outcome.SUCCESS, 2);
+    writeCall(createUpdate(REMOVE, 1), 1000, Outcome.SUCCESS, 2);
+    writer.writeEvent(
+        new Event.UpdateVersion(SEGMENT, 2, "generated", List.of(loadIds.split(" ", -1))));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REMOVE, PRECONDITION_REQUIRED, false,",
+    "REMOVE, CONFLICT, false, got no 428",
+    "REMOVE, PRECONDITION_REQUIRED, true, without preconditions committed",
+    "DELETE, DISCONNECTED, true, without preconditions committed",
+    "ADD, PRECONDITION_REQUIRED, false,",
+    "ADD, PRECONDITION_REQUIRED, true, unknown load"
+  })
+  void requiresPreconditions(LoadKind kind, Outcome outcome, boolean commits, String expected)
+      throws IOException {
+    Update update = createUpdate(kind, 1).withStartVersion(Update.NO_VERSION);
+    Update bare = kind == ADD ? update.withoutLoadId() : update;
+    writeCall(bare, 1000, outcome, 0);
+    if (commits) {
+      commitUpdate(bare);
+    }
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,", "true, applied again"})
+  void identifiesALoadWithoutAnId(boolean commitsTwice, String expected) throws IOException {
+    Update addition = createUpdate(ADD, 3).withStartVersion(1).withoutLoadId();
+    publishUpdate(addition, 1000);
+    publishUpdate(createUpdate(REMOVE, 3).withoutLoadId(), 2000);
+    if (commitsTwice) {
+      commitUpdate(addition);
+    }
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CANCELLED, false,",
+    "CANCELLED, true, reported as failed",
+    "OUTCOME_UNKNOWN, true,",
+    "SUCCESS, true,",
+    "CONFLICT, false, cancellation got a wrong result"
+  })
+  void cancellationIsFinal(Outcome outcome, boolean commits, String expected) throws IOException {
+    Update addition = createUpdate(ADD, 3);
+    writeCall(addition, 1000, Outcome.DISCONNECTED, 0);
+    writeCancellation(addition, 2000, outcome, 2);
+    if (commits) {
+      commitUpdate(addition);
+    }
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,", "3000, CONFLICT without its cause"})
+  void cancellationExplainsALaterConflict(long cancellationMillis, String expected)
+      throws IOException {
+    Update addition = createUpdate(ADD, 3);
+    writeCall(addition, 2000, Outcome.CONFLICT, 0);
+    writeCancellation(addition, cancellationMillis, Outcome.CANCELLED, 0);
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STORE_UNAVAILABLE,", "GUARD_REFUSED, reported as failed"})
+  void refusalOfOneCopyEndsTheOthers(Outcome outcome, String expected) throws IOException {
+    writer.writeEvent(
+        new Event.PolicyCall(
+            new PolicyChange(SEGMENT, "grow-only", 0, new PolicyChange.Policy(true, 1)),
+            createExchange(WRITER, 500, Outcome.DISCONNECTED, 0)));
+    Update removal = createUpdate(REMOVE, 1);
+    writeCall(removal, createExchange(Exchange.BALANCER, 1000, Outcome.OVERLOADED, 0));
+    writer.writeEvent(
+        new Event.ForwardedCopy(
+            SEGMENT,
+            removal.loadId(),
+            Event.CopyKind.FIRST,
+            createExchange(WRITER, 1000, outcome, 0)));
+    commitUpdate(removal);
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1,", "2, reported as failed"})
+  void onlyAnAdditionWithoutAStartOutlivesAMissingSegment(long startVersion, String expected)
+      throws IOException {
+    publishUpdate(createUpdate(DELETE, 0), 1000);
+    Update addition = createUpdate(ADD, 3).withStartVersion(startVersion);
+    writeCall(addition, 2000, Outcome.SEGMENT_NOT_FOUND, 0);
+    publishUpdate(createUpdate(REPLACE, 1), 3000);
+    publishUpdate(addition, 4000);
     assertViolation(expected);
   }
 
@@ -133,8 +235,8 @@ class UpdateCheckerTest {
   void rejectsARepeatThatStartsAfterItsFirstAttempt() throws IOException {
     Update removal = createUpdate(REMOVE, 1);
     publishUpdate(createUpdate(ADD, 1), 1050);
-    writeCall(removal, 1000, Outcome.CONFLICT, 0);
-    publishUpdate(removal, 2000);
+    writeCall(removal, 1000, Outcome.DISCONNECTED, 0);
+    publishUpdate(removal.withStartVersion(2), 2000);
     assertViolation("REMOVE overwrote");
   }
 
@@ -157,8 +259,8 @@ class UpdateCheckerTest {
   })
   void rejectsACommitAfterADefiniteFailure(Outcome outcome, String expected) throws IOException {
     Update removal = createUpdate(REMOVE, 1);
-    publishUpdate(createUpdate(ADD, 1), 1000);
     writeCall(removal, 1000, outcome, 0);
+    writeCancellation(removal, 1000, Outcome.DISCONNECTED, 0);
     commitUpdate(removal);
     assertViolation(expected);
   }
@@ -170,23 +272,10 @@ class UpdateCheckerTest {
     publishUpdate(createUpdate(ADD, 3), 2000);
     writer.writeEvent(
         new UpdateCall(
-            createUpdate(REPLACE, 1),
-            UpdateCall.PYTHON,
+            createUpdate(REPLACE, 1).withStartVersion(Update.NO_VERSION),
             List.of(firstVersion, retryVersion),
-            1_000_000,
             1_500_000,
-            3_000_000,
-            Response.ofError(Outcome.OUTCOME_UNKNOWN, 0, "")));
-    assertViolation(expected);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1029, writer-1,", "1030, writer-1, reordered", "1030, writer-0, reordered"})
-  void checksTheOrderAtOneWriter(long additionMillis, String pausedWriter, String expected)
-      throws IOException {
-    writer.writeEvent(new Event.Pause(pausedWriter, 900_000, 1_050_000));
-    publishUpdate(createUpdate(ADD, 1), additionMillis);
-    publishUpdate(createUpdate(REMOVE, 2), 1000);
+            createExchange(Exchange.PYTHON, 1000, Outcome.OUTCOME_UNKNOWN, 0)));
     assertViolation(expected);
   }
 
@@ -200,15 +289,14 @@ class UpdateCheckerTest {
     "REMOVE, 1, CONFLICT, 0,",
     "REMOVE, 1, SUCCESS, 2, is not in effect",
     "REMOVE, 1, SUCCESS, 4, applied again",
-    "REMOVE, 2, SUCCESS, 2,",
-    "REMOVE, 2, CONFLICT, 0, without its cause"
+    "REMOVE, 2, SUCCESS, 2,"
   })
   void checksARepeatAfterARollback(
       LoadKind kind, long targetVersion, Outcome outcome, long version, String expected)
       throws IOException {
     Update update = createUpdate(kind, 1);
     publishUpdate(update, 1000);
-    publishUpdate(Update.create(SEGMENT, "rollback", ROLLBACK, Set.of(), targetVersion), 2000);
+    publishUpdate(createRollback(targetVersion), 2000);
     writeCall(update, 3000, outcome, version);
     if (version > latestVersion) {
       writer.writeEvent(
@@ -223,9 +311,22 @@ class UpdateCheckerTest {
       throws IOException {
     publishUpdate(createUpdate(ADD, 3), 1000);
     publishUpdate(createUpdate(REPLACE, 4).withAllowRemovals(), 2000);
-    publishUpdate(Update.create(SEGMENT, "rollback", ROLLBACK, Set.of(), targetVersion), 3000);
+    publishUpdate(createRollback(targetVersion), 3000);
     publishUpdate(createUpdate(REPLACE, 1), 4000);
     assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void rejectsAConflictForARepeatOfALoadInEffect(boolean isCancelled) throws IOException {
+    Update removal = createUpdate(REMOVE, 1);
+    publishUpdate(removal, 1000);
+    publishUpdate(createRollback(2), 2000);
+    if (isCancelled) {
+      writeCancellation(removal, 2500, Outcome.SUCCESS, 2);
+    }
+    writeCall(removal, 3000, Outcome.CONFLICT, 0);
+    assertThat(checkTrace().formatText()).contains("P13 a load committed although it was reported");
   }
 
   @Test
@@ -260,54 +361,18 @@ class UpdateCheckerTest {
 
   @Test
   void failsARunThatDidNotReachEveryCase() throws IOException {
-    assertThat(checkTrace().getViolatedPromises()).containsExactly(Promise.COVERAGE);
+    assertThat(checkTrace().formatText())
+        .contains("VIOLATION COVERAGE", "Example of COVERAGE an update rule was not exercised");
   }
 
-  /** A rollback or a frozen query copies version 1. */
-  private Update createUpdate(LoadKind kind, long id) {
-    boolean hasInput = kind == ADD || kind == REMOVE || kind == REPLACE;
-    return Update.create(SEGMENT, "load-" + ++loadCount, kind, hasInput ? Set.of(id) : Set.of(), 1);
+  private Update createRollback(long targetVersion) {
+    return Update.create(SEGMENT, "rollback", ROLLBACK, Set.of(), targetVersion)
+        .withStartVersion(latestVersion);
   }
 
-  private void publishUpdate(Update update, long startMillis) {
-    commitUpdate(update);
-    writeCall(update, startMillis, Outcome.SUCCESS, latestVersion);
-  }
-
-  private void commitUpdate(Update update) {
+  private void writeCancellation(Update update, long startMillis, Outcome outcome, long version) {
     writer.writeEvent(
-        update.kind() == ADD
-            ? new Event.UpdateVersion(
-                SEGMENT, ++latestVersion, "generated", List.of(update.loadId()))
-            : new Event.UpdateVersion(SEGMENT, ++latestVersion, update.loadId(), List.of()));
-  }
-
-  private void writeCall(Update update, long startMillis, Outcome outcome, long version) {
-    writer.writeEvent(
-        new UpdateCall(
-            update,
-            WRITER,
-            List.of(update.startVersion()),
-            startMillis * 1000,
-            startMillis * 1000,
-            (startMillis + CALL_MILLIS) * 1000,
-            new Response(outcome, List.of(), version, "")));
-  }
-
-  private Report checkTrace() throws IOException {
-    writer.close();
-    var trace = new Trace(directory);
-    var report = new Report();
-    UpdateChecker.checkUpdates(trace, new FaultTimeline(trace), report);
-    return report;
-  }
-
-  /**
-   * Asserts that only the rule whose text contains {@code expected} is violated, or none if null.
-   */
-  private void assertViolation(String expected) throws IOException {
-    assertThat(checkTrace().formatText().lines().filter(line -> line.startsWith("VIOLATION P11")))
-        .hasSize(expected == null ? 0 : 1)
-        .allMatch(line -> line.contains(expected));
+        new Event.Cancellation(
+            SEGMENT, update.loadId(), createExchange(WRITER, startMillis, outcome, version)));
   }
 }
