@@ -49,14 +49,6 @@ public record UpdateIds(Optional<int[]> added, Optional<int[]> removed) {
         .orElseThrow(() -> RecordDecoder.createCorruptionError(key, "it is missing"));
   }
 
-  public static Optional<int[]> readAddedIds(MetadataReader metadata, VersionRecord record) {
-    return readIds(metadata, record).added;
-  }
-
-  public static Optional<int[]> readRemovedIds(MetadataReader metadata, VersionRecord record) {
-    return readIds(metadata, record).removed;
-  }
-
   private static UpdateIds decodeIds(String key, byte[] bytes) {
     return RecordDecoder.decode(
         Format.UPDATE_IDS,

@@ -56,12 +56,6 @@ public enum VersionKind {
     };
   }
 
-  /** Returns whether {@code record} is an update that names no id to remove. */
-  public static boolean isPureAddition(VersionRecord record) {
-    String summary = getUpdateSummary(record);
-    return !summary.isEmpty() && !summary.contains("-");
-  }
-
   /** Returns the parent of a {@link #ROLLBACK}. */
   public static OptionalLong findRollbackTarget(VersionRecord record) {
     if (record.isReconstructed() && !record.isSkipped()) {

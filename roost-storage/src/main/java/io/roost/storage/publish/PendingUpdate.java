@@ -85,6 +85,10 @@ public final class PendingUpdate {
     if (startData == null || pointer.getData() == null) {
       throw Load.createMissingBaseError(segment);
     }
+    LoadOrigin origin = options.origin();
+    if (origin != null && lookup.undone() != null && rules.hasRollback(pointer, startVersion)) {
+      origin.replayCheck().run();
+    }
   }
 
   /** Looks for a record that aborts this update on {@code pointer}. */
@@ -103,21 +107,6 @@ public final class PendingUpdate {
   AbortRecord createRefusal(RoostException error) {
     return AbortLog.createRefusal(
         lookup.loadId(), options.describeRequest(getChange().summary()), error);
-  }
-
-  /** Runs the origin's {@link LoadOrigin.AdditionCheck}, which may read the store. */
-  void checkOrigin(Pointer pointer, RebaseRules rules) {
-    LoadOrigin origin = options.origin();
-    if (origin != null && lookup.committed() == null && !getChange().hasRemoval()) {
-      try {
-        origin
-            .additionCheck()
-            .checkAttempt(
-                pointer, lookup.undone() != null && rules.hasRollback(pointer, startVersion));
-      } catch (RoostException failure) {
-        result.completeExceptionally(failure);
-      }
-    }
   }
 
   /** Omits a writer's {@code mode}, which the summary of each load's change shows too. */

@@ -128,11 +128,6 @@ public final class Publisher implements AutoCloseable {
     return addition.awaitResult();
   }
 
-  /** Returns the latest version that this process had read or published by {@code nanos}, or 0. */
-  public long getObservedVersion(String segment, long nanos) {
-    return timeline.findObservedVersion(segment, nanos);
-  }
-
   /** Returns the current version. It may be a tombstone, and is 0 for a new segment. */
   public long readVersion(String segment) {
     return getSegment(segment).readStartPointer().getVersion();

@@ -103,7 +103,7 @@ final class SegmentPublisher {
 
   LoadOptions startLoad(LoadOptions options) {
     long readStartNanos = getNanoTime();
-    timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).sentNanos());
+    timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
     if (!options.needsStart()) {
       return options;
     }
@@ -124,9 +124,8 @@ final class SegmentPublisher {
 
   PendingUpdate beginUpdate(LoadOptions options) {
     options.checkUpdateOptions();
-    LoadOrigin origin = options.resolveOrigin(getNanoTime());
-    long arrivalNanos = origin.arrivalNanos();
-    timeline.recordArrival(segment, origin.sentNanos());
+    long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
+    timeline.recordArrival(segment, arrivalNanos);
     Pointer shared = readStartPointer();
     Long startVersion = options.startVersion();
     if (startVersion == null) {
@@ -212,7 +211,9 @@ final class SegmentPublisher {
       lookup = aborts.abortLoad(abort);
     }
     if (lookup.committed() == null) {
-      lookup.checkReplay(null);
+      if (abort.request().isEmpty()) {
+        lookup.checkReplay(null); // A cancellation must not report that an undone load never won.
+      }
       return Optional.empty();
     }
     return Optional.of(

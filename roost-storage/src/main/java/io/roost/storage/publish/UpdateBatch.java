@@ -139,10 +139,6 @@ public final class UpdateBatch {
   private List<PendingUpdate> selectCandidates(Pointer pointer) {
     List<PendingUpdate> pending = listPending();
     new LookupRefresher(publisher, pointer).refreshLookups(pending);
-    publisher.environment.forEachInParallel(
-        pending,
-        SegmentPublisher.HISTORY_READ_PARALLELISM,
-        update -> update.checkOrigin(pointer, publisher.rules));
     repeats.clear();
     for (PendingUpdate update : listPending()) {
       Optional.ofNullable(update.lookup.committed())

@@ -175,6 +175,16 @@ class AbortTest extends StorageFixture {
   }
 
   @Test
+  void callersRefusalOfAnUndoneLoadKeepsItsError() {
+    publisher.addIds("a", IdSet.of(3), NAMED);
+    publisher.rollBackSegment("a", 1, LoadOptions.DEFAULT);
+    var refusal = new RoostException(ErrorCode.SEGMENT_NOT_FOUND, "segment a was deleted");
+
+    assertThatThrownBy(() -> publisher.refuseLoad("a", NAMED.withRequestKey("key"), refusal))
+        .isSameAs(refusal);
+  }
+
+  @Test
   void otherLoadsReadNoAbortRecord() {
     IntStream.range(0, 20).forEach(index -> publisher.cancelLoad("a", "cancelled-" + index));
     var target =

@@ -191,14 +191,9 @@ final class LoadEndpoints {
         request.getFlag("allow_removals"),
         new LoadOrigin(
             request.arrivalNanos(),
-            request.arrivalNanos(),
             request.getFlag("dry_run"),
             callerCheck,
-            (_, undoesRollback) -> {
-              if (undoesRollback) {
-                caller.checkConnection();
-              }
-            },
+            caller::checkConnection,
             false));
   }
 
