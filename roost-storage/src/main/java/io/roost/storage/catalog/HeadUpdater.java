@@ -143,7 +143,7 @@ final class HeadUpdater {
     HeadTransaction transaction = metadata.beginHeadTransaction();
     Optional<CatalogHead> current;
     try {
-      current = transaction.readHead().filter(isKept);
+      current = transaction.readHeadAndGuard(environment.executor()).filter(isKept);
     } catch (RoostException failure) {
       if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
         throw failure;

@@ -13,6 +13,7 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A segment's current version, read under its {@link TicketLock}. Not thread-safe. */
@@ -20,6 +21,7 @@ final class LockedBase implements AutoCloseable {
   private static final int MAX_RECORD_POLL_COUNT = 6;
 
   private final SegmentPublisher publisher;
+  private final boolean needsObject;
   private final TicketLock.Lease lease;
 
   /** Runs beside the lock's requests, and is current unless the lock was contended. */
@@ -29,18 +31,28 @@ final class LockedBase implements AutoCloseable {
   private @Nullable SegmentVersion objectData;
   private @Nullable SegmentObject object;
 
+  /** Sets {@code object}, beside the write of the ticket. */
+  private CompletableFuture<Void> earlyDownload = CompletableFuture.allOf();
+
   /** Waits for the lock. */
-  LockedBase(SegmentPublisher publisher) {
+  LockedBase(SegmentPublisher publisher, boolean needsObject) {
     this.publisher = publisher;
-    this.earlyRead =
-        CompletableFuture.supplyAsync(publisher::readPointer, publisher.environment.executor());
-    this.lease = publisher.lock.acquireLease();
+    this.needsObject = needsObject;
+    Executor executor = publisher.environment.executor();
+    this.earlyRead = CompletableFuture.supplyAsync(publisher::readPointer, executor);
+    this.lease =
+        publisher.lock.acquireLease(pointer ->
+            earlyDownload = CompletableFuture.runAsync(() -> prefetchObject(pointer), executor));
   }
 
   /** Verifies the pointer. With {@code needsObject}, it downloads the version meanwhile. */
-  void readBase(boolean needsObject) {
+  void readBase() {
     publisher.environment.runInParallel(
-        this::verifyPointer, needsObject ? this::prefetchObject : () -> {});
+        this::verifyPointer,
+        () -> {
+          StorageEnvironment.joinFuture(earlyDownload);
+          prefetchObject(lease.getPointer());
+        });
   }
 
   /** Reads the pointer again if it is older than {@code version}. */
@@ -97,14 +109,15 @@ final class LockedBase implements AutoCloseable {
     requireVersion(version);
   }
 
-  private void prefetchObject() {
-    SegmentVersion data = lease.getPointer().getData();
+  private void prefetchObject(Pointer pointer) {
+    SegmentVersion data = pointer.getData();
+    if (!needsObject || data == null || data.equals(objectData)) {
+      return;
+    }
     objectData = data;
+    object = null;
     try {
-      object =
-          data == null
-              ? null
-              : new ObjectLoader(publisher.store, publisher.environment).loadObject(data);
+      object = new ObjectLoader(publisher.store, publisher.environment).loadObject(data);
     } catch (RoostException failure) {
       if (failure instanceof StoreException outage && outage.areRetriesExhausted()) {
         throw outage;

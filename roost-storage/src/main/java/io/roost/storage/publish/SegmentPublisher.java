@@ -15,10 +15,12 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ final class SegmentPublisher {
 
   /** The result of the last {@code startRead}. It is not verified. */
   private volatile Pointer startPointer;
+
+  /** The pointer that this process last read for a start, or wrote. It may be outdated. */
+  private volatile SoftReference<@Nullable Pointer> latestPointer = new SoftReference<>(null);
 
   SegmentPublisher(
       String segment,
@@ -96,9 +101,10 @@ final class SegmentPublisher {
 
   /** Sends one compare-and-swap that replaces {@code observed}. */
   StoredPointer writePointer(VerifiedPointer observed, Pointer next) {
-    return new StoredPointer(
-        next,
-        store.put(Pointer.getKey(segment), next.encode(), observed.stored().getWriteCondition()));
+    String etag =
+        store.put(Pointer.getKey(segment), next.encode(), observed.stored().getWriteCondition());
+    latestPointer = new SoftReference<>(next);
+    return new StoredPointer(next, etag);
   }
 
   LoadOptions startLoad(LoadOptions options) {
@@ -126,6 +132,13 @@ final class SegmentPublisher {
     options.checkUpdateOptions();
     long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
     timeline.recordArrival(segment, arrivalNanos);
+    // A look-up depends only on its pointer, which has usually not changed since it was last seen.
+    Pointer expected =
+        Objects.requireNonNullElseGet(latestPointer.get(), () -> Pointer.createInitial(segment));
+    CompletableFuture<Optional<LoadLookup>> earlyLookup =
+        CompletableFuture.supplyAsync(
+                () -> Optional.of(lookUpLoad(expected, options.loadId())), environment.executor())
+            .exceptionally(_ -> Optional.empty());
     Pointer shared = readStartPointer();
     Long startVersion = options.startVersion();
     if (startVersion == null) {
@@ -135,7 +148,9 @@ final class SegmentPublisher {
     // Only a verified pointer tells a wrong start version from damage.
     Pointer pointer = startVersion > shared.getVersion() ? readPointer().getPointer() : shared;
     RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
-    LoadLookup lookup = lookUpLoad(pointer, options.loadId());
+    LoadLookup lookup =
+        (pointer.equals(expected) ? earlyLookup.join() : Optional.<LoadLookup>empty())
+            .orElseGet(() -> lookUpLoad(pointer, options.loadId()));
     if (pointer.getData() == null && !lookup.hasWon()) {
       throw Load.createMissingBaseError(segment);
     }
@@ -242,6 +257,7 @@ final class SegmentPublisher {
     long readStartNanos = getNanoTime();
     Pointer pointer = metadata.readPointer(segment).pointer();
     timeline.recordVersion(segment, pointer.getVersion(), readStartNanos);
+    latestPointer = new SoftReference<>(pointer);
     return pointer;
   }
 }

@@ -21,7 +21,7 @@ final class StartRecords {
   }
 
   /** Returns the start of {@code loadId}. If it has none, this records {@code version}. */
-  long resolveStart(String loadId, long version, boolean isDryRun) {
+  long resolveStart(String loadId, long version, boolean isDryRun, Runnable beforeWrite) {
     OptionalLong generated = GeneratedLoadIds.findStartVersion(loadId);
     if (generated.isPresent()) {
       return generated.getAsLong();
@@ -32,9 +32,7 @@ final class StartRecords {
         () -> {
           Optional<Long> stored = readRecord(key);
           if (stored.isEmpty() && !isDryRun) {
-            // A damaged pointer or a caller's mistake must not leave a wrong start behind.
-            RebaseRules.checkVersionExists(
-                publisher.readPointer().getPointer(), "start_version", version);
+            beforeWrite.run();
             publisher.store.put(
                 key, StartRecord.encodeVersion(key, version), WriteCondition.IF_ABSENT);
           }

@@ -58,7 +58,9 @@ final class StartSelector {
       version = findStart(query, pointer, readStartNanos).version();
     }
     if (options.loadId() != null) {
-      long recorded = resolveStart(options.loadId(), version, pointer, origin.isDryRun());
+      boolean isKnownVersion = options.startVersion() != null && version <= pointer.getVersion();
+      long recorded =
+          resolveStart(options.loadId(), version, pointer, origin.isDryRun(), isKnownVersion);
       version = options.startVersion() == null ? recorded : Math.min(version, recorded);
     }
     return options.withStartVersion(version).withOrigin(origin.markStarted());
@@ -70,7 +72,7 @@ final class StartSelector {
     if (query.loadId() == null || query.isAddition()) {
       return found;
     }
-    long version = resolveStart(query.loadId(), found.version(), pointer, false);
+    long version = resolveStart(query.loadId(), found.version(), pointer, false, false);
     return new StartQuery.Result(
         version, version <= found.version() ? found.sentNanos() : publisher.getNanoTime());
   }
@@ -90,8 +92,20 @@ final class StartSelector {
     return isRepeat ? options.withBaseVersion(null).withStartVersion(base) : options;
   }
 
-  private long resolveStart(String loadId, long version, Pointer pointer, boolean isDryRun) {
-    long recorded = records.resolveStart(loadId, version, isDryRun);
+  /**
+   * Returns the recorded start of {@code loadId}.
+   *
+   * @param isKnownVersion whether the caller named {@code version}, and {@code pointer} has it
+   */
+  private long resolveStart(
+      String loadId, long version, Pointer pointer, boolean isDryRun, boolean isKnownVersion) {
+    // A damaged pointer or a caller's mistake must not leave a wrong start behind.
+    Runnable check =
+        () ->
+            RebaseRules.checkVersionExists(
+                publisher.readPointer().getPointer(), "start_version", version);
+    long recorded =
+        records.resolveStart(loadId, version, isDryRun, isKnownVersion ? () -> {} : check);
     // A backup may hold the start record of a version that it lacks.
     return recorded > pointer.getVersion()
             && recorded > publisher.readPointer().getPointer().getVersion()

@@ -14,6 +14,7 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,9 +76,18 @@ final class TicketLock {
 
   /** Waits for the earlier tickets. The caller then publishes at most one version. */
   Lease acquireLease() {
+    return acquireLease(_ -> {});
+  }
+
+  /**
+   * As above.
+   *
+   * @param onIdleLock receives the unverified pointer if the lock has no holder at the first read
+   */
+  Lease acquireLease(Consumer<Pointer> onIdleLock) {
     Lease lease = new Lease();
     try {
-      lease.awaitPredecessors(lease.takeTicket());
+      lease.awaitPredecessors(lease.takeTicket(onIdleLock));
       lease.extendTimeout();
     } catch (RoostException failure) {
       LOGGER.debug("Publishing {} without its ticket lock: {}", segment, failure.getMessage());
@@ -168,12 +178,15 @@ final class TicketLock {
     }
 
     /** Returns the previous ticket. */
-    private Ticket takeTicket() {
+    private Ticket takeTicket(Consumer<Pointer> onIdleLock) {
       for (int attemptCount = 1; ; attemptCount++) {
         environment.runInParallel(
             () -> storedTicket = store.get(key),
             () -> pointer = metadata.readPointer(segment).getPublishedPointer());
         Ticket previous = decodeTicket(key, storedTicket);
+        if (attemptCount == 1 && previous.version() <= pointer.getVersion()) {
+          onIdleLock.accept(pointer);
+        }
         try {
           writeTicket(
               Math.max(previous.version(), pointer.getVersion()) + 1,

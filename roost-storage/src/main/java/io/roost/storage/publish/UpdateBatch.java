@@ -108,8 +108,8 @@ public final class UpdateBatch {
     boolean needsObject =
         listPending().stream().anyMatch(update -> update.lookup.committed() == null);
     Map<PendingUpdate, BatchPlan.Refusal> refusals = Map.of();
-    try (LockedBase base = new LockedBase(publisher)) {
-      base.readBase(needsObject);
+    try (LockedBase base = new LockedBase(publisher, needsObject)) {
+      base.readBase();
       beforeAttempt.run();
       base.requireVersion(
           updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow());
