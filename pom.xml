@@ -20,6 +20,7 @@
     <module>roost-server</module>
     <module>roost-reader</module>
     <module>roost-writer</module>
+    <module>roost-simulation</module>
     <module>roost-bench</module>
     <module>roost-faults</module>
     <module>roost-cli</module>

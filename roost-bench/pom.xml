@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>io.roost</groupId>
+      <artifactId>roost-simulation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.roost</groupId>
       <artifactId>roost-devstore</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -53,7 +53,8 @@ public final class Main {
           "bench-overload",
           "bench-admission",
           "bench-unsubscribe",
-          "fault-test");
+          "fault-test",
+          "simulate");
 
   private static final List<CommandGroup> COMMAND_GROUPS =
       List.of(

@@ -4,6 +4,7 @@ import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.client.rpc.Router;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Reply;

@@ -1,9 +1,10 @@
 package io.roost.client;
 
-import io.roost.client.Router.Route;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.client.rpc.Router;
+import io.roost.client.rpc.Router.Route;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;

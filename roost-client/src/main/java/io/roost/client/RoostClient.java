@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.client.rpc.Router;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,12 @@ public final class RoostClient implements AutoCloseable {
     eventLoops = Transports.createEventLoopGroup("roost-client", settings.threadCount);
     pool = ConnectionPool.createBoundToFirstStore(eventLoops, settings.createConnectionOptions());
     tracker = new SegmentTracker(settings.sendsLastSeenVersions);
-    var router = new Router(pool, settings, System::nanoTime);
+    var router =
+        new Router(
+            pool,
+            settings.createRouterSettings(),
+            System::nanoTime,
+            ThreadLocalRandom.current().nextLong());
     dispatcher = new QueryDispatcher(router, settings);
   }
 

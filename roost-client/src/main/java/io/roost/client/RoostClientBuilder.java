@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.client.credentials.Tokens;
+import io.roost.client.rpc.Router;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -52,6 +53,10 @@ public final class RoostClientBuilder {
   public RoostClientBuilder setTokenFile(Path file) {
     tokens = Tokens.watchFile(file);
     return this;
+  }
+
+  Router.Settings createRouterSettings() {
+    return new Router.Settings(seedAddresses, routesToOwners, zone);
   }
 
   ConnectionOptions createConnectionOptions() {

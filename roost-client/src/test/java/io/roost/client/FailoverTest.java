@@ -7,6 +7,7 @@ import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.client.rpc.Router;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
@@ -132,7 +133,12 @@ class FailoverTest {
           .forEach(reader -> reader.assignment = Assignment.createDefault(members, 0));
       var settings =
           RoostClient.builder(members.stream().map(member -> member.address().toString()).toList());
-      var router = new Router(pool, settings.setOwnerRouting(routesToOwners), System::nanoTime);
+      var router =
+          new Router(
+              pool,
+              settings.setOwnerRouting(routesToOwners).createRouterSettings(),
+              System::nanoTime,
+              0);
       if (routesToOwners) {
         router.loadAssignment(Duration.ofMinutes(1)).join();
       }
@@ -195,7 +201,7 @@ class FailoverTest {
     RoostClientBuilder settings = owner.createClientBuilder();
     try (var pool = new ConnectionPool(eventLoops, settings.createConnectionOptions())) {
       var clock = new AtomicLong();
-      var router = new Router(pool, settings, clock::get);
+      var router = new Router(pool, settings.createRouterSettings(), clock::get, 0);
       var endpoint = pool.getEndpoint(owner.member);
       Duration timeout = Duration.ofMinutes(1);
       router.loadAssignment(timeout).join();

@@ -25,7 +25,13 @@ import io.roost.query.system.TimeSlice;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
 import io.roost.reader.fill.ReaderDisk;
-import io.roost.reader.fleet.Fleet;
+import io.roost.reader.fleet.Catalog;
+import io.roost.reader.fleet.DataPlane;
+import io.roost.reader.fleet.FleetDriver;
+import io.roost.reader.fleet.FleetSettings;
+import io.roost.reader.fleet.FleetStore;
+import io.roost.reader.fleet.PeerMessenger;
+import io.roost.reader.fleet.SystemScheduler;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
 import io.roost.reader.peer.Peers;
@@ -36,6 +42,7 @@ import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -43,6 +50,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,6 +63,9 @@ import org.slf4j.LoggerFactory;
 
 /** One running reader: assembles its components and owns their lifetimes. */
 public final class ReaderServer implements AutoCloseable {
+  /** How long a reader that has left the fleet waits for its requests in flight. */
+  public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
   private static final int CATALOG_CONNECTIONS = 16;
   private static final int POINTER_CONNECTIONS = 64;
@@ -62,7 +73,7 @@ public final class ReaderServer implements AutoCloseable {
   private static final Duration FLEET_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POINTER_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
   private static final int MAINTENANCE_INTERVAL_MILLIS = 100;
   private static final int BACKGROUND_QUEUE_SIZE = 32;
 
@@ -124,14 +135,18 @@ public final class ReaderServer implements AutoCloseable {
     var storeIdentity = new StoreIdentity(fleetStore);
     closeActions.push(storeIdentity::close);
     storeIdentity.startRefreshing();
+    ExecutorService fleetStoreThreads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("roost-fleet-store").daemon().factory());
+    closeActions.push(fleetStoreThreads::shutdownNow);
+    var fleetScheduler = new SystemScheduler();
     var fleet =
-        new Fleet(
-            settings.createMember(listener.getPort()),
-            memory.cacheBytes(),
-            fleetStore,
-            peerConnections);
-    closeActions.push(fleet::close);
-
+        new FleetDriver(
+            FleetSettings.create(settings.createMember(listener.getPort()), memory.cacheBytes()),
+            fleetScheduler,
+            new PeerMessenger(peerConnections),
+            new FleetStore(fleetStore, fleetStoreThreads, VirtualThreads::startThread));
+    closeActions.push(fleetScheduler::close);
     BufferAllocator allocator = fetcher::allocateBuffer;
     var disk = new ReaderDisk(diskSettings, allocator);
     closeActions.push(disk::close);
@@ -232,7 +247,8 @@ public final class ReaderServer implements AutoCloseable {
         fills.getPageSource(),
         new FillEnvironment(
             resolver::listLatestVersions, fleet::getAssignment, cache::getProbeRate));
-    fleet.start(cache, resolver, checks::drainForwardedCounts);
+    Catalog catalog = Catalog.of(resolver);
+    fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));
     return new ReaderServices(
         resolver,
         cache,
@@ -314,7 +330,7 @@ public final class ReaderServer implements AutoCloseable {
     return services;
   }
 
-  Fleet getFleet() {
+  FleetDriver getFleet() {
     return services.fleet();
   }
 
@@ -333,7 +349,9 @@ public final class ReaderServer implements AutoCloseable {
   /** Hands over to the peers and waits for requests in flight. The reader serves until closed. */
   public void drain() throws InterruptedException {
     services.monitor().markDraining();
-    services.fleet().drain();
+    var drained = new CountDownLatch(1);
+    var _ = services.fleet().drain().whenComplete((_, _) -> drained.countDown());
+    drained.await();
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     boolean isBusy = true;
     while (isBusy && System.nanoTime() - deadlineNanos < 0) {

@@ -12,6 +12,7 @@ import io.roost.cli.options.Sizes;
 import io.roost.protocol.Arguments;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
+import io.roost.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,7 +49,7 @@ final class BenchCacheCommand implements Runnable {
 
   @Option(
       names = "--restart",
-      description = "Empty all caches after the warm-up, and keep the assignment.")
+      description = "Kill all readers after the warm-up, and start them again.")
   private boolean restartsFleet;
 
   @Option(
@@ -95,6 +96,7 @@ final class BenchCacheCommand implements Runnable {
             killedReaderCount,
             restartsFleet,
             scenarios);
+    SimulatedCluster.disableLogging();
     System.out.print(
         new CacheSimulator(workload.createTraffic(), settings)
             .createReport(includesBaselines, includesAblations));

@@ -5,6 +5,7 @@ import io.roost.bench.workload.CheckKind;
 import io.roost.bench.workload.Traffic;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.CacheSettings.Feature;
+import io.roost.simulation.cluster.ModelObject;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ public final class CacheSimulator {
   public CacheSimulator(Traffic traffic, SimulationSettings settings) {
     this.traffic = traffic;
     this.settings = settings;
-    objects = ModelObject.createAll(traffic.getDataset());
+    objects = SegmentModels.createObjects(traffic.getDataset());
   }
 
   public double computeBound() {
@@ -43,7 +44,7 @@ public final class CacheSimulator {
     var cache =
         new CacheSettings(
             settings.cache().dataBytes(), settings.cache().metadataBytes(), disabledFeatures);
-    return new FleetReplay(traffic, objects, settings, cache).replayTraffic(1);
+    return new ClusterReplay(traffic, objects, settings, cache).replayTraffic(1);
   }
 
   /** Simulates the designs in parallel and returns a table of their results. */
@@ -119,7 +120,7 @@ public final class CacheSimulator {
             100 * roost.getTwoReadShare(),
             roost.getFillBytesPerSecond() / 1e6,
             roost.getMaxMetadataBytes() / 0x1p20,
-            roost.routing.formatReport(),
+            roost.formatRouting(),
             Arrays.stream(CheckKind.values())
                 .map(kind ->
                     "%s %.3f"

@@ -3,6 +3,8 @@ package io.roost.bench.simulator;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.Traffic;
+import io.roost.simulation.cluster.ModelObject;
+import io.roost.simulation.cluster.VirtualClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ final class DemandReplay extends Replay {
       Policy policy,
       long capacityBytes,
       boolean usesEliasFano) {
-    super(traffic, objects, settings);
+    super(traffic, objects, settings, new VirtualClock());
     this.capacityBytes = capacityBytes;
     this.usesEliasFano = usesEliasFano;
     publishCounts = new long[objects.size()];
@@ -47,7 +49,7 @@ final class DemandReplay extends Replay {
   }
 
   @Override
-  boolean runCheck(Query query, long id) {
+  double countMisses(Query query, long id) {
     int missedOperands = 0;
     for (int operand = query.operands().size() - 1; operand >= 0; operand--) {
       int segment = query.operands().get(operand).getIndex();
@@ -55,13 +57,13 @@ final class DemandReplay extends Replay {
       if (page >= 0 && lengthsByPage.get(getPageKey(segment, page)) == null) {
         missedOperands |= 1 << operand;
       } else if (isDecisive(query, operand, id)) {
-        return false;
+        return 0;
       }
     }
     for (int remaining = missedOperands; remaining != 0; remaining &= remaining - 1) {
       loadPage(query.operands().get(Integer.numberOfTrailingZeros(remaining)).getIndex(), id);
     }
-    return missedOperands != 0;
+    return missedOperands != 0 ? 1 : 0;
   }
 
   private void loadPage(int segment, long id) {
@@ -71,7 +73,7 @@ final class DemandReplay extends Replay {
         usesEliasFano
             ? object.getCachedLength(settings.cache(), page)
             : object.directory.getLength(page);
-    statistics.recordRead(nowNanos, object.directory.getLength(page), /* isFromPeer= */ false, 1);
+    statistics.recordRead(getNowNanos(), object.directory.getLength(page));
     lengthsByPage.put(getPageKey(segment, page), length);
     recentBytes += length;
     while (recentBytes > capacityBytes && !recentPages.isEmpty()) {

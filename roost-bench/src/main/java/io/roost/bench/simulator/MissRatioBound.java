@@ -8,6 +8,8 @@ import io.roost.bench.workload.Traffic;
 import io.roost.bench.workload.Variant;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.CacheSettings;
+import io.roost.simulation.cluster.IdealCache;
+import io.roost.simulation.cluster.ModelObject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +21,6 @@ import java.util.stream.IntStream;
  */
 public final class MissRatioBound {
   private static final int INSTANT_COUNT = 8;
-  private static final int BUCKET_SHIFT = 16;
 
   private MissRatioBound() {}
 
@@ -27,7 +28,7 @@ public final class MissRatioBound {
   public static double computeBound(
       Traffic traffic, long cacheBytes, long fromNanos, long toNanos) {
     return computeBound(
-        traffic, ModelObject.createAll(traffic.getDataset()), cacheBytes, fromNanos, toNanos);
+        traffic, SegmentModels.createObjects(traffic.getDataset()), cacheBytes, fromNanos, toNanos);
   }
 
   static double computeBound(
@@ -68,8 +69,7 @@ public final class MissRatioBound {
 
     Variant variant = traffic.getSettings().variant();
     CacheSettings settings = CacheSettings.of(cacheBytes, 0);
-    double[] sharesByBucket = new double[1 << (Float.SIZE - 1 - BUCKET_SHIFT)];
-    long[] bytesByBucket = new long[sharesByBucket.length];
+    var cache = new IdealCache();
     for (int i = 0; i < objects.size(); i++) {
       ModelObject object = objects.get(i);
       PageDirectory directory = object.directory;
@@ -82,22 +82,11 @@ public final class MissRatioBound {
         double share =
             uniformShares[i] * getShare(variant, firstId / ids.idCount(), endId / ids.idCount())
                 + memberShares[i] * getShare(variant, rank / cardinality, endRank / cardinality);
-        int length = object.getCachedLength(settings, page);
-        int bucket = Float.floatToIntBits((float) (share / length)) >>> BUCKET_SHIFT;
-        sharesByBucket[bucket] += share;
-        bytesByBucket[bucket] += length;
+        cache.addPage(share, object.getCachedLength(settings, page));
         rank = endRank;
       }
     }
-    double missRatio = 0;
-    long freeBytes = cacheBytes;
-    for (int bucket = sharesByBucket.length - 1; bucket >= 0; bucket--) {
-      long cachedBytes = Math.min(freeBytes, bytesByBucket[bucket]);
-      missRatio +=
-          sharesByBucket[bucket] * (1 - (double) cachedBytes / Math.max(1, bytesByBucket[bucket]));
-      freeBytes -= cachedBytes;
-    }
-    return missRatio;
+    return cache.computeMissRate(cacheBytes);
   }
 
   /** Returns the share of a segment's checks between two fractions of its ids or members. */

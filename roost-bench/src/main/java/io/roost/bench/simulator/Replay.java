@@ -4,61 +4,56 @@ import io.roost.bench.workload.CheckStream;
 import io.roost.bench.workload.Publish;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.Traffic;
-import java.util.Comparator;
+import io.roost.simulation.cluster.ModelObject;
+import io.roost.simulation.cluster.VirtualClock;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /** Feeds the checks and publishes of a workload to one cache design, in virtual time. */
 abstract class Replay {
-  private record Event(long timeNanos, long sequence, Runnable action) {}
-
   final Traffic traffic;
   final List<ModelObject> objects;
   final SimulationSettings settings;
   final ReplayStatistics statistics;
-  long nowNanos;
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
-  private long eventCount;
+  final VirtualClock clock;
 
-  Replay(Traffic traffic, List<ModelObject> objects, SimulationSettings settings) {
+  /** The clock's time when the traffic starts. */
+  private final long startNanos;
+
+  Replay(
+      Traffic traffic, List<ModelObject> objects, SimulationSettings settings, VirtualClock clock) {
     this.traffic = traffic;
     this.objects = objects;
     this.settings = settings;
+    this.clock = clock;
+    startNanos = clock.getNanos();
     statistics = new ReplayStatistics(settings);
   }
 
-  /** Returns whether the check has to wait for the store. */
-  abstract boolean runCheck(Query query, long id);
-
-  /** Returns the number of misses that the current check stands for. */
-  double countMisses(CheckStream checks) {
-    return runCheck(checks.getQuery(), checks.getId()) ? 1 : 0;
-  }
+  /** Runs a check, and returns 0 or the number of checks that its wait for the store stands for. */
+  abstract double countMisses(Query query, long id);
 
   abstract void publishVersion(int segmentIndex);
 
   /** Replays one of {@code shardCount} equal random shares of the checks. */
-  final ReplayStatistics replayTraffic(int shardCount) {
+  ReplayStatistics replayTraffic(int shardCount) {
     for (Publish publish : traffic.getPublishes(settings.getEndNanos())) {
       scheduleAt(publish.timeNanos(), () -> publishVersion(publish.segment().getIndex()));
     }
     CheckStream checks = traffic.createCheckStream(0, shardCount);
     for (checks.advance(); checks.getTimeNanos() < settings.getEndNanos(); checks.advance()) {
-      for (Event event;
-          (event = events.peek()) != null && event.timeNanos <= checks.getTimeNanos(); ) {
-        nowNanos = events.remove().timeNanos;
-        event.action.run();
-      }
-      nowNanos = checks.getTimeNanos();
-      statistics.recordCheck(nowNanos, checks.getKind(), countMisses(checks));
+      clock.advanceTo(startNanos + checks.getTimeNanos());
+      statistics.recordCheck(
+          getNowNanos(), checks.getKind(), countMisses(checks.getQuery(), checks.getId()));
     }
     return statistics;
   }
 
+  final long getNowNanos() {
+    return clock.getNanos() - startNanos;
+  }
+
   final void scheduleAt(long timeNanos, Runnable action) {
-    events.add(new Event(timeNanos, eventCount++, action));
+    clock.schedule(timeNanos - getNowNanos(), action);
   }
 
   /** Returns whether one operand's answer makes the other operands unnecessary. */

@@ -4,6 +4,7 @@ import io.roost.bench.driver.Scenario;
 import io.roost.bench.report.Formats;
 import io.roost.bench.workload.CheckKind;
 import io.roost.cache.CacheStatistics;
+import io.roost.simulation.cluster.ClusterCounters;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -15,18 +16,15 @@ import java.util.stream.IntStream;
 public final class ReplayStatistics {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  public final RoutingStatistics routing;
+  /** A design without a cluster counts only its reads. */
+  ClusterCounters counters;
+
   private final SimulationSettings settings;
   private final DoubleSummaryStatistics[] fillByWindow;
   private final long[] checksByWindow;
   private final double[] missesByWindow;
   private final double[] missesByKind = new double[CheckKind.values().length];
   private final Map<Scenario, DoubleSummaryStatistics> sideMissRatios = new LinkedHashMap<>();
-  private double readCount;
-  private double readBytes;
-  private double peerBytes;
-  private long loadCount;
-  private long twoReadLoadCount;
   private long maxMetadataBytes;
 
   ReplayStatistics(SimulationSettings settings) {
@@ -37,7 +35,7 @@ public final class ReplayStatistics {
     missesByWindow = new double[checksByWindow.length];
     fillByWindow = new DoubleSummaryStatistics[checksByWindow.length];
     Arrays.setAll(fillByWindow, _ -> new DoubleSummaryStatistics());
-    routing = new RoutingStatistics(settings.readerCount());
+    counters = new ClusterCounters(settings.readerCount());
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -50,23 +48,21 @@ public final class ReplayStatistics {
     }
   }
 
-  void recordRead(long timeNanos, int byteCount, boolean isFromPeer, double weight) {
-    if (timeNanos < settings.getWarmUpNanos()) {
-      return;
-    }
-    if (isFromPeer) {
-      peerBytes += weight * byteCount;
-    } else {
-      readCount += weight;
-      readBytes += weight * byteCount;
+  void recordRead(long timeNanos, int byteCount) {
+    if (timeNanos >= settings.getWarmUpNanos()) {
+      counters.storeReadCount++;
+      counters.storeBytes += byteCount;
     }
   }
 
-  void recordLoad(long timeNanos, boolean needsTwoReads) {
-    if (timeNanos >= settings.getWarmUpNanos()) {
-      loadCount++;
-      twoReadLoadCount += needsTwoReads ? 1 : 0;
-    }
+  String formatRouting() {
+    return "Checks with one round trip %.1f%%, inside their zone %.1f%%, on data with one copy %.1f%%, failed %.3f%%, busiest reader over the mean %.2f%n"
+        .formatted(
+            100 - 100 * counters.dividePerCheck(counters.forwardedCount),
+            100 * counters.dividePerCheck(counters.inZoneCount),
+            100 * counters.dividePerCheck(counters.singleCopyCount),
+            100 * counters.dividePerCheck(counters.failedCount),
+            counters.getImbalance());
   }
 
   void recordSideRequest(Scenario scenario, double missRatio) {
@@ -105,7 +101,7 @@ public final class ReplayStatistics {
 
   /** Returns the share of the probes that missed which read the directory and then the page. */
   public double getTwoReadShare() {
-    return (double) twoReadLoadCount / loadCount;
+    return counters.twoReadMissCount / counters.missCount;
   }
 
   /** Returns the mean share of a cache that is in use, for every 10 s. */
@@ -119,7 +115,9 @@ public final class ReplayStatistics {
 
   /** Returns the bytes that the mean reader loads from the store and from peers. */
   public double getFillBytesPerSecond() {
-    return (readBytes + peerBytes) / settings.readerCount() / settings.measuredSeconds();
+    return (counters.storeBytes + counters.peerBytes)
+        / settings.readerCount()
+        / settings.measuredSeconds();
   }
 
   /** Returns the share of checks that waited for the store. */
@@ -141,11 +139,11 @@ public final class ReplayStatistics {
   }
 
   public double getReadsPerCheck() {
-    return dividePerCheck(readCount);
+    return dividePerCheck(counters.storeReadCount);
   }
 
   public double getReadBytesPerCheck() {
-    return dividePerCheck(readBytes);
+    return dividePerCheck(counters.storeBytes);
   }
 
   private int getWindow(long timeNanos) {

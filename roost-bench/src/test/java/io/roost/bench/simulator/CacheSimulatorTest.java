@@ -32,7 +32,7 @@ class CacheSimulatorTest {
       int[] ids =
           IntStream.range(0, cardinality).map(rank -> (int) segment.getMember(rank)).toArray();
       int expectedLength = SegmentObject.encode(IdSet.of(ids)).getDescriptor().length();
-      assertThat(new ModelObject(segment).descriptor.length())
+      assertThat(SegmentModels.createObject(segment).descriptor.length())
           .isCloseTo(expectedLength, withinPercentage(1));
     }
   }

@@ -2,6 +2,8 @@ package io.roost.client.connection;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.EndpointPool;
 import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.HostPort;
@@ -15,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one process. Thread-safe. The caller owns the event loop group. */
-public final class ConnectionPool implements AutoCloseable {
+public final class ConnectionPool implements EndpointPool, AutoCloseable {
   private record Key(HostPort address, long incarnation) {}
 
   private final List<ConnectionScheduler> schedulers = new ArrayList<>();
@@ -44,12 +46,12 @@ public final class ConnectionPool implements AutoCloseable {
     return new ConnectionPool(group, options, new StoreBinding());
   }
 
-  /** Returns an endpoint for whichever process listens at {@code address}. */
+  @Override
   public ReaderEndpoint getEndpoint(HostPort address) {
     return getEndpoint(address, Member.ANY_INCARNATION);
   }
 
-  /** Returns an endpoint that only {@code member}'s process answers. */
+  @Override
   public ReaderEndpoint getEndpoint(Member member) {
     return getEndpoint(member.address(), member.incarnation());
   }
@@ -59,8 +61,8 @@ public final class ConnectionPool implements AutoCloseable {
     return endpoints.computeIfAbsent(new Key(address, incarnation), this::createEndpoint);
   }
 
-  /** Drops every other endpoint. Its connections close once their calls have finished. */
-  public void retainEndpoints(Set<ReaderEndpoint> retained) {
+  @Override
+  public void retainEndpoints(Set<? extends Endpoint> retained) {
     endpoints.forEach((key, endpoint) -> {
       if (!retained.contains(endpoint) && endpoints.remove(key, endpoint)) {
         endpoint.retire();

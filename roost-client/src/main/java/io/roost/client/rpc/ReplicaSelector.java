@@ -7,7 +7,6 @@ import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.Topology;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +44,15 @@ public final class ReplicaSelector {
   private final boolean[] isInOtherZone;
   private final boolean isReader;
   private final int selfIndex;
-  private final long seed = ThreadLocalRandom.current().nextLong();
+  private final long seed;
 
   private ReplicaSelector(
-      Topology topology, Function<Member, Endpoint> pool, String zone, @Nullable Member self) {
+      Topology topology,
+      Function<Member, Endpoint> pool,
+      String zone,
+      @Nullable Member self,
+      long seed) {
+    this.seed = seed;
     this.topology = topology;
     endpoints = topology.getMembers().stream().map(pool).toArray(Endpoint[]::new);
     isInOtherZone = new boolean[endpoints.length];
@@ -61,14 +65,14 @@ public final class ReplicaSelector {
 
   /** Returns a client's selector. An empty {@code zone} prefers none. */
   public static ReplicaSelector forClient(
-      Topology topology, Function<Member, Endpoint> pool, String zone) {
-    return new ReplicaSelector(topology, pool, zone, null);
+      Topology topology, Function<Member, Endpoint> pool, String zone, long randomSeed) {
+    return new ReplicaSelector(topology, pool, zone, null, randomSeed);
   }
 
   /** Returns a reader's selector, which never chooses {@code self} or a later choice than it. */
   public static ReplicaSelector forReader(
       Topology topology, Function<Member, Endpoint> pool, Member self) {
-    return new ReplicaSelector(topology, pool, self.zone(), self);
+    return new ReplicaSelector(topology, pool, self.zone(), self, self.incarnation());
   }
 
   public Topology getTopology() {

@@ -33,7 +33,7 @@ class ReplicaSelectorTest {
   private final SegmentPlacement hot = locateSegment("hot", new SegmentRule(true, 3));
   private final SegmentPlacement cold = locateSegment("cold", SegmentRule.DEFAULT);
   private ReplicaSelector selector =
-      ReplicaSelector.forClient(topology, this::getEndpoint, "zone-0");
+      ReplicaSelector.forClient(topology, this::getEndpoint, "zone-0", 0);
   private long nowNanos;
 
   @Test
@@ -59,7 +59,7 @@ class ReplicaSelectorTest {
 
   @Test
   void prefersFewRequestsInFlightWithoutAZone() {
-    selector = ReplicaSelector.forClient(topology, this::getEndpoint, Member.NO_ZONE);
+    selector = ReplicaSelector.forClient(topology, this::getEndpoint, Member.NO_ZONE, 0);
     getChoice(hot, 0).pendingCount = 2;
     getChoice(hot, 2).pendingCount = 1;
     assertThat(selectEndpoint(ID, Scope.ALL, List.of(), hot)).isEqualTo(getChoice(hot, 1));

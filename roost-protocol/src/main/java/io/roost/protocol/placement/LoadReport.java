@@ -1,5 +1,6 @@
 package io.roost.protocol.placement;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -10,4 +11,16 @@ import java.util.Map;
  */
 public record LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts) {
   public static final LoadReport EMPTY = new LoadReport(List.of(), Map.of());
+
+  /** Returns this report with only the {@code maxCount} segments that have the most probes. */
+  public LoadReport limitSegments(int maxCount) {
+    return segments.size() <= maxCount
+        ? this
+        : new LoadReport(
+            segments.stream()
+                .sorted(Comparator.comparingInt(SegmentLoad::probeCount).reversed())
+                .limit(maxCount)
+                .toList(),
+            forwardedCounts);
+  }
 }

@@ -57,6 +57,10 @@ public final class LocalAssignment {
     return assignment;
   }
 
+  public Set<String> getMovedSegments() {
+    return movedSegments;
+  }
+
   /** Returns this reader's index in the serving topology, or {@link Topology#NO_MEMBER}. */
   public int getServingIndex() {
     return servingIndex;

@@ -20,18 +20,13 @@ import java.util.List;
  * @param rateChanges the changes that the reader has not received yet
  * @param suspects members that the reader should try to reach
  */
-record PlanMessage(
+public record PlanMessage(
     Assignment assignment,
     long saveId,
     long changeId,
     List<SegmentRate> rateChanges,
     List<Member> suspects) {
-  /** Returns whether no reader serves yet, as after a restart of the whole fleet. */
-  boolean isFleetStarting() {
-    return assignment.serving().topology().getMemberCount() == 0;
-  }
-
-  byte[] encode(List<Long> knownTopologyIds) {
+  public byte[] encode(List<Long> knownTopologyIds) {
     return Fields.encode(output -> {
       AssignmentCodec.writeAssignment(output, assignment, knownTopologyIds);
       writeRates(output.writeLongLE(saveId).writeLongLE(changeId), rateChanges);
@@ -39,7 +34,7 @@ record PlanMessage(
     });
   }
 
-  static PlanMessage decode(byte[] bytes, Assignment known) {
+  public static PlanMessage decode(byte[] bytes, Assignment known) {
     return Fields.decode(
         bytes,
         input ->

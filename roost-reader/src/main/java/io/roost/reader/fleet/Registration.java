@@ -14,12 +14,12 @@ import java.util.regex.Pattern;
  *
  * @param incarnation a random number drawn at start-up
  */
-record Registration(HostPort address, long incarnation) {
+public record Registration(HostPort address, long incarnation) {
   static final String PREFIX = "members/v1/";
 
   private static final Pattern KEY_SYNTAX = Pattern.compile(PREFIX + "(.+)-([0-9a-f]{16})");
 
-  static Registration of(Member member) {
+  public static Registration of(Member member) {
     return new Registration(member.address(), member.incarnation());
   }
 

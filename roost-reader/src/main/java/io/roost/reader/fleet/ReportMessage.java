@@ -21,11 +21,12 @@ import java.util.Map;
  * @param topologyIds the topologies that the reader has, and that the reply may omit
  * @param changeId the {@link PlanMessage#changeId} of the previous reply
  */
-record ReportMessage(MemberStatus status, LoadReport load, List<Long> topologyIds, long changeId) {
+public record ReportMessage(
+    MemberStatus status, LoadReport load, List<Long> topologyIds, long changeId) {
   /** The first byte of the message. */
   static final byte MESSAGE_TYPE = 'R';
 
-  byte[] encode() {
+  public byte[] encode() {
     return Fields.encode(output -> {
       AssignmentCodec.writeMember(output.writeByte(MESSAGE_TYPE), status.member());
       output.writeBoolean(status.isDraining()).writeBoolean(status.isStale());
@@ -37,7 +38,7 @@ record ReportMessage(MemberStatus status, LoadReport load, List<Long> topologyId
     });
   }
 
-  static ReportMessage decode(byte[] bytes) {
+  public static ReportMessage decode(byte[] bytes) {
     return Fields.decode(
         bytes,
         input ->

@@ -12,11 +12,11 @@ import java.io.UncheckedIOException;
 
 /** A probe and its reply. */
 @SuppressWarnings("EnumOrdinal") // The ordinal of the state is its encoding.
-record StatusMessage(Member sender, MemberState state) {
+public record StatusMessage(Member sender, MemberState state) {
   /** The first two bytes of the message. */
   private static final int MESSAGE_TYPE = 0x0100;
 
-  byte[] encode() {
+  public byte[] encode() {
     var bytes = new ByteArrayOutputStream();
     try (var output = new DataOutputStream(bytes)) {
       output.writeShort(MESSAGE_TYPE);
@@ -31,7 +31,7 @@ record StatusMessage(Member sender, MemberState state) {
   }
 
   /** Decodes a message, or throws {@code invalid_argument}. */
-  static StatusMessage decode(byte[] bytes) {
+  public static StatusMessage decode(byte[] bytes) {
     try (var input = new DataInputStream(new ByteArrayInputStream(bytes))) {
       Arguments.checkRange(
           "peer message type", input.readUnsignedShort(), MESSAGE_TYPE, MESSAGE_TYPE);

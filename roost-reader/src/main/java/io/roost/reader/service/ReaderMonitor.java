@@ -7,7 +7,7 @@ import io.roost.protocol.wire.ReaderStatus;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.memory.ResidentMemory;
 import io.roost.query.version.VersionResolver;
-import io.roost.reader.fleet.Fleet;
+import io.roost.reader.fleet.FleetDriver;
 import io.roost.storage.StoreIdentity;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +20,7 @@ public final class ReaderMonitor {
 
   private final MemoryPlan memory;
   private final VersionResolver resolver;
-  private final Fleet fleet;
+  private final FleetDriver fleet;
   private final StoreIdentity storeIdentity;
   private final RequestMetrics requestMetrics;
   private final Supplier<ReaderStatistics> statisticsSource;
@@ -30,7 +30,7 @@ public final class ReaderMonitor {
   public ReaderMonitor(
       MemoryPlan memory,
       VersionResolver resolver,
-      Fleet fleet,
+      FleetDriver fleet,
       StoreIdentity storeIdentity,
       RequestMetrics requestMetrics,
       Supplier<ReaderStatistics> statisticsSource) {

@@ -6,7 +6,7 @@ import io.roost.query.check.CheckEngine;
 import io.roost.query.memory.MemoryMonitor;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
-import io.roost.reader.fleet.Fleet;
+import io.roost.reader.fleet.FleetDriver;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
 import java.util.concurrent.Executor;
@@ -24,7 +24,7 @@ public record ReaderServices(
     ScanRunner scans,
     AdmissionController admission,
     PeerFills fills,
-    Fleet fleet,
+    FleetDriver fleet,
     StoreIdentity storeIdentity,
     AccessToken token,
     RequestMetrics requestMetrics,

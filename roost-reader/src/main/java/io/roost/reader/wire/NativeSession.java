@@ -161,7 +161,7 @@ final class NativeSession implements Session {
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
           replies.writeAssignment(
-              connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
+              connection.getOutput(), frame, services.fleet().getClientAssignment());
       case STATUS ->
           registerReply(
               requestId,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.HostPort;
 import io.roost.storage.store.InMemoryObjectStore;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 final class PlannerLeaseTest {
@@ -12,8 +14,33 @@ final class PlannerLeaseTest {
 
   private long secondClockMillis = 1_000_000;
   private final InMemoryObjectStore store = new InMemoryObjectStore();
-  private final PlannerLease first = new PlannerLease(store, FIRST, () -> 1_000_000);
-  private final PlannerLease second = new PlannerLease(store, SECOND, () -> secondClockMillis);
+  private final FleetStore fleetStore = new FleetStore(store, Runnable::run, Runnable::run);
+  private final Contender first = new Contender(FIRST, () -> 1_000_000);
+  private final Contender second = new Contender(SECOND, () -> secondClockMillis);
+
+  private final class Contender {
+    private final Registration self;
+    private final LongSupplier wallClockMillis;
+
+    Contender(Registration self, LongSupplier wallClockMillis) {
+      this.self = self;
+      this.wallClockMillis = wallClockMillis;
+    }
+
+    /** Reads the lease, writes its update if there is one, and returns the holder. */
+    Optional<Registration> findPlanner(boolean mayAcquire, Registration unreachable) {
+      PlannerLease update =
+          fleetStore.readLease().join().findUpdate(self, unreachable, wallClockMillis.getAsLong());
+      if (mayAcquire && update != null) {
+        fleetStore.writeLease(update).join();
+      }
+      return Optional.ofNullable(fleetStore.readLease().join().holder());
+    }
+
+    void release() {
+      fleetStore.writeLease(fleetStore.readLease().join().createRelease(self)).join();
+    }
+  }
 
   @Test
   void passesOnlyWhenItIsExpiredAndItsHolderIsUnreachable() {

@@ -1,9 +1,11 @@
 package io.roost.reader.fleet;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.store.ObjectStore;
-import java.util.HashSet;
+import io.roost.storage.store.WriteCondition;
 import java.util.List;
 import java.util.Set;
 
@@ -13,14 +15,19 @@ public final class SavedRates {
 
   /** Saves a high rate for {@code segment}, in an assignment without members. */
   public static void writeHotSegment(ObjectStore store, String segment) {
-    SavedAssignment.write(
-        store, Assignment.EMPTY, List.of(new SegmentRate(segment, 1000, 1000, 100)));
+    var saved =
+        SavedAssignment.of(Assignment.EMPTY, List.of(new SegmentRate(segment, 1000, 1000, 100)));
+    store.put(SavedAssignment.KEY, saved.encode(), WriteCondition.NONE);
   }
 
   public static Set<String> readSegments(ObjectStore store) {
-    Set<String> segments = new HashSet<>();
-    var _ =
-        SavedAssignment.read(store, rates -> rates.forEach(rate -> segments.add(rate.segment())));
-    return segments;
+    return store
+        .get(SavedAssignment.KEY)
+        .flatMap(object -> SavedAssignment.decode(object.content()))
+        .stream()
+        .flatMap(saved -> saved.rateSlices().stream())
+        .flatMap(List::stream)
+        .map(SegmentRate::segment)
+        .collect(toSet());
   }
 }

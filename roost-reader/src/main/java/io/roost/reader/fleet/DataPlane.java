@@ -1,0 +1,56 @@
+package io.roost.reader.fleet;
+
+import io.roost.cache.SegmentCache;
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.SegmentRate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The parts of a reader that follow the control plane. Thread-safe; no method blocks. */
+public interface DataPlane {
+  void setAssignment(LocalAssignment assignment);
+
+  /** Makes the cache load the reader's share of these segments, by hits per byte. */
+  CompletableFuture<Void> applyRates(List<SegmentRate> rates);
+
+  CompletableFuture<ReaderSample> takeSample(boolean isLoading);
+
+  CompletableFuture<Void> awaitPrefetch();
+
+  /** {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. */
+  static DataPlane of(
+      SegmentCache cache,
+      Catalog catalog,
+      Supplier<Map<List<String>, Integer>> drainForwardedCounts) {
+    return new DataPlane() {
+      @Override
+      public void setAssignment(LocalAssignment assignment) {
+        cache.setAssignment(assignment);
+      }
+
+      @Override
+      public CompletableFuture<Void> applyRates(List<SegmentRate> rates) {
+        return cache.applyRates(rates, catalog::findLatestVersion);
+      }
+
+      @Override
+      public CompletableFuture<Void> awaitPrefetch() {
+        return cache.awaitPrefetch();
+      }
+
+      @Override
+      public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
+        return cache
+            .drainLoad()
+            .thenCombine(
+                isLoading ? cache.resumeUrgentPrefetch() : CompletableFuture.completedFuture(false),
+                (segments, hasUrgentPrefetch) ->
+                    new ReaderSample(
+                        new LoadReport(segments, drainForwardedCounts.get()), hasUrgentPrefetch));
+      }
+    };
+  }
+}

@@ -1,0 +1,103 @@
+package io.roost.reader.fleet;
+
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoredObject;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The control plane's objects in the store, under {@code members/}. Thread-safe; never blocks. */
+public class FleetStore {
+  static final Duration REGISTRATION_EXPIRY = Duration.ofMinutes(20);
+
+  /** Keeps a listing fast when a whole fleet has died without deregistering. */
+  private static final int MAX_DELETIONS_PER_LISTING = 2;
+
+  private final ObjectStore store;
+  private final Executor executor;
+  private final Executor lookupExecutor;
+
+  /**
+   * Both executors run blocking requests.
+   *
+   * @param lookupExecutor for the requests that peers cause, which can be many
+   */
+  public FleetStore(ObjectStore store, Executor executor, Executor lookupExecutor) {
+    this.store = store;
+    this.executor = executor;
+    this.lookupExecutor = lookupExecutor;
+  }
+
+  CompletableFuture<Optional<SavedAssignment>> readSavedAssignment() {
+    return supplyAsync(
+        () -> store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment), executor);
+  }
+
+  /** A simulation of a large fleet overrides this, so that its readers share one copy. */
+  protected Optional<SavedAssignment> decodeSavedAssignment(StoredObject object) {
+    return SavedAssignment.decode(object.content());
+  }
+
+  CompletableFuture<?> saveAssignment(SavedAssignment saved) {
+    return runAsync(
+        () -> store.put(SavedAssignment.KEY, saved.encode(), WriteCondition.NONE), executor);
+  }
+
+  CompletableFuture<PlannerLease> readLease() {
+    return supplyAsync(() -> PlannerLease.parse(store.get(PlannerLease.KEY)), executor);
+  }
+
+  CompletableFuture<?> writeLease(PlannerLease lease) {
+    return runAsync(() -> store.put(PlannerLease.KEY, lease.encode(), lease.condition()), executor);
+  }
+
+  CompletableFuture<?> addRegistration(Registration self) {
+    return runAsync(() -> store.put(self.getKey(), new byte[0], WriteCondition.NONE), executor);
+  }
+
+  CompletableFuture<?> deleteRegistration(Registration self) {
+    return runAsync(() -> store.delete(self.getKey()), executor);
+  }
+
+  CompletableFuture<Boolean> hasRegistration(Registration peer) {
+    return supplyAsync(() -> store.get(peer.getKey()).isPresent(), lookupExecutor);
+  }
+
+  /**
+   * Deletes expired registrations, by the store's clock, and those of earlier processes at the
+   * address of {@code self}. Restores the registration of {@code self} if it is missing.
+   */
+  CompletableFuture<?> deleteObsoleteRegistrations(Registration self) {
+    return runAsync(() -> deleteObsolete(self, store.list(Registration.PREFIX)), executor);
+  }
+
+  private void deleteObsolete(Registration self, List<ObjectSummary> objects) {
+    Optional<Instant> registeredAt =
+        objects.stream()
+            .filter(object -> object.key().equals(self.getKey()))
+            .map(ObjectSummary::lastModified)
+            .findAny();
+    if (registeredAt.isEmpty()) {
+      store.put(self.getKey(), new byte[0], WriteCondition.NONE);
+    }
+    Instant expiredBefore =
+        registeredAt.map(time -> time.minus(REGISTRATION_EXPIRY)).orElse(Instant.MIN);
+    objects.stream()
+        .flatMap(object ->
+            Registration.parseKey(object.key()).stream()
+                .filter(other -> !other.equals(self))
+                .filter(other ->
+                    object.lastModified().isBefore(expiredBefore)
+                        || other.address().equals(self.address())))
+        .limit(MAX_DELETIONS_PER_LISTING)
+        .forEach(obsolete -> store.delete(obsolete.getKey()));
+  }
+}

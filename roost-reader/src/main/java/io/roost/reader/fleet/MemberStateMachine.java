@@ -1,0 +1,323 @@
+package io.roost.reader.fleet;
+
+import static io.roost.protocol.placement.Topology.NO_MEMBER;
+import static java.util.Objects.requireNonNull;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Member;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.Topology;
+import io.roost.reader.fleet.planner.MemberStatus;
+import io.roost.reader.fleet.planner.Planner;
+import io.roost.storage.store.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader's part in the fleet. It owns the reader's one assignment.
+ *
+ * <p>It repeats one cycle: find the planner if it is unknown, sample the reader, report, and accept
+ * the plan. Without a planner it keeps its assignment.
+ */
+public final class MemberStateMachine implements StateMachine {
+  public static final Duration REPORT_INTERVAL = TICK.multipliedBy(4);
+
+  /** A reader that no planner has admitted by then reports ready and serves as it is. */
+  private static final Duration JOIN_TIMEOUT = Planner.WARM_TIMEOUT.plusSeconds(10);
+
+  private static final Duration FLEET_START_TIMEOUT = Planner.START_TIMEOUT.plusSeconds(10);
+
+  /** A draining reader stops waiting for a planner that has been silent for this long. */
+  private static final Duration PLANNER_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration DRAIN_TIMEOUT = Planner.WARM_TIMEOUT.plus(PLANNER_TIMEOUT);
+
+  /** How long clients get to notice that a reader has left. */
+  private static final Duration NOTICE_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration REGISTRATION_INTERVAL = FleetStore.REGISTRATION_EXPIRY.dividedBy(4);
+
+  /** Afterwards a segment's former replicas may have evicted it, or lack its current version. */
+  static final Duration MOVE_DURATION = Duration.ofSeconds(10);
+
+  /** A report in flight, the one that announces the drain, and one after the planner's tick. */
+  private static final int DRAIN_REPORT_COUNT = 3;
+
+  private static final int MAX_REPORTED_SEGMENT_COUNT = 3000;
+
+  private final Member self;
+  private final long cacheBytes;
+  private final Catalog catalog;
+  private final PlannerLocator locator;
+  private final RateFeed rates = new RateFeed();
+  private final SequencedSet<Long> unreachableIncarnations = new LinkedHashSet<>();
+
+  /** When each segment last changed between placement by name and by range. */
+  private final Map<String, Long> moveNanosBySegment = new HashMap<>();
+
+  private volatile MemberState state = MemberState.JOINING;
+  private long stateNanos;
+  private Assignment assignment = Assignment.EMPTY;
+  private @Nullable Assignment servedAssignment;
+  private long changeId;
+  private int planCountInState;
+  private long lastPlanNanos;
+  private boolean isReporting;
+  private long nextReportNanos;
+  private long nextRegistrationNanos;
+
+  private long firstPlanNanos;
+  private long loadingTopologyId;
+  private long warmTopologyId;
+  private boolean hasLoadedShare;
+  private boolean hasUrgentPrefetch = true;
+
+  public MemberStateMachine(FleetSettings settings, Catalog catalog, Time now) {
+    this.catalog = catalog;
+    self = settings.self();
+    cacheBytes = settings.cacheBytes();
+    locator = new PlannerLocator(Registration.of(self));
+    stateNanos = now.nanos();
+    lastPlanNanos = now.nanos();
+    nextReportNanos = now.nanos();
+    nextRegistrationNanos = now.nanos();
+  }
+
+  /** Any thread may call it. */
+  public MemberState getState() {
+    return state;
+  }
+
+  /** Any thread may call it. */
+  public boolean isHot(String segment) {
+    return rates.isHot(segment);
+  }
+
+  @Override
+  public List<Action> handleEvent(Event event, Time now) {
+    List<Action> actions = new ArrayList<>();
+    switch (event) {
+      case Event.Tick _ -> runTick(now, actions);
+      case Event.StopRequested _ -> startDrain(now, actions);
+      case Event.LeaseRead(PlannerLease lease) -> {
+        PlannerLease update = locator.recordLease(lease, !isLeaving(), now);
+        if (update != null) {
+          actions.add(new Action.WriteLease(update));
+        } else {
+          startReport(actions);
+        }
+      }
+      case Event.Succeeded(Action.WriteLease(PlannerLease lease)) -> {
+        locator.recordWrite(lease);
+        startReport(actions);
+      }
+      case Event.Succeeded(Action.AwaitPrefetch(long topologyId)) -> {
+        hasLoadedShare |= assignment.target().topology().findMemberIndex(self) != NO_MEMBER;
+        warmTopologyId = topologyId == loadingTopologyId ? topologyId : warmTopologyId;
+      }
+      case Event.ReaderSampled(ReaderSample sample) ->
+          actions.add(
+              new Action.SendReport(
+                  requireNonNull(locator.getPlanner()), createReport(sample, now), assignment));
+      case Event.PlanReceived(PlanMessage plan) -> acceptPlan(plan, now, actions);
+      case Event.Failed(Action action, RoostException failure) ->
+          handleFailure(action, failure, now);
+      default -> {}
+    }
+    rates.handleEvent(event, actions);
+    if (rates.getRatedTarget() != Topology.EMPTY
+        && rates.getRatedTarget().getId() != loadingTopologyId) {
+      loadingTopologyId = rates.getRatedTarget().getId();
+      actions.add(new Action.AwaitPrefetch(loadingTopologyId));
+    }
+    return actions;
+  }
+
+  private void runTick(Time now, List<Action> actions) {
+    if (now.nanos() - nextRegistrationNanos >= 0) {
+      nextRegistrationNanos = now.nanos() + REGISTRATION_INTERVAL.toNanos();
+      actions.add(new Action.Register());
+    }
+    if (state == MemberState.JOINING && !hasPlan() && !catalog.isFresh()) {
+      stateNanos = now.nanos();
+      return;
+    }
+    switch (state) {
+      case JOINING -> {
+        if (now.hasElapsed(isFleetStarting() ? FLEET_START_TIMEOUT : JOIN_TIMEOUT, stateNanos)) {
+          advanceState(MemberState.ACTIVE, now);
+        }
+      }
+      case ACTIVE -> {}
+      case DRAINING -> {
+        if ((planCountInState >= DRAIN_REPORT_COUNT && !isHandoverPending())
+            || now.hasElapsed(DRAIN_TIMEOUT, stateNanos)
+            || now.hasElapsed(PLANNER_TIMEOUT, lastPlanNanos)) {
+          advanceState(MemberState.LEFT, now);
+        }
+      }
+      case LEFT -> {
+        if (now.hasElapsed(NOTICE_DELAY, stateNanos)) {
+          actions.add(new Action.Stop());
+          return;
+        }
+      }
+    }
+    if (!isReporting && now.nanos() - nextReportNanos >= 0) {
+      isReporting = true;
+      nextReportNanos = now.nanos() + REPORT_INTERVAL.minus(TICK.dividedBy(2)).toNanos();
+      actions.add(locator.getPlanner() == null ? new Action.ReadLease() : createSampleAction());
+    }
+  }
+
+  private void startDrain(Time now, List<Action> actions) {
+    advanceState(MemberState.DRAINING, now);
+    if (servedAssignment == null
+        || servedAssignment.serving().topology().getMembers().equals(List.of(self))) {
+      actions.add(new Action.Stop());
+    }
+  }
+
+  /** Continues the cycle after the lease has been read or written. */
+  private void startReport(List<Action> actions) {
+    Registration planner = locator.getPlanner();
+    if (planner == null) {
+      isReporting = false;
+      return;
+    }
+    if (planner.equals(Registration.of(self))) {
+      actions.add(new Action.StartPlanner(servedAssignment));
+    }
+    actions.add(createSampleAction());
+  }
+
+  private Action createSampleAction() {
+    return new Action.SampleReader(state == MemberState.JOINING || isFleetStarting());
+  }
+
+  private void handleFailure(Action action, RoostException failure, Time now) {
+    switch (action) {
+      case Action.Register _ ->
+          nextRegistrationNanos = now.nanos() + FleetTransport.MESSAGE_TIMEOUT.toNanos();
+      case Action.PingMember(Member suspect) -> unreachableIncarnations.add(suspect.incarnation());
+      case Action.SampleReader _ -> isReporting = false;
+      case Action.ReadLease _, Action.WriteLease _ -> {
+        isReporting = false;
+        if (failure instanceof StoreException refusal
+            && refusal.getKind() == StoreException.Kind.REJECTED) {
+          // Without permission for the lease, the reader serves alone.
+          advanceState(MemberState.ACTIVE, now);
+        }
+      }
+      case Action.SendReport report -> {
+        isReporting = false;
+        locator.recordFailure(report.planner(), failure.getCode(), now);
+        if (failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
+          nextRegistrationNanos = now.nanos();
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private ReportMessage createReport(ReaderSample sample, Time now) {
+    hasUrgentPrefetch = sample.hasUrgentPrefetch();
+    long reportedTopologyId =
+        !isFleetStarting()
+            ? warmTopologyId
+            : hasUrgentPrefetch
+                ? 0
+                : shouldAwaitWholeShare(now) ? warmTopologyId : loadingTopologyId;
+    var status =
+        new MemberStatus(
+            self,
+            isLeaving(),
+            !catalog.isFresh(),
+            cacheBytes,
+            reportedTopologyId,
+            List.copyOf(unreachableIncarnations));
+    unreachableIncarnations.clear();
+    return new ReportMessage(
+        status,
+        sample.load().limitSegments(MAX_REPORTED_SEGMENT_COUNT),
+        AssignmentCodec.getTopologyIds(assignment),
+        changeId);
+  }
+
+  private void acceptPlan(PlanMessage plan, Time now, List<Action> actions) {
+    isReporting = false;
+    locator.recordReply();
+    if (!hasPlan()) {
+      firstPlanNanos = now.nanos();
+    }
+    changeId = plan.changeId();
+    planCountInState++;
+    lastPlanNanos = now.nanos();
+    setAssignment(plan.assignment(), now, actions);
+    rates.acceptPlan(plan, now, actions);
+    if (assignment.serving().topology().findMemberIndex(self) != NO_MEMBER
+        && (hasLoadedShare || !shouldAwaitWholeShare(now))
+        && !hasUrgentPrefetch) {
+      advanceState(MemberState.ACTIVE, now);
+    }
+    plan.suspects().forEach(suspect -> actions.add(new Action.PingMember(suspect)));
+  }
+
+  private void setAssignment(Assignment next, Time now, List<Action> actions) {
+    boolean hasExpiredMoves =
+        moveNanosBySegment.values().removeIf(nanos -> now.hasElapsed(MOVE_DURATION, nanos));
+    if (!hasExpiredMoves && next.equals(assignment)) {
+      return;
+    }
+    Placement previous = hasPlan() ? assignment.target() : next.target();
+    Stream.concat(previous.rules().keySet().stream(), next.target().rules().keySet().stream())
+        .filter(
+            name -> previous.getRule(name).isByRange() != next.target().getRule(name).isByRange())
+        .forEach(name -> moveNanosBySegment.put(name, now.nanos()));
+    assignment = next;
+    servedAssignment = isFleetStarting() ? servedAssignment : next;
+    actions.add(
+        new Action.SetAssignment(new LocalAssignment(next, self, moveNanosBySegment.keySet())));
+  }
+
+  private boolean shouldAwaitWholeShare(Time now) {
+    return assignment.target().topology().getMemberCount() > 1
+        && !now.hasElapsed(Planner.WARM_TIMEOUT, firstPlanNanos);
+  }
+
+  private boolean hasPlan() {
+    return !assignment.equals(Assignment.EMPTY);
+  }
+
+  private boolean isFleetStarting() {
+    return hasPlan() && assignment.serving().topology().getMemberCount() == 0;
+  }
+
+  private boolean isLeaving() {
+    return state.compareTo(MemberState.DRAINING) >= 0;
+  }
+
+  private boolean isHandoverPending() {
+    return assignment.serving().topology().findMemberIndex(self) != NO_MEMBER
+        && assignment.target().topology().findMemberIndex(self) == NO_MEMBER;
+  }
+
+  private void advanceState(MemberState next, Time now) {
+    if (next.compareTo(state) > 0) {
+      state = next;
+      stateNanos = now.nanos();
+      planCountInState = 0;
+    }
+  }
+}

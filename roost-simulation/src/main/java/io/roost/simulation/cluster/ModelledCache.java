@@ -1,0 +1,76 @@
+package io.roost.simulation.cluster;
+
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.reader.fleet.DataPlane;
+import io.roost.reader.fleet.ReaderSample;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Stands for a cache in a large fleet. It reports its probes and takes time to load a new share,
+ * but never misses: the real caches' misses stand for the fleet's.
+ */
+final class ModelledCache implements DataPlane {
+  private static final double LOAD_BYTES_PER_SECOND = 256 << 20;
+
+  private final SimulatedProcess process;
+  private final long cacheBytes;
+  private final Supplier<Map<List<String>, Integer>> drainForwardedCounts;
+  private final Map<String, Integer> probeCounts = new HashMap<>();
+  private int memberCount;
+  private long loadedNanos;
+
+  ModelledCache(
+      SimulatedProcess process,
+      long cacheBytes,
+      Supplier<Map<List<String>, Integer>> drainForwardedCounts) {
+    this.process = process;
+    this.cacheBytes = cacheBytes;
+    this.drainForwardedCounts = drainForwardedCounts;
+  }
+
+  void recordProbe(SegmentVersion version, int id) {
+    probeCounts.merge(version.segment(), 1, Integer::sum);
+  }
+
+  /** The share grows by what the members that leave the target held. */
+  @Override
+  public void setAssignment(LocalAssignment assignment) {
+    int newCount = assignment.getAssignment().target().topology().getMemberCount();
+    double newShare = memberCount == 0 ? 1 : Math.max(0, 1 - (double) newCount / memberCount);
+    memberCount = newCount;
+    loadedNanos =
+        Math.max(loadedNanos, process.getTime().nanos())
+            + (long) (1e9 * newShare * cacheBytes / LOAD_BYTES_PER_SECOND);
+  }
+
+  @Override
+  public CompletableFuture<Void> applyRates(List<SegmentRate> rates) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitPrefetch() {
+    var result = new CompletableFuture<Void>();
+    process.schedule(
+        Math.max(0, loadedNanos - process.getTime().nanos()), () -> result.complete(null));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
+    List<SegmentLoad> segments = new ArrayList<>();
+    probeCounts.forEach((segment, count) -> segments.add(new SegmentLoad(segment, count, count)));
+    probeCounts.clear();
+    return CompletableFuture.completedFuture(
+        new ReaderSample(new LoadReport(segments, drainForwardedCounts.get()), false));
+  }
+}

@@ -1,0 +1,37 @@
+package io.roost.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** .ci/checks/simulation runs many more seeds. */
+final class FleetSimulationTest {
+  @ParameterizedTest
+  @EnumSource(Fault.Kind.class)
+  void requiredInvariantsHold(Fault.Kind fault) {
+    SeedSweep sweep =
+        SeedSweep.runSeeds(1, 1, new Scenario.Overrides(6, 100, null, fault, Fault.Target.ALL));
+    assertThat(sweep.hasPassed()).as(sweep.formatTable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 30})
+  void aSeedReplaysTheSameRun(int readerCount) {
+    var overrides =
+        new Scenario.Overrides(readerCount, 100, null, Fault.Kind.KILL, Fault.Target.ZONE);
+    assertThat(recordTimeline(7, overrides))
+        .hasSizeGreaterThan(80)
+        .isEqualTo(recordTimeline(7, overrides));
+  }
+
+  private static List<String> recordTimeline(long seed, Scenario.Overrides overrides) {
+    List<String> lines = new ArrayList<>();
+    Measurements run = ScenarioRun.runScenario(Scenario.generate(seed, overrides), lines::add);
+    lines.add(run.toString());
+    return lines;
+  }
+}
