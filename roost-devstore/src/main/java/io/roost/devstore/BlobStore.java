@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
@@ -75,8 +76,12 @@ final class BlobStore implements Closeable {
 
   private void recoverIndex() throws IOException {
     List<Blob> blobs;
-    try (Stream<Path> files = Files.list(directory)) {
-      blobs = files.sorted().toList().parallelStream().flatMap(this::recoverFile).toList();
+    // Only a StoreImporter creates subdirectories.
+    try (Stream<Path> files = Files.find(directory, 2, (_, file) -> !file.isDirectory())) {
+      blobs =
+          files.sorted(Comparator.comparing(Path::getFileName)).toList().parallelStream()
+              .flatMap(this::recoverFile)
+              .toList();
     } catch (UncheckedIOException failure) {
       throw new IOException(failure.getMessage(), failure);
     }
@@ -148,10 +153,6 @@ final class BlobStore implements Closeable {
   /** Makes a staged blob visible, unless {@code precondition} throws for the current one. */
   void commitBlob(Blob staged, Consumer<@Nullable Blob> precondition) throws IOException {
     String key = staged.key();
-    String nameHint =
-        UNSAFE_NAME_CHARACTER
-            .matcher(key.substring(0, Math.min(key.length(), MAX_NAME_HINT_LENGTH)))
-            .replaceAll("_");
     synchronized (keyLocks.getLock(key)) {
       try {
         precondition.accept(index.get(key));
@@ -159,7 +160,7 @@ final class BlobStore implements Closeable {
         Files.delete(staged.file());
         throw failure;
       }
-      String name = HexFormat.of().toHexDigits(sequence.incrementAndGet()) + "-" + nameHint;
+      String name = getFileName(sequence.incrementAndGet(), key);
       Path file =
           Files.move(staged.file(), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
       syncDirectory();
@@ -172,6 +173,14 @@ final class BlobStore implements Closeable {
               staged.modifiedMillis(),
               staged.uploadId()));
     }
+  }
+
+  static String getFileName(long sequenceNumber, String key) {
+    String nameHint =
+        UNSAFE_NAME_CHARACTER
+            .matcher(key.substring(0, Math.min(key.length(), MAX_NAME_HINT_LENGTH)))
+            .replaceAll("_");
+    return HexFormat.of().toHexDigits(sequenceNumber) + "-" + nameHint;
   }
 
   private void syncDirectory() throws IOException {

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * It syncs each write before acknowledging it. Every bucket exists implicitly.
  */
 public final class TestStore implements AutoCloseable {
+  static final String OBJECT_DIRECTORY_NAME = "objects";
+
   /** More than a small machine's cores, because a read that misses the page cache blocks one. */
   private static final int EVENT_LOOP_COUNT = 16;
 
@@ -107,7 +109,8 @@ public final class TestStore implements AutoCloseable {
       throws IOException {
     this.token = token;
     FaultInjector injector = new FaultInjector(settings);
-    Path objectDirectory = BlobStore.createSyncedDirectories(dataDirectory.resolve("objects"));
+    Path objectDirectory =
+        BlobStore.createSyncedDirectories(dataDirectory.resolve(OBJECT_DIRECTORY_NAME));
     directoryLock = new DirectoryLock(dataDirectory);
     ObjectRepository repository;
     try {

@@ -15,7 +15,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes from this process. The library supplies each load's id and start version. */
-final class LibrarySegmentWriter implements SegmentWriter {
+public final class LibrarySegmentWriter implements SegmentWriter {
   private static final int MAX_CONNECTIONS = 512;
 
   /** A bulk load saturates the store's disks, so requests take far longer than usual. */
@@ -25,7 +25,12 @@ final class LibrarySegmentWriter implements SegmentWriter {
   private final Publisher publisher;
 
   LibrarySegmentWriter(StoreLocation location) {
-    store = location.open(MAX_CONNECTIONS, REQUEST_TIMEOUT);
+    this(location.open(MAX_CONNECTIONS, REQUEST_TIMEOUT));
+  }
+
+  /** Takes over {@code store}, and closes it. */
+  public LibrarySegmentWriter(ObjectStore store) {
+    this.store = store;
     publisher =
         new Publisher(
             store, StorageEnvironment.SYSTEM.withRetryTimeout(REQUEST_TIMEOUT.multipliedBy(3)));

@@ -3,6 +3,7 @@ package io.roost.bench.local;
 import io.roost.bench.workload.DatasetSettings;
 import io.roost.protocol.Arguments;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,19 +69,32 @@ final class DatasetDirectory {
   }
 
   private static void linkTree(Path source, Path target) throws IOException {
-    for (Path path : listTree(source)) {
-      Path copy = target.resolve(source.relativize(path));
-      if (Files.isDirectory(path) || Files.size(path) == 0) {
+    Files.createDirectory(target);
+    try {
+      listEntries(source).parallelStream()
+          .forEach(path -> linkEntry(path, target.resolve(source.relativize(path))));
+    } catch (UncheckedIOException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  private static void linkEntry(Path path, Path copy) {
+    try {
+      if (Files.isDirectory(path)) {
+        linkTree(path, copy);
+      } else if (Files.size(path) == 0) {
         // Each store needs a lock file of its own.
         Files.copy(path, copy);
       } else {
         Files.createLink(copy, path);
       }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
-  private static List<Path> listTree(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
+  private static List<Path> listEntries(Path root) throws IOException {
+    try (Stream<Path> paths = Files.list(root)) {
       return paths.toList();
     }
   }

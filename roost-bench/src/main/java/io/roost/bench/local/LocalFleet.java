@@ -2,6 +2,7 @@ package io.roost.bench.local;
 
 import io.roost.bench.driver.DatasetLoader;
 import io.roost.bench.driver.Fleet;
+import io.roost.bench.driver.LibrarySegmentWriter;
 import io.roost.bench.driver.LocalProcesses;
 import io.roost.bench.driver.SegmentWriter;
 import io.roost.bench.driver.Shard;
@@ -10,6 +11,7 @@ import io.roost.bench.report.Formats;
 import io.roost.bench.workload.Dataset;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.devstore.StoreControlClient;
+import io.roost.devstore.StoreImporter;
 import io.roost.devstore.StoreSettings;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.devstore.cluster.ManagedProcess;
@@ -57,7 +59,7 @@ public final class LocalFleet implements AutoCloseable {
     storeDirectory = cluster.directory.resolve("store");
   }
 
-  /** Starts the store with {@code dataset} in it. Latency and limits are off during a load. */
+  /** Starts the store with {@code dataset} in it. */
   public void startStore(Dataset dataset) throws IOException {
     if (dataDirectory == null) {
       startStore(dataset.getSegments());
@@ -66,50 +68,60 @@ public final class LocalFleet implements AutoCloseable {
     var saved = new DatasetDirectory(dataDirectory, dataset.getSettings());
     if (saved.isLoaded()) {
       saved.restoreTo(storeDirectory);
-      launchStore();
     } else {
-      startStore(dataset.getSegments());
-      cluster.services.getStore().kill();
+      loadSegments(dataset.getSegments());
       saved.saveFrom(storeDirectory);
-      cluster.services.getStore().restart();
     }
-    configureStore(settings.store());
+    launchStore(settings.store());
   }
 
-  /** Starts an empty store, and loads {@code segments}. */
+  /** Starts the store with {@code segments} in it. */
   public void startStore(List<SyntheticSegment> segments) throws IOException {
-    launchStore();
     loadSegments(segments);
-    // Otherwise the kernel would write the data to the disk during the measurement.
-    new ProcessBuilder("sync", "-f", storeDirectory.toString()).start().onExit().join();
-    configureStore(settings.store());
+    launchStore(settings.store());
   }
 
   /** The store is part of the benchmark, so it is always of this build. */
-  private void launchStore() {
-    cluster.services.startStore(storeDirectory, LocalCluster.ANY_PORT, List.of());
+  private ManagedProcess launchStore(StoreSettings storeSettings) {
+    cluster.services.setLauncher(LocalCluster.findLauncher());
+    ManagedProcess store =
+        cluster.services.startStore(storeDirectory, LocalCluster.ANY_PORT, List.of());
     cluster.services.setLauncher(settings.launcher());
-  }
-
-  private void loadSegments(List<SyntheticSegment> segments) {
-    configureStore(StoreSettings.UNLIMITED);
-    List<ManagedProcess> writers =
-        ServerSettings.isAnotherBuild(settings.launcher())
-            ? List.of(startWriter(List.of("--max-loads=" + DatasetLoader.MAX_PARALLELISM)))
-            : List.of();
-    try (SegmentWriter writer = SegmentWriter.open(getLocation(), getUris(writers), null)) {
-      DatasetLoader.loadShard(segments, Shard.WHOLE, writer, progress);
-    }
-    writers.forEach(ManagedProcess::stop);
-    try (var control = new StoreControlClient(cluster.services.getStore().getUri())) {
-      progress.accept("Stored " + (control.getStatistics().getBytesReceived() >> 20) + " MiB");
-    }
-  }
-
-  private void configureStore(StoreSettings storeSettings) {
-    try (var control = new StoreControlClient(cluster.services.getStore().getUri())) {
+    try (var control = new StoreControlClient(store.getUri())) {
       control.setSettings(storeSettings.withoutSync());
     }
+    return store;
+  }
+
+  /** Fills the store's directory, and leaves no process running. */
+  private void loadSegments(List<SyntheticSegment> segments) throws IOException {
+    long startNanos = System.nanoTime();
+    if (ServerSettings.isAnotherBuild(settings.launcher())) {
+      ManagedProcess store = launchStore(StoreSettings.UNLIMITED);
+      ManagedProcess service = startWriter(List.of("--max-loads=" + DatasetLoader.MAX_PARALLELISM));
+      try (SegmentWriter writer =
+          SegmentWriter.open(getLocation(), List.of(service.getUri()), null)) {
+        DatasetLoader.loadShard(segments, Shard.WHOLE, writer, progress);
+      }
+      service.stop();
+      store.kill();
+    } else {
+      var store = new ImportingObjectStore(new StoreImporter(storeDirectory));
+      try (var writer = new LibrarySegmentWriter(store)) {
+        DatasetLoader.loadShard(segments, Shard.WHOLE, writer, progress);
+      }
+      store.importMetadata();
+    }
+    // Otherwise the kernel would write the data to the disk during the measurement.
+    new ProcessBuilder("sync", "-f", storeDirectory.toString()).start().onExit().join();
+    try (Stream<Path> paths = Files.walk(storeDirectory)) {
+      long byteCount = paths.parallel().mapToLong(path -> path.toFile().length()).sum();
+      progress.accept("Stored " + (byteCount >> 20) + " MiB in " + formatSeconds(startNanos));
+    }
+  }
+
+  private static String formatSeconds(long startNanos) {
+    return Formats.formatDecimal((System.nanoTime() - startNanos) / 1e9, 1) + " s";
   }
 
   /** Starts the writers and cold readers, and waits until all are ready. */
@@ -127,8 +139,7 @@ public final class LocalFleet implements AutoCloseable {
       readers.add(cluster.services.launchReader(LocalCluster.ANY_PORT, settings.readerOptions()));
     }
     readers.forEach(ManagedProcess::waitUntilReady);
-    String seconds = Formats.formatDecimal((System.nanoTime() - startNanos) / 1e9, 1);
-    progress.accept(readers.size() + " readers were ready " + seconds + " s after their launch");
+    progress.accept(readers.size() + " readers were ready after " + formatSeconds(startNanos));
     return new LocalProcesses(readers, writers, List.of(cluster.services.getStore()));
   }
 

@@ -40,7 +40,11 @@ public final class TemporaryCluster implements AutoCloseable {
       return;
     }
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
+      // A benchmark's store has up to millions of files.
+      for (Path path :
+          paths.toList().reversed().parallelStream()
+              .filter(path -> !path.toFile().delete())
+              .toList()) {
         Files.delete(path);
       }
     } catch (IOException failure) {
