@@ -8,3 +8,5 @@ Found by an independent model tester, on ca33540.
 
 **Fix.** The manual now says that only a writer's conflict settles a writer's attempt. Each attempt kept its own rules, and no data is lost,
 so the code is unchanged and there is no new test.
+
+Later the conflict was made final: see [abort-records.md](abort-records.md).

@@ -1,4 +1,6 @@
-# A publisher of b4ced8b drops additions (not fixed)
+# A publisher of b4ced8b drops additions
+
+Fixed by format 3: see [abort-records.md](abort-records.md). This entry explains why no earlier release could.
 
 The project's own earlier notes listed it as a limit. `roost publish` of b4ced8b replaces a list with a stale export and exits
 with 0, although a later release has acknowledged an addition. The guard runs in the publisher, and that release has none.

@@ -64,11 +64,37 @@ public final class SegmentLoader {
    * names no base never conflicts, and may share its version with concurrent ones.
    */
   public VersionRecord publishSegment(LoadRequest request) {
-    if (request.change() instanceof SegmentChange.Update change
-        && change.removed() == null
-        && request.options().baseVersion() == null) {
-      return publishQueued(request);
+    if (!(request.change() instanceof SegmentChange.Update change)
+        || request.options().baseVersion() != null) {
+      return publishOnBase(request);
     }
+    return change.removed() == null ? publishQueued(request) : publishRemoval(request);
+  }
+
+  /**
+   * Conflicts with any version after the start. An attempt in {@link #publishQueued} may pass that
+   * version, so the conflict is final only after a cancellation.
+   */
+  private VersionRecord publishRemoval(LoadRequest request) {
+    try {
+      return publishOnBase(request);
+    } catch (RoostException failure) {
+      String loadId = request.options().loadId();
+      if (failure.getCode() != ErrorCode.CONFLICT || loadId == null) {
+        throw failure;
+      }
+      long version =
+          publisher.cancelLoad(request.segment(), loadId).orElseThrow(() -> failure).version();
+      // The input may be consumed, so it cannot be compared with that version's.
+      throw new RoostException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "another attempt of load id %s has published %s@%d; repeat the load to confirm that it had this input"
+              .formatted(loadId, request.segment(), version),
+          failure);
+    }
+  }
+
+  private VersionRecord publishOnBase(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
       if (request.change() instanceof SegmentChange.Update change) {

@@ -228,6 +228,17 @@ class SegmentLoaderTest {
   }
 
   @Test
+  void aRemovalsConflictEndsAQueuedAttemptOfItsLoadId() {
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("removal").withStartVersion(1L);
+    var removal =
+        new LoadRequest("a", new SegmentChange.Update(null, createSource("1")), options, null);
+    publisher.addIds("a", IdSet.of(5), LoadOptions.DEFAULT);
+
+    assertFails(() -> loader.publishSegment(removal), ErrorCode.CONFLICT, "base version 1");
+    assertFails(() -> loader.publishQueued(removal), ErrorCode.CONFLICT, "was cancelled");
+  }
+
+  @Test
   void aWaitForMemoryTimesOutAndAnUpdateDoesNotWaitForALargeLoad() {
     var budget = new MemoryBudget(3L << 30, Duration.ZERO);
     try (var large = budget.createReservation();

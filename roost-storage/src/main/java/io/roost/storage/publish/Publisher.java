@@ -168,9 +168,9 @@ public final class Publisher implements AutoCloseable {
     return beginLoad(segment, options).publishTombstone();
   }
 
-  /** Publishes a copy of the retained {@code version} as a new version. */
+  /** Publishes a copy of the retained {@code version}, with the updates after the load's start. */
   public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
-    return beginLoad(segment, options).publishRollback(version, _ -> {});
+    return publishAfterUpdates(segment, options, load -> load.publishRollback(version, _ -> {}));
   }
 
   /**

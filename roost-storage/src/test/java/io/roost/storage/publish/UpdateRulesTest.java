@@ -274,7 +274,7 @@ class UpdateRulesTest extends StorageFixture {
   }
 
   private static VersionRecord rollBack(Publisher target, LoadOptions options) {
-    return target.publishAfterUpdates("a", options, load -> load.publishRollback(1, _ -> {}));
+    return target.rollBackSegment("a", 1, options);
   }
 
   private static VersionRecord removeId(Publisher target, int id, LoadOptions options) {
