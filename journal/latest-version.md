@@ -1,0 +1,24 @@
+# `name@latest`
+
+**Problem.** A send must skip every unsubscribe that was acknowledged before a batch's check, and a plain check may be 2 s old. The Python recipe
+[read the history from a writer](send-misses-acknowledged-unsubscribe.md) for each batch, which needed the publishing token. The Java recipe asked for the next version in a loop, and
+[waited 2 s after a restore](java-send-recipe-stale-across-gap.md). Both inferred a fact that the pointer states.
+
+**Design** (d46e5d67, 00394c52). The request waits for a pointer read that was sent after it arrived, and then resolves as a minimum of that version. It shares the reads, and their limit
+of 20 a second for a name, with `@>=N`. A request that joins a read already sent waits for the next one too. Later pages and peers use the exact version, so they read nothing.
+
+**Measurements.** One reader and a 20-80 ms test store on three cores of a shared machine, with 32 workers. In Java, a publisher added ids without pause, and each batch checked the last acknowledged one.
+
+| Java, 8 s each | Ids/s | Batches that missed that id | p50 and p99 | Pointer reads/s |
+| --- | --- | --- | --- | --- |
+| Plain, 1,000 ids | 11.3 million | 90,628 of 90,628 | 3 and 7 ms | 0 |
+| `@latest`, 1,000 ids, two runs | 259,000 and 264,000 | 0 of 4,264 | 104 and 355 ms at worst | 13.5 |
+| Plain, 10,000 ids | 15.0 million | 11,515 of 12,233 | 15 and 165 ms | 0 |
+| `@latest`, 10,000 ids | 2.0 million | 0 of 1,600 | 129 and 505 ms | 13.1 |
+
+The Python recipe, paging included and without a publisher, reached 171,000 and 180,000 ids/s in 32 threads, and 162,000 and 222,000 with plain checks in turn.
+
+**Limit.** A worker waits for at least one store read, so 32 workers with 1,000 ids cannot pass 640,000 ids/s at 50 ms. Java's plain checks are far above that; only more ids in flight close the gap.
+
+**Not tried.** Reads of one name run one after another, so a batch waits for about two, and for all of a slow one. Starting one every 50 ms would cut the wait to about 75 ms,
+but `KnownVersions` would have to order their results.
