@@ -45,7 +45,11 @@ final class BackupClient implements AutoCloseable {
   }
 
   List<String> listKeys(String prefix) throws InterruptedException {
-    return retryRequest(() -> bucket.list(prefix)).stream().map(ObjectSummary::key).toList();
+    return listObjects(prefix).stream().map(ObjectSummary::key).toList();
+  }
+
+  List<ObjectSummary> listObjects(String prefix) throws InterruptedException {
+    return retryRequest(() -> bucket.list(prefix));
   }
 
   /** Returns the content of each of {@code keys} that exists. */

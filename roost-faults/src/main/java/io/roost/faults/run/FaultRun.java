@@ -189,18 +189,22 @@ public final class FaultRun {
           new UpdateLoad(
               new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace),
               updateRandom);
-      try (var updateTasks = new TaskGroup()) {
-        updates.startUpdates(updateTasks);
-        new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
-        network.startCuttingOff(updateTasks);
-        backups.startBackups(updateTasks);
-        faultInjection.run();
+      try {
+        try (var updateTasks = new TaskGroup()) {
+          updates.startUpdates(updateTasks);
+          new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
+          network.startCuttingOff(updateTasks);
+          backups.startBackups(updateTasks);
+          faultInjection.run();
+        }
+        try (var finalTasks = new TaskGroup()) {
+          finalTasks.startTask("last-backup", backups::runLastBackup);
+          updates.finishUpdates();
+        }
+      } finally {
+        // Without the histories, a crash would make every acknowledgement look lost.
+        updates.recordFinalState();
       }
-      try (var finalTasks = new TaskGroup()) {
-        finalTasks.startTask("last-backup", backups::runLastBackup);
-        updates.finishUpdates();
-      }
-      updates.recordFinalState();
     }
   }
 

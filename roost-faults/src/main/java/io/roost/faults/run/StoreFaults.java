@@ -11,14 +11,13 @@ import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.store.ObjectSummary;
-import io.roost.storage.store.StoredObject;
-import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 
@@ -188,17 +187,18 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
   private void damageObject(Duration duration) throws IOException, InterruptedException {
     String name = Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.HUGE_INDEX)).name();
     String key =
-        testbed.bucket.list("data/").stream()
+        testbed.backups.listObjects("data/").stream()
             .filter(object ->
                 ObjectKey.parse(object.key()).map(ObjectKey::segment).equals(Optional.of(name)))
             .max(Comparator.comparing(ObjectSummary::lastModified))
             .map(ObjectSummary::key)
             .orElseThrow(() -> new IOException("The store has no object of segment " + name));
-    Optional<StoredObject> original = testbed.bucket.get(key);
-    if (original.isEmpty()) {
+    Map<String, byte[]> backup = testbed.backups.copyObjects(List.of(key));
+    byte[] original = backup.get(key);
+    if (original == null) {
       return; // The object had lost a race, and a collector deleted it.
     }
-    byte[] damaged = original.get().content().clone();
+    byte[] damaged = original.clone();
     for (int offset = 0; offset < damaged.length * 0.9; offset += DAMAGED_BYTE_INTERVAL) {
       int start = offset + random.nextInt(DAMAGED_BYTE_INTERVAL - DAMAGED_RUN_LENGTH);
       for (int index = start; index < start + DAMAGED_RUN_LENGTH; index++) {
@@ -210,12 +210,12 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
         Event.Effect.CORRUPTION,
         Trace.ANY_READER,
         () -> {
-          testbed.bucket.put(key, damaged, WriteCondition.NONE);
+          testbed.backups.restoreObjects(backup.keySet(), Map.of(key, damaged));
           try (var batches = new TaskGroup()) {
             queries.startColdBatches(batches);
             Thread.sleep(duration.plusSeconds(1));
           }
-          testbed.bucket.put(key, original.get().content(), WriteCondition.NONE);
+          testbed.backups.restoreObjects(backup.keySet(), backup);
         });
   }
 }
