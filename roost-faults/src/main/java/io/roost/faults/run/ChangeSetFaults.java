@@ -2,14 +2,12 @@ package io.roost.faults.run;
 
 import io.roost.storage.ObjectKey;
 import io.roost.storage.metadata.ChangeSet;
-import io.roost.storage.store.ObjectSummary;
-import io.roost.storage.store.StoredObject;
-import io.roost.storage.store.WriteCondition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
@@ -31,23 +29,20 @@ record ChangeSetFaults(Testbed testbed, SplittableRandom random) {
     }
   }
 
-  private List<String> listKeys() {
-    return testbed.bucket.list(ObjectKey.PREFIX).stream()
-        .map(ObjectSummary::key)
+  private List<String> listKeys() throws InterruptedException {
+    return testbed.backups.listKeys(ObjectKey.PREFIX).stream()
         .filter(key -> ChangeSet.parseKey(key).isPresent())
         .toList();
   }
 
   private void damageChangeSet(String key) {
     if (random.nextInt(3) == 0) {
-      testbed.bucket.delete(key);
+      testbed.backups.deleteObject(key);
       return;
     }
-    testbed
-        .bucket
-        .get(key)
-        .map(StoredObject::content)
-        .ifPresent(bytes -> {
+    Map<String, byte[]> copy = testbed.backups.copyObjects(List.of(key));
+    copy.values()
+        .forEach(bytes -> {
           // The byte before the checksum belongs to the last id.
           int checksumOffset = bytes.length - Integer.BYTES;
           bytes[checksumOffset - 1] ^= 1;
@@ -58,7 +53,7 @@ record ChangeSetFaults(Testbed testbed, SplittableRandom random) {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(checksumOffset, (int) checksum.getValue());
           }
-          testbed.bucket.put(key, bytes, WriteCondition.NONE);
         });
+    testbed.backups.restoreObjects(copy.keySet(), copy);
   }
 }
