@@ -3,7 +3,6 @@ package io.roost.tools;
 import io.roost.bench.local.LocalBenchmark;
 import io.roost.bench.report.RunResult;
 import io.roost.bench.report.RunSettings;
-import io.roost.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -31,12 +30,11 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RunSettings settings = run.createSettings(1);
-    boolean needsWriters = settings.traffic().workload() == Workload.TENANTS;
     var benchmark =
         new LocalBenchmark(
             settings,
             run.parseScenarios(settings),
-            servers.createSettings(run.data.getScale(), needsWriters),
+            servers.createSettings(run.data.getScale()),
             System.err::println);
     Path output = servers.createOutputDirectory();
     RunResult result = benchmark.runBenchmark(servers.dataDirectory, output);

@@ -42,7 +42,7 @@ final class BenchServerOptions {
       names = "--writers",
       paramLabel = "N",
       description =
-          "Number of writers, or 0 to publish from the driver. Default: 2 for the workload tenants and with --server-launcher, otherwise 0.")
+          "Number of writers, or 0 to publish from the driver. Default: 2 with --server-launcher, otherwise 0.")
   private @Nullable Integer writerCount;
 
   @Option(
@@ -72,7 +72,7 @@ final class BenchServerOptions {
       description = "Receives the report and the logs. Default: a temporary directory.")
   private @Nullable Path outputDirectory;
 
-  ServerSettings createSettings(Scale scale, boolean needsWriters) {
+  ServerSettings createSettings(Scale scale) {
     List<String> readerOptions = new ArrayList<>();
     readerOptions.add(
         "--memory-limit="
@@ -86,7 +86,7 @@ final class BenchServerOptions {
     }
     int readers = requireNonNullElse(readerCount, scale.getReaderCount());
     Path absoluteLauncher = launcher.toAbsolutePath().normalize();
-    boolean usesWriters = needsWriters || ServerSettings.isAnotherBuild(absoluteLauncher);
+    boolean usesWriters = ServerSettings.isAnotherBuild(absoluteLauncher);
     return new ServerSettings(
         readers,
         readerOptions,

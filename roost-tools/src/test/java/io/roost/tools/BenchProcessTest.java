@@ -68,17 +68,20 @@ class BenchProcessTest {
   }
 
   @Test
-  void tenantsRunThroughEveryPhaseWithCorrectAnswers() throws IOException {
+  void tenantsRunBesideScansAndAnOverloadWithCorrectAnswers() throws IOException {
     try (var cluster = new LocalCluster(directory)) {
       String output =
           runCommands(
               cluster,
               "bench --tenants=5 --readers=1 --writers=1 --drivers=2 --disk-limit=256MiB --rate=2000"
-                  + " --publishes-per-hour=18000 --warm-up=2 --duration=12 --output-directory=report");
+                  + " --publishes-per-hour=18000 --warm-up=2 --duration=12 --scenario=scans@2 --scenario=updates@3+2"
+                  + " --scenario=overload=cached-batches@10+4 --output-directory=report");
 
       assertThat(output)
-          .contains("\nsteady ", "\ncampaign starts ", "\npublish peak ", "\nburst ")
-          .contains("Updates of hot segments", "Disks, in all")
+          .contains("\nsteady ", "\ncampaign starts ", "\npublish peak ", "\noverload ")
+          .contains(
+              "Updates of hot segments", "Disks, in all", "text export", "updates of opted-out")
+          .containsPattern("cached-batches 16x .* 64 callers: [1-9]")
           .containsPattern(" [1-9]\\d+ probes of changed ids, 0 wrong, 0 stale");
     }
   }

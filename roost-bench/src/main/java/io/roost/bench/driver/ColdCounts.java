@@ -1,5 +1,7 @@
 package io.roost.bench.driver;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.Timing;
 import io.roost.bench.report.Window;
@@ -9,6 +11,7 @@ import io.roost.bench.workload.SyntheticSegment;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -37,6 +40,15 @@ final class ColdCounts {
             Query.createExclusion(second, third, first),
             Query.createExclusion(third, first, second),
             Query.createIntersection(first, second, third));
+  }
+
+  /** Returns four different expressions over the three segments. */
+  List<Query> getQueries() {
+    return queries;
+  }
+
+  Map<String, Long> getVersions() {
+    return versions.stream().collect(toMap(SegmentVersion::segment, SegmentVersion::version));
   }
 
   /** Call before the run starts. */

@@ -1,7 +1,7 @@
 package io.roost.bench.driver;
 
 import io.roost.bench.workload.Change;
-import io.roost.bench.workload.ChunkVisitor;
+import io.roost.bench.workload.RoaringBitmaps;
 import io.roost.bench.workload.SyntheticSegment;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
@@ -19,8 +19,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.ArrayContainer;
-import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.RoaringBitmap;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -53,14 +51,15 @@ final class HttpSegmentWriter implements SegmentWriter {
         requestVersion(HttpRequest.newBuilder(writer.resolve(path + "/version" + loadId)));
     long expectedVersion = startVersion + 1;
     String parameters = loadId + "&start_version=" + startVersion + "&format=roaring";
-    var ids = new RoaringBitmap();
+    RoaringBitmap ids;
     if (prefersUpdate && segment.getChange(expectedVersion).isUpdate()) {
       Change change = segment.getChange(expectedVersion);
       parameters += change.addedIds().length > 0 ? "&mode=add" : "&mode=remove";
-      Arrays.stream(change.getIds()).forEach(id -> ids.add((int) id));
+      ids =
+          RoaringBitmap.bitmapOf(Arrays.stream(change.getIds()).mapToInt(id -> (int) id).toArray());
     } else {
       parameters += "&allow_removals=true";
-      segment.visitChunks(expectedVersion, new BitmapAppender(ids));
+      ids = RoaringBitmaps.createBitmap(segment, expectedVersion);
     }
     long version =
         requestVersion(
@@ -118,23 +117,5 @@ final class HttpSegmentWriter implements SegmentWriter {
   @Override
   public void close() {
     client.close();
-  }
-
-  private record BitmapAppender(RoaringBitmap ids) implements ChunkVisitor {
-    private static final int MAX_ARRAY_CARDINALITY = 4_096;
-    private static final int UNKNOWN_CARDINALITY = -1;
-
-    @Override
-    public void visitValues(int key, char[] values, int valueCount) {
-      var array = new ArrayContainer(Arrays.copyOf(values, valueCount));
-      ids.append(
-          (char) key, valueCount > MAX_ARRAY_CARDINALITY ? array.toBitmapContainer() : array);
-    }
-
-    @Override
-    public void visitWords(int key, long[] words) {
-      ids.append(
-          (char) key, new BitmapContainer(words.clone(), UNKNOWN_CARDINALITY).repairAfterLazy());
-    }
   }
 }

@@ -133,6 +133,14 @@ public final class LoadDriver implements AutoCloseable {
                           CheckClient.wrapClient(countClient),
                           traffic.getDataset(),
                           scenario));
+              case OVERLOAD ->
+                  new OverloadDriver(
+                          run, scenario.getOverloadKind(), traffic.getDataset(), coldCounts)
+                      .runSteps(fleet, scenario);
+              case SCANS ->
+                  new ScanDriver(run, countClient, fleet, coldCounts, storeMonitor)
+                      .runScans(traffic.getDataset());
+              case UPDATES -> publishes.startUpdates(traffic.getDataset().getOptedOut(), scenario);
               case COLD_COUNT, COLD_COUNTS -> coldCounts.runScenario(run, counts, scenario);
             }
           });

@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Publishes new versions during a run, and probes every reader for them when they are due. */
 final class PublishDriver {
@@ -52,8 +54,20 @@ final class PublishDriver {
     }
   }
 
+  void startUpdates(SyntheticSegment segment, Scenario scenario) {
+    run.recorder.recordWindow(
+        new Window("updates of " + segment, scenario.startSecond(), scenario.getEndSecond()));
+    startPublishes(
+        IntStream.range(
+                scenario.startSecond(),
+                Math.min(scenario.getEndSecond(), run.settings.countSeconds()))
+            .mapToObj(second ->
+                new Publish(TimeUnit.SECONDS.toNanos(second), segment, Publish.Kind.UPDATE))
+            .toList());
+  }
+
   void publishSegment(SyntheticSegment segment, Publish.Kind kind) {
-    long startNanos = run.clock.getNanos();
+    long startNanos;
     boolean isUpdate = kind == Publish.Kind.UPDATE;
     var lastByteNanos = new AtomicLong();
     SegmentVersion observed = null;
@@ -61,7 +75,8 @@ final class PublishDriver {
     long acknowledgedNanos;
     // The content depends on the version number, so a second load of one segment waits.
     synchronized (segmentLocks.computeIfAbsent(segment, _ -> new Object())) {
-      if (run.clock.getNanos() >= run.endNanos) {
+      startNanos = run.clock.getNanos();
+      if (startNanos >= run.endNanos) {
         return;
       }
       try {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +112,21 @@ final class Recorder {
   }
 
   void recordFailure(Outcome outcome, long timeNanos, Throwable failure) {
-    RoostException error = RoostException.from(failure);
-    recordProblem(outcome, timeNanos, error.getCode().getWireName() + ": " + error.getMessage());
+    recordProblem(
+        outcome,
+        timeNanos,
+        () -> {
+          RoostException error = RoostException.from(failure);
+          return error.getCode().getWireName() + ": " + error.getMessage();
+        });
   }
 
   void recordProblem(Outcome outcome, long timeNanos, String description) {
+    recordProblem(outcome, timeNanos, () -> description);
+  }
+
+  /** Only the first few are described, because a collapsed fleet fails 100,000 calls a second. */
+  private void recordProblem(Outcome outcome, long timeNanos, Supplier<String> description) {
     long count = recordOutcome(outcome);
     if (isMeasured(timeNanos)) {
       count = measuredOutcomes.merge(outcome, 1L, Long::sum);
@@ -126,7 +137,7 @@ final class Recorder {
               + " at "
               + RunClock.toSecond(timeNanos)
               + " s: "
-              + description.strip());
+              + description.get().strip());
     }
   }
 

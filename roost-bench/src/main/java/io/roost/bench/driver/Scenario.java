@@ -6,6 +6,7 @@ import io.roost.bench.workload.SidePattern;
 import io.roost.bench.workload.SideTraffic;
 import io.roost.bench.workload.Traffic;
 import io.roost.protocol.Arguments;
+import java.util.EnumSet;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * A disturbance that runs beside the traffic.
  *
  * @param target the affected readers, if {@link Kind#needsProcesses}
- * @param sidePattern set for {@link Kind#SIDE_TRAFFIC} alone
+ * @param pattern set for {@link Kind#SIDE_TRAFFIC} and {@link Kind#OVERLOAD} alone
  */
 public record Scenario(
     Kind kind,
     FaultTarget target,
     int startSecond,
     int durationSeconds,
-    @Nullable SidePattern sidePattern) {
+    @Nullable Enum<?> pattern) {
   private static final Pattern SYNTAX =
       Pattern.compile(
           "(?<kind>[a-z-]+)(?:=(?<pattern>[a-z-]+))?(?::(?<readers>\\d+|zone|all))?(?:@(?<start>\\d+))?(?:\\+(?<duration>\\d+))?");
@@ -47,15 +48,21 @@ public record Scenario(
     /** Keeps four such counts running for the duration. */
     COLD_COUNTS,
     /** Sends the requests of a {@link SidePattern} for the duration. */
-    SIDE_TRAFFIC;
+    SIDE_TRAFFIC,
+    /** Overloads the fleet with the requests of an {@link OverloadKind}, in four steps. */
+    OVERLOAD,
+    /** Runs each kind of scan once. */
+    SCANS,
+    /** Publishes a small change of {@code opted-out} every second, for the duration. */
+    UPDATES;
 
     /** Returns whether the driver must have started the readers itself. */
     public boolean needsProcesses() {
-      return this != REPUBLISH && this != SIDE_TRAFFIC && !needsColdSegments();
+      return EnumSet.range(KILL, ROLLING_RESTART).contains(this);
     }
 
     boolean needsColdSegments() {
-      return this == COLD_COUNT || this == COLD_COUNTS;
+      return this == COLD_COUNT || this == COLD_COUNTS || this == OVERLOAD || this == SCANS;
     }
   }
 
@@ -84,9 +91,9 @@ public record Scenario(
               + Arguments.quoteValue(text));
     }
     String pattern = matcher.group("pattern");
-    if ((kind == Kind.SIDE_TRAFFIC) != (pattern != null)) {
+    if ((kind == Kind.SIDE_TRAFFIC || kind == Kind.OVERLOAD) != (pattern != null)) {
       throw Arguments.createError(
-          "scenario side-traffic needs =PATTERN and no other takes one, got "
+          "scenarios side-traffic and overload need =PATTERN and no other takes one, got "
               + Arguments.quoteValue(text));
     }
     int secondCount = settings.countSeconds();
@@ -98,7 +105,13 @@ public record Scenario(
         isRestart
             ? parseGroup(matcher, "duration", 0, 0, secondCount)
             : parseGroup(matcher, "duration", DEFAULT_DURATION_SECONDS, 1, secondCount),
-        pattern == null ? null : Formats.parseName("side-traffic", SidePattern.class, pattern));
+        pattern == null ? null : parsePattern(kind, pattern));
+  }
+
+  private static Enum<?> parsePattern(Kind kind, String text) {
+    return kind == Kind.OVERLOAD
+        ? Formats.parseName("overload", OverloadKind.class, text)
+        : Formats.parseName("side-traffic", SidePattern.class, text);
   }
 
   private static int parseGroup(Matcher matcher, String name, int defaultValue, int min, int max) {
@@ -109,7 +122,11 @@ public record Scenario(
   }
 
   public SidePattern getSidePattern() {
-    return Objects.requireNonNull(sidePattern, "sidePattern");
+    return (SidePattern) Objects.requireNonNull(pattern, "pattern");
+  }
+
+  OverloadKind getOverloadKind() {
+    return (OverloadKind) Objects.requireNonNull(pattern, "pattern");
   }
 
   public SideTraffic createSideTraffic(Traffic traffic) {

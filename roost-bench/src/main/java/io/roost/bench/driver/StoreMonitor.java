@@ -9,6 +9,7 @@ import io.roost.devstore.StoreOperation;
 import io.roost.devstore.StoreStatistics;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
@@ -38,6 +39,11 @@ final class StoreMonitor implements AutoCloseable {
         .toList();
   }
 
+  /** Returns one of the sources' totals, summed over the shards. */
+  long readTotal(Metric metric) {
+    return shards.stream().mapToLong(shard -> readTotals(shard).getOrDefault(metric, 0L)).sum();
+  }
+
   private static Map<Metric, Long> readTotals(StoreControlClient shard) {
     StoreStatistics statistics = shard.getStatistics();
     return Map.of(
@@ -49,7 +55,10 @@ final class StoreMonitor implements AutoCloseable {
 
   SegmentVersion readCurrentVersion(SyntheticSegment segment) {
     return requireNonNull(
-        new MetadataReader(store).readPointer(segment.getName()).getPublishedPointer().getData());
+        new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier())
+            .readPointer(segment.getName())
+            .getPublishedPointer()
+            .getData());
   }
 
   /**

@@ -266,6 +266,9 @@ public final class TextReport {
   }
 
   private void appendTimings() {
+    double versionRate =
+        (double) measured.getMetric(Metric.PUBLISHES) / result.settings().measuredSeconds();
+    appendRow("New versions", formatDecimal(versionRate, 1) + " a second");
     for (Timing timing : Timing.values()) {
       Histogram micros = result.timings().get(timing);
       if (micros != null) {

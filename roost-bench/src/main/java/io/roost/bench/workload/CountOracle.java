@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Computes the expected answer of a count. It counts each intersection once, on version 1, and
@@ -21,7 +22,7 @@ public final class CountOracle {
   /** Returns the cardinality of {@code query} on {@code versions}, one per operand. */
   public long computeCount(Query query, long[] versions) {
     if (query.isUnion()) {
-      throw new IllegalArgumentException("cannot count the union " + query.expression());
+      return countUnion(query, versions);
     }
     List<SyntheticSegment> operands = query.operands();
     long count = countIntersection(operands);
@@ -38,6 +39,20 @@ public final class CountOracle {
             .map(id ->
                 Boolean.compare(query.contains(versions, id), query.contains(initialVersions, id)))
             .sum();
+  }
+
+  private static long countUnion(Query query, long[] versions) {
+    var result = new RoaringBitmap();
+    for (int index = 0; index < versions.length; index++) {
+      RoaringBitmap operand =
+          RoaringBitmaps.createBitmap(query.operands().get(index), versions[index]);
+      if (query.isExcluded(index)) {
+        result.andNot(operand);
+      } else {
+        result.or(operand);
+      }
+    }
+    return result.getLongCardinality();
   }
 
   /** Counts outside the map's locks, which would block the threads that count other operands. */

@@ -28,10 +28,12 @@ public record Query(
         1);
   }
 
-  /** Returns the union of {@code included}, less each of {@code excluded}. Neither is empty. */
-  static Query createUnion(List<SyntheticSegment> included, List<SyntheticSegment> excluded) {
+  /** Returns the union of {@code included}, less each of {@code excluded}. */
+  public static Query createUnion(
+      List<SyntheticSegment> included, List<SyntheticSegment> excluded) {
+    String union = "(" + joinNames(included, " OR ") + ")";
     return new Query(
-        "(" + joinNames(included, " OR ") + ") EXCLUDING " + joinNames(excluded, " EXCLUDING "),
+        excluded.isEmpty() ? union : union + " EXCLUDING " + joinNames(excluded, " EXCLUDING "),
         Stream.concat(included.stream(), excluded.stream()).toList(),
         true,
         excluded.size());

@@ -3,6 +3,7 @@ package io.roost.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,5 +121,15 @@ class SyntheticSegmentTest {
 
     assertThat(new CountOracle().computeCount(query, versions))
         .isEqualTo(expected.getLongCardinality());
+
+    RoaringBitmap union =
+        RoaringBitmap.or(collectIds(first, versions[0]), collectIds(second, versions[1]));
+    union.andNot(collectIds(excluded, versions[2]));
+    Query unionQuery = Query.createUnion(List.of(first, second), List.of(excluded));
+    assertThat(new CountOracle().computeCount(unionQuery, versions))
+        .isEqualTo(union.getLongCardinality());
+    for (long id : random.longs(300, 0, first.getCardinality()).map(first::getMember).toArray()) {
+      assertThat(unionQuery.contains(versions, id)).isEqualTo(union.contains((int) id));
+    }
   }
 }

@@ -1,5 +1,0 @@
-/** Measures counts and exports of billion-id segments on real processes. */
-@NullMarked
-package io.roost.bench.scan;
-
-import org.jspecify.annotations.NullMarked;
