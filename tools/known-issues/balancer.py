@@ -17,6 +17,7 @@ from cluster import Cluster, Service, find_free_port, wait_until
 NGINX_CONFIGURATION = """
 daemon off;
 master_process off;
+user root; # It only replaces a default group that may not exist. No process changes its user.
 pid nginx.pid;
 events {}
 http {
