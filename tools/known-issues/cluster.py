@@ -74,7 +74,7 @@ class Service:
 
 
 class Cluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *store_options: str) -> None:
         self.processes: list[subprocess.Popen[bytes]] = []
         self.environment = {name: os.environ[name] for name in ("PATH", "JAVA_HOME")} | {
             "AWS_ACCESS_KEY_ID": "test",
@@ -85,7 +85,9 @@ class Cluster:
             "ROOST_STORE": "s3://roost",
             "ROOST_SKIP_BUILD": "1",
         }
-        self.store = self.launch_service("store", f"--data-directory={directory}/store")
+        self.store = self.launch_service(
+            "store", f"--data-directory={directory}/store", *store_options
+        )
         self.environment["ROOST_ENDPOINT"] = f"http://127.0.0.1:{self.store.port}"
         wait_until(self.store.is_ready)
 

@@ -52,7 +52,7 @@ class Segment:
 @pytest.fixture(scope="module")
 def services(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Balancer, Service]]:
     directory = tmp_path_factory.mktemp("balancer")
-    with closing(Cluster(directory)) as cluster:
+    with closing(Cluster(directory, "--latency=0")) as cluster:
         yield Balancer(cluster, directory), cluster.start_readers(1)[0]
 
 
