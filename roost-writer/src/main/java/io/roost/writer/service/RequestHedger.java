@@ -2,14 +2,17 @@ package io.roost.writer.service;
 
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.VirtualThreads;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreException.Kind;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Repeats an idempotent store request beside a slow first one. Blocking and thread-safe. */
+/** Repeats a store request beside a slow first one. Blocking and thread-safe. */
 final class RequestHedger {
   private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
 
@@ -44,6 +47,52 @@ final class RequestHedger {
     }
     StorageEnvironment.joinFuture(result);
     return result.join();
+  }
+
+  /**
+   * Returns the ETag of a write that was applied. A failure keeps the meaning of its kind: it is
+   * {@code UNAVAILABLE} if either request may have been applied or may still be.
+   */
+  String writeHedged(String key, Supplier<String> request) {
+    CompletableFuture<String> first =
+        CompletableFuture.supplyAsync(request, VirtualThreads::startThread);
+    if (!awaitCompletion(first) && hedgePermits.tryAcquire()) {
+      CompletableFuture<String> hedge =
+          CompletableFuture.supplyAsync(request, VirtualThreads::startThread)
+              .whenComplete((_, _) -> hedgePermits.release());
+      awaitAny(first, hedge);
+      // After the hedge's 412 the key has changed, so a read tells the outcome sooner.
+      if (!isSuccessful(first)
+          && !isSuccessful(hedge)
+          && !hasFailed(hedge, Kind.PRECONDITION_FAILED)) {
+        awaitAny(first.isDone() ? hedge : first);
+      }
+      if (isSuccessful(hedge)) {
+        return hedge.join();
+      }
+      boolean isHedgeUnapplied =
+          hasFailed(hedge, Kind.PRECONDITION_FAILED) || hasFailed(hedge, Kind.REJECTED);
+      if (!isSuccessful(first) && !(first.isDone() && isHedgeUnapplied)) {
+        throw new StoreException(
+            Kind.UNAVAILABLE, "PUT " + key + " was sent twice, and neither request has succeeded");
+      }
+    }
+    StorageEnvironment.joinFuture(first);
+    return first.join();
+  }
+
+  private static boolean isSuccessful(CompletableFuture<?> result) {
+    return result.state() == Future.State.SUCCESS;
+  }
+
+  private static boolean hasFailed(CompletableFuture<?> result, Kind kind) {
+    return result.state() == Future.State.FAILED
+        && result.exceptionNow() instanceof StoreException failure
+        && failure.getKind() == kind;
+  }
+
+  private static void awaitAny(CompletableFuture<?>... results) {
+    var _ = CompletableFuture.anyOf(results).handle((_, _) -> true).join();
   }
 
   private boolean awaitCompletion(CompletableFuture<?> result) {

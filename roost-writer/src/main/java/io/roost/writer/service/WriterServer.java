@@ -61,7 +61,7 @@ public final class WriterServer implements AutoCloseable {
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
     this.limiter = limiter;
-    var loadStore = new HedgedReadStore(store, new RequestHedger());
+    var loadStore = new HedgedStore(store, new RequestHedger());
     publisher = new Publisher(loadStore);
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);

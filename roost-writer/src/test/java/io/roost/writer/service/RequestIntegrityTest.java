@@ -2,7 +2,6 @@ package io.roost.writer.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.metadata.MetadataReader;
@@ -12,13 +11,14 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -33,12 +33,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RequestIntegrityTest {
   private final ObjectStore backend = new InMemoryObjectStore();
 
-  /** The next {@code stalledOperation} under this prefix waits for {@code resumePermit}. */
+  /** The next {@code stalledOperation} under this prefix waits for {@code isResumed}. */
   private final AtomicReference<String> stalledPrefix = new AtomicReference<>();
 
   private volatile Operation stalledOperation = Operation.PUT;
 
-  private final Semaphore resumePermit = new Semaphore(0);
+  /** If so, the hedge of a stalled PUT waits too. It has the same content. */
+  private volatile boolean stallsHedge = true;
+
+  private final AtomicReference<byte[]> stalledContent = new AtomicReference<>();
+  private final CompletableFuture<Boolean> isResumed = new CompletableFuture<>();
   @AutoClose private WriterServer server;
 
   @BeforeEach
@@ -49,13 +53,22 @@ class RequestIntegrityTest {
     ObjectStore store =
         new InterceptingObjectStore(backend) {
           @Override
+          public String put(String key, byte[] content, WriteCondition condition) {
+            synchronized (stalledContent) {
+              if (stallsHedge && claimStall(Operation.PUT, key)) {
+                stalledContent.set(content);
+              }
+            }
+            if (Arrays.equals(content, stalledContent.get())) {
+              isResumed.join();
+            }
+            return super.put(key, content, condition);
+          }
+
+          @Override
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
-            String prefix = stalledPrefix.get();
-            if (operation == stalledOperation
-                && prefix != null
-                && key.startsWith(prefix)
-                && stalledPrefix.compareAndSet(prefix, null)) {
-              resumePermit.acquireUninterruptibly();
+            if (!stallsHedge && claimStall(operation, key)) {
+              isResumed.join();
             }
             return request.get();
           }
@@ -172,7 +185,7 @@ class RequestIntegrityTest {
         writeRequest(formatLoad(method, target + "start_version=1&load_id=x/y"))) {
       waitUntilStalled();
       assertThat(sendRequest(formatLoad("DELETE", "/loads/x%2Fy"))).contains("\"cancelled\":true");
-      resumePermit.release();
+      isResumed.complete(true);
 
       assertThat(stalled.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
     }
@@ -215,7 +228,7 @@ class RequestIntegrityTest {
       waitUntilStalled();
       assertThat(sendRequest(formatLoad("PATCH", "/policy?revision=0&max_removed_share=1")))
           .contains("200 OK");
-      resumePermit.release();
+      isResumed.complete(true);
 
       assertThat(stalled.getInputStream().readAllBytes()).asString(UTF_8).contains("409 Conflict");
     }
@@ -226,7 +239,11 @@ class RequestIntegrityTest {
   @CsvSource({
     "GET, pointers/, ?mode=add&load_id=x",
     "GET, history/a/loads/, ?mode=add&load_id=x",
-    "GET, catalog/tickets/, ?mode=add&load_id=x"
+    "GET, catalog/tickets/, ?mode=add&load_id=x",
+    "PUT, data/, ?mode=add&load_id=x",
+    "PUT, pointers/, ?mode=add&load_id=x",
+    "PUT, history/, ?mode=add&load_id=x",
+    "PUT, catalog/head, ?mode=add&load_id=x"
   })
   void updateDoesNotWaitForALostResponse(Operation operation, String keyPrefix, String target)
       throws Exception {
@@ -235,6 +252,7 @@ class RequestIntegrityTest {
       assertThat(sendRequest(formatRequest("PUT", "?mode=add&load_id=a" + index, "8\n")))
           .contains("200 OK");
     }
+    stallsHedge = false;
     stalledOperation = operation;
     stalledPrefix.set(keyPrefix);
     try (Socket socket = writeRequest(formatRequest("PUT", target, "7\n"))) {
@@ -243,22 +261,7 @@ class RequestIntegrityTest {
       assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("200 OK");
       assertThat(stalledPrefix).hasNullValue();
     } finally {
-      resumePermit.release();
-    }
-  }
-
-  /** A known issue, which fills the queue of additions: the inner assertion is the promise. */
-  @Test
-  void expectedFailureAdditionDoesNotWaitForALostResponseToItsUpload() throws Exception {
-    stalledPrefix.set("data/");
-    try (Socket socket = writeRequest(formatRequest("PUT", "?mode=add&load_id=x", "8\n"))) {
-      waitUntilStalled();
-      socket.setSoTimeout(1000); // A hedged request is sent again after 400 ms.
-
-      assertThatThrownBy(() -> assertThat(socket.getInputStream().read()).isPositive())
-          .isInstanceOf(SocketTimeoutException.class);
-    } finally {
-      resumePermit.release();
+      isResumed.complete(true);
     }
   }
 
@@ -304,7 +307,7 @@ class RequestIntegrityTest {
       socket.shutdownOutput();
       // The event loop reads the end of the stream before it answers a later request.
       assertThat(sendRequest("GET /healthz HTTP/1.1\r\n\r\n")).contains("200 OK");
-      resumePermit.release();
+      isResumed.complete(true);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
@@ -329,6 +332,14 @@ class RequestIntegrityTest {
     var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port());
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
+  }
+
+  private boolean claimStall(Operation operation, String key) {
+    String prefix = stalledPrefix.get();
+    return operation == stalledOperation
+        && prefix != null
+        && key.startsWith(prefix)
+        && stalledPrefix.compareAndSet(prefix, null);
   }
 
   private void waitUntilStalled() throws InterruptedException {
