@@ -68,3 +68,16 @@ an empty change that names the same revision.
 ## Tests
 
 `tools/known-issues/test_balancer.py` runs two writers behind nginx. A link holds nginx's request at a paused writer and hides the close from it, as a partition does.
+
+## Cost
+
+One-id additions to 100,000 ids, on a store of 20-80 ms, in three alternating rounds. Medians, with ranges, in milliseconds:
+
+| Interface | 0cd6bf2 | 2b6f5856 |
+| --- | --- | --- |
+| HTTP with a load id (15 each) | 796 (670-959) | 809 (710-947) |
+| HTTP without one (15): bare, and now with a read of the start version | 741 (664-796) | 824 (697-947) |
+| Python (15) | 841 (811-951) | 842 (731-987) |
+| Command line (6) | 2,097 (1,907-2,361) | 2,142 (1,993-2,666) |
+
+The Python client of 0cd6bf2 runs every kind of load against the new writer. Only its `update_policy` gets 428.

@@ -20,3 +20,6 @@ was not found. The resets may be [idle connections over the limit](closed-withou
 
 **A related limit.** 300 *identical* additions a second without load ids overloaded the same set-up, also on 11b557a: 44% got 429. Each one that finds
 another's marker makes several more requests, including a verified read of the pointer.
+
+**After [the markers were deleted](write-preconditions.md).** That limit is gone with them. Additions with load ids in plain HTTP, from one asyncio caller, did not reproduce the
+long delay in either build. The slowest probe of 2,000 at once took 1.5 and 1.8 s on 0cd6bf2, and 1.0 and 1.6 s afterwards. With 9,000 it took 2.2 and 1.2 s, and 26% and 37% got 429. TLS was not measured again.
