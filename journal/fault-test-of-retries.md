@@ -34,6 +34,22 @@ Two rules went with the code that inferred them from arrival times.
 - **A restore goes to a second store without faults**, so that every failure of `restore` or `verify` is a violation. All backups share one directory: after a killed one, the restore must still have what preceded the last complete one.
 - **`--scenario writes`** leaves out the queries and the faults of readers. On 4 cores the mixed scenario with `--duration 45s` takes 8 minutes, most of it in restarts of readers.
 
+## Runs
+
+Each was made once, on 4 cores of a busy 32-core machine.
+
+| Arguments of `fault-test` | Product | Result |
+| --- | --- | --- |
+| `--scenario writes --duration 45s` | Backups and policy revisions, but the old rules of loads | **Failed**, as it must: 11 commits without preconditions, 36 loads applied again, 95 versions with other ids. The checker finds the old behaviour. |
+| The same | 2b6f5856 | **Failed** once in 631 calls. The repeat of an undone addition on a deleted segment got `conflict` instead of `segment_not_found`, because recording the refusal replaced its error. It was fixed. |
+| `--tls --duration 45s --rate 3000 --seed 2` | 3bacd583 | **Failed** in the harness: its own 5 s read of a large object timed out before it could damage that object. Faults now use the retrying client, and a crash no longer skips the histories. Not repeated. |
+| `--scenario writes --tls --duration 4m --seed 31` | 6976b20d | Passed: 1,457 calls, 116 cancellations, 109 policy changes, 4 restores |
+| `--duration 45s --rate 3000` | 25ead064 | Passed: 1,415,822 answers, 2,334 calls, 203 cancellations, 216 policy changes, 2 restores |
+| `--scenario fleet --rate 2000 --seed 11` | ac9333c3 | Passed in 9 minutes |
+
+The mixed run took 12 minutes on those cores, against 8 before: every kind of load now runs its seven sequences after the faults, so that coverage does not depend on chance.
+The fleet scenario is too long for a lane of CI, so it runs beside all other checks.
+
 ## Why the default start version remains an assumption
 
 A command without `--start-version` must decide whether a version of another machine was sent before the command began. A process that has just started has seen no earlier state, so
