@@ -5,6 +5,8 @@ rate limit, scans and prefetch must yield to checks. A throttled response looks 
 
 ## Concurrency limits
 
+A [request rate](store-read-queue.md) has since replaced these limits.
+
 Halving a limit on each throttled response would drive it to its minimum under 5% of random throttling, so I did not
 build that. Each limit instead rises by 1/8 per success and falls by a fixed penalty per throttled response. The
 background limit (penalty 2) is steady at 5.9% throttled, and the check limit (penalty 1) at 11%. Background traffic

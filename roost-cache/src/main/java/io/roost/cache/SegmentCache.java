@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -354,6 +355,14 @@ public final class SegmentCache {
     store.releaseMemory(byteCount);
     hasNewMemoryLimit.set(true);
     cacheThread.execute(() -> {});
+  }
+
+  /**
+   * Makes reads longer while the store limits their number. {@code rateLimits} maps an object key
+   * to its reads per second, or to infinity.
+   */
+  public void followRateLimits(ToDoubleFunction<String> rateLimits) {
+    cacheThread.execute(() -> controller.pageLoader.setRateLimits(rateLimits));
   }
 
   private void applyMemoryLimit() {

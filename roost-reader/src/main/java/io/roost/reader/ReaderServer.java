@@ -124,14 +124,16 @@ public final class ReaderServer implements AutoCloseable {
         diskSettings == null
             ? settings.memory()
             : settings.memory().addRuntimeBytes("--disk-cache", DiskTier.OFF_HEAP_BYTES);
-    ObjectStore pointerStore = openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT);
     var fetcher =
         new FetchScheduler(
             openStore(stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT), memory.fetchBytes());
     closeActions.push(fetcher::close);
+    ObjectStore pointerStore =
+        fetcher.reserveRequests(openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT));
     var peerConnections = new ConnectionPool(eventLoops, settings.peerOptions());
     closeActions.push(peerConnections::close);
-    ObjectStore fleetStore = openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT);
+    ObjectStore fleetStore =
+        fetcher.reserveRequests(openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT));
     var storeIdentity = new StoreIdentity(fleetStore);
     closeActions.push(storeIdentity::close);
     storeIdentity.startRefreshing();
@@ -183,7 +185,7 @@ public final class ReaderServer implements AutoCloseable {
         new VersionDeriver(cache, new ChangeSetReader(pointerStore)::readChangeSet, deriverThread);
     var resolver =
         new VersionResolver(
-            openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT),
+            fetcher.reserveRequests(openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT)),
             pointerStore,
             entry -> {
               if (entry.data() == null) {
@@ -195,6 +197,7 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(resolver::close);
     resolver.deferSwitches(fleet::isHot);
+    cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
     var peers =

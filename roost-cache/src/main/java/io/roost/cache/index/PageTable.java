@@ -171,6 +171,11 @@ public final class PageTable {
     return page == null ? isPage(entry) : !page.isCached() && page.pendingReadCount == 0;
   }
 
+  public boolean isBeingRead(int entry) {
+    CachedPage page = pages[entry];
+    return page != null && page.pendingReadCount > 0;
+  }
+
   public int getCardinality(int entry) {
     return fields[entry * FIELD_COUNT + CARDINALITY_FIELD] & ((1 << ROLE_SHIFT) - 1);
   }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public final class PageLoader {
    * timeouts below the store's latency still get their pages cached.
    */
   private static final int MAX_PROMPT_READ_TICKS = 2;
+
+  /** A read is worth the hits of this period, after which a later read could have replaced it. */
+  private static final int HORIZON_SECONDS = 2;
+
+  /** About what the cache thread can verify, convert and copy. */
+  private static final double MAX_BYTES_PER_SECOND = 256 << 20;
 
   /** Receives a verified page, whose bytes are valid only during the call. */
   public interface PageVisitor {
@@ -70,6 +77,7 @@ public final class PageLoader {
   private final Map<CachedPage, Fetch> fetchesByPage = new HashMap<>();
   private final Set<Fetch> demandFetches = new LinkedHashSet<>();
   private final Set<Fetch> awaitedFetches = new LinkedHashSet<>();
+  private ToDoubleFunction<String> rateLimits = _ -> Double.POSITIVE_INFINITY;
 
   public PageLoader(
       PageSource pageSource, Executor cacheThread, CacheClock clock, PageRanker ranker) {
@@ -77,6 +85,19 @@ public final class PageLoader {
     this.cacheThread = cacheThread;
     this.clock = clock;
     this.ranker = ranker;
+  }
+
+  public void setRateLimits(ToDoubleFunction<String> rateLimits) {
+    this.rateLimits = rateLimits;
+  }
+
+  /**
+   * Returns the length of the aligned blocks in which the version should be read, a power of two,
+   * or 0 unless the store limits requests.
+   */
+  int getBlockLength(CachedVersion version) {
+    double length = MAX_BYTES_PER_SECOND / rateLimits.applyAsDouble(version.version.getObjectKey());
+    return Integer.highestOneBit((int) Math.min(length, RangeFetcher.MAX_LENGTH));
   }
 
   /** Passes an uncached page to {@code visitor} once it is read, or fails {@code request}. */
@@ -88,7 +109,7 @@ public final class PageLoader {
       PageVisitor visitor) {
     CachedPage page = version.table.getOrCreatePage(entry);
     Fetch fetch = fetchesByPage.get(page);
-    if (fetch == null || (priority.compareTo(fetch.request.priority()) < 0 && isDelayed(fetch))) {
+    if (fetch == null || shouldOvertake(fetch, version, priority)) {
       fetch = startFetch(version, entry, entry, priority);
     }
     fetch.waiters.add(new Waiter(page, priority, request, visitor));
@@ -113,6 +134,14 @@ public final class PageLoader {
     }
   }
 
+  /** While the store limits requests, a second read starts sooner only with more expected hits. */
+  private boolean shouldOvertake(Fetch fetch, CachedVersion version, Priority priority) {
+    return priority.compareTo(fetch.request.priority()) < 0
+        && isDelayed(fetch)
+        && (fetch.request.expectedHits() < priority.getDefaultHits()
+            || getBlockLength(version) == 0);
+  }
+
   private boolean isDelayed(Fetch fetch) {
     return clock.getTick() - fetch.startTick > MAX_PROMPT_READ_TICKS;
   }
@@ -122,7 +151,10 @@ public final class PageLoader {
     PageTable table = version.table;
     List<PageEntry> entries = new ArrayList<>();
     List<CachedPage> pages = new ArrayList<>();
+    double expectedHits = priority.getDefaultHits();
     for (int entry = firstEntry; entry <= lastEntry; entry++) {
+      expectedHits +=
+          table.needsRead(entry) ? HORIZON_SECONDS * ranker.getHitRate(version, entry) : 0;
       CachedPage page = table.getOrCreatePage(entry);
       pages.add(page);
       entries.add(
@@ -133,7 +165,7 @@ public final class PageLoader {
               page.storedLength,
               table.getChecksum(entry)));
     }
-    var request = new PageRequest(version.version, entries, priority);
+    var request = new PageRequest(version.version, entries, priority, expectedHits);
     var fetch = new Fetch(request, pages, clock.getTick(), pageSource.readPages(request));
     version.pendingReadCount++;
     for (CachedPage page : pages) {

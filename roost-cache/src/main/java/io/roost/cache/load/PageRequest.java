@@ -6,9 +6,18 @@ import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** A read of one or more adjacent pages, of at most {@link RangeFetcher#MAX_LENGTH} bytes. */
-public record PageRequest(SegmentVersion version, List<PageEntry> pages, Priority priority)
+/**
+ * A read of one or more adjacent pages, of at most {@link RangeFetcher#MAX_LENGTH} bytes.
+ *
+ * @param expectedHits the probes that wait for the pages, and those of the next seconds
+ */
+public record PageRequest(
+    SegmentVersion version, List<PageEntry> pages, Priority priority, double expectedHits)
     implements RangeRequest {
+  public PageRequest(SegmentVersion version, List<PageEntry> pages, Priority priority) {
+    this(version, pages, priority, priority.getDefaultHits());
+  }
+
   @Override
   public int getOffset() {
     return pages.getFirst().offset();
@@ -50,6 +59,6 @@ public record PageRequest(SegmentVersion version, List<PageEntry> pages, Priorit
 
   /** Returns the request for the pages from {@code start} to before {@code end}. */
   public PageRequest slice(int start, int end) {
-    return new PageRequest(version, pages.subList(start, end), priority);
+    return new PageRequest(version, pages.subList(start, end), priority, expectedHits);
   }
 }

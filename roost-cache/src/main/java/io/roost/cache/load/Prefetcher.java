@@ -196,6 +196,11 @@ public final class Prefetcher {
     if (!version.table.needsRead(entry) || version.isDerivable || backoffs.containsKey(version)) {
       return;
     }
+    int blockLength = loader.getBlockLength(version);
+    if (blockLength > 2 * MAX_EXTENSION_PAGE_COUNT * Page.MAX_LENGTH) {
+      readBlock(version, entry, blockLength);
+      return;
+    }
     int minRank = Math.max(rateLimit.allowsRead() ? 1 : MIN_URGENT_RANK, getMinRank(Role.REPLICA));
     int firstEntry = findExtensionEnd(version, entry, -1, minRank);
     int lastEntry = findExtensionEnd(version, entry, 1, minRank);
@@ -205,6 +210,41 @@ public final class Prefetcher {
       }
       var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
     }
+  }
+
+  /** Reads the part of a missed page's aligned block that has the pages worth prefetching. */
+  private void readBlock(CachedVersion version, int entry, int blockLength) {
+    int minRank = Math.max(1, getMinRank(Role.REPLICA));
+    int blockOffset = version.table.getOffset(entry) & -blockLength;
+    int firstEntry = findBlockEnd(version, entry, -1, minRank, blockOffset, blockLength);
+    int lastEntry = findBlockEnd(version, entry, 1, minRank, blockOffset, blockLength);
+    if (firstEntry < lastEntry
+        && version.table.getRangeLength(firstEntry, lastEntry) > RangeFetcher.MAX_LENGTH) {
+      // The block's last page reaches into the next block.
+      if (lastEntry > entry) {
+        lastEntry--;
+      } else {
+        firstEntry = entry;
+      }
+    }
+    if (firstEntry < lastEntry) {
+      var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
+    }
+  }
+
+  private int findBlockEnd(
+      CachedVersion version, int entry, int step, int minRank, int blockOffset, int blockLength) {
+    PageTable table = version.table;
+    int end = entry;
+    for (int next = entry + step;
+        next >= 0
+            && table.isReplicaPage(next)
+            && (table.getOffset(next) & -blockLength) == blockOffset
+            && !table.isBeingRead(next);
+        next += step) {
+      end = ranker.getPrefetchRank(version, next) >= minRank ? next : end;
+    }
+    return end;
   }
 
   private int findExtensionEnd(CachedVersion version, int entry, int step, int minRank) {
@@ -336,10 +376,18 @@ public final class Prefetcher {
     }
     int maxLength = isUrgent(job) ? RangeFetcher.MAX_LENGTH : MAX_PACED_READ_BYTES;
     int lastEntry = firstEntry;
-    while (table.isPage(lastEntry + 1)
-        && table.getRangeLength(firstEntry, lastEntry + 1) <= maxLength
-        && selectEntry(job, lastEntry + 1, minRank)) {
-      lastEntry++;
+    // While the store limits requests, reading a cached page again costs less than a request.
+    int blockLength = loader.getBlockLength(version);
+    for (int entry = firstEntry + 1;
+        table.isPage(entry) && table.getRangeLength(firstEntry, entry) <= maxLength;
+        entry++) {
+      if (selectEntry(job, entry, minRank)) {
+        lastEntry = entry;
+      } else if (table.getRangeLength(lastEntry + 1, entry) > blockLength
+          || table.needsRead(entry)
+          || table.isBeingRead(entry)) {
+        break;
+      }
     }
     job.nextKey = table.getLastKey(lastEntry) + 1;
     trackRead(

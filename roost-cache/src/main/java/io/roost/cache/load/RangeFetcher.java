@@ -14,7 +14,17 @@ public interface RangeFetcher {
     CHECK,
     BATCH,
     PREFETCH,
-    SCAN
+    SCAN;
+
+    /** Returns the expected hits of a read for which the caller has no estimate. */
+    public double getDefaultHits() {
+      return switch (this) {
+        case CHECK -> 1;
+        case BATCH -> 0.5;
+        case PREFETCH -> 0.25;
+        case SCAN -> 0;
+      };
+    }
   }
 
   /** Verified bytes. Closing returns the buffer to the pool, exactly once. */
@@ -30,9 +40,9 @@ public interface RangeFetcher {
    * Starts a read without blocking. The future completes on a thread that is not an event loop,
    * unless it is refused at once. Cancelling it drops the request and releases its buffer.
    *
-   * <p>It fails with a {@code RoostException}: {@code overloaded} when the queue is full, {@code
-   * store_unavailable} when retries are exhausted, {@code version_expired} when the object is
-   * missing, and {@code corrupt_data} when {@code verifier} throws for repeated reads.
+   * <p>It fails with a {@code RoostException}: {@code overloaded} when it cannot start in time,
+   * {@code store_unavailable} when retries are exhausted, {@code version_expired} when the object
+   * is missing, and {@code corrupt_data} when {@code verifier} throws for repeated reads.
    */
   CompletableFuture<FetchedRange> fetch(
       String objectKey,
@@ -40,4 +50,15 @@ public interface RangeFetcher {
       int length,
       Priority priority,
       Consumer<MemorySegment> verifier);
+
+  /** As above. While the store limits requests, reads with more {@code expectedHits} go first. */
+  default CompletableFuture<FetchedRange> fetch(
+      String objectKey,
+      long offset,
+      int length,
+      Priority priority,
+      double expectedHits,
+      Consumer<MemorySegment> verifier) {
+    return fetch(objectKey, offset, length, priority, verifier);
+  }
 }

@@ -18,6 +18,7 @@ public final class StorePageSource implements PageSource {
         request.getOffset(),
         request.getLength(),
         request.priority(),
+        request.expectedHits(),
         request::verifyPages);
   }
 

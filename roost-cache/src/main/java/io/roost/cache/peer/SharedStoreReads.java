@@ -1,16 +1,19 @@
 package io.roost.cache.peer;
 
 import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +33,27 @@ final class SharedStoreReads {
   private final long maxRetainedBytes;
 
   // Guarded by this, like the fields of each read.
-  private final Map<SegmentVersion, List<Read>> readsByVersion = new HashMap<>();
+  private final Map<SegmentVersion, NavigableMap<Long, Read>> readsByVersion = new HashMap<>();
   private final Queue<Read> retainedReads = new ArrayDeque<>();
   private long retainedBytes;
   private long tick;
+  private int lastSequence;
 
   /** One store read. Whoever obtains it holds a reference until {@link #release}. */
   final class Read {
     final RangeRequest request;
     final CompletableFuture<FetchedRange> result = new CompletableFuture<>();
+
+    /** Unique, and ordered by offset. */
+    private final long key;
+
     private int referenceCount = 1;
     private boolean isRetained;
     private long expiryTick;
 
     private Read(RangeRequest request) {
       this.request = request;
+      this.key = getFirstKey(request.getOffset()) + Integer.toUnsignedLong(++lastSequence);
     }
 
     void start() {
@@ -114,8 +123,12 @@ final class SharedStoreReads {
         if (--referenceCount > 0) {
           return;
         }
-        listReads(request.version()).remove(this);
-        readsByVersion.remove(request.version(), List.of());
+        readsByVersion.computeIfPresent(
+            request.version(),
+            (_, reads) -> {
+              reads.remove(key);
+              return reads.isEmpty() ? null : reads;
+            });
       }
       RangeFutures.discardResult(result);
     }
@@ -136,13 +149,13 @@ final class SharedStoreReads {
   /** Lists a new read, which the caller must start. */
   synchronized Read addRead(RangeRequest request) {
     var read = new Read(request);
-    readsByVersion.computeIfAbsent(request.version(), _ -> new ArrayList<>()).add(read);
+    readsByVersion.computeIfAbsent(request.version(), _ -> new TreeMap<>()).put(read.key, read);
     return read;
   }
 
   /** As {@link #addRead}, but returns null if a usable read overlaps {@code request}. */
   synchronized @Nullable Read addReadIfDisjoint(RangeRequest request) {
-    for (Read read : listReads(request.version())) {
+    for (Read read : listNearbyReads(request)) {
       if (countSharedBytes(read.request, request) > 0 && read.isUsableFor(request)) {
         return null;
       }
@@ -153,7 +166,7 @@ final class SharedStoreReads {
   /** Returns a usable read that covers {@code part}, preferably a complete one, or null. */
   synchronized @Nullable Read acquireRead(RangeRequest part) {
     Read found = null;
-    for (Read read : listReads(part.version())) {
+    for (Read read : listNearbyReads(part)) {
       if (countSharedBytes(read.request, part) == part.getLength()
           && read.isUsableFor(part)
           && (found == null || read.result.isDone())) {
@@ -188,8 +201,19 @@ final class SharedStoreReads {
     return retainedReads.remove();
   }
 
-  private List<Read> listReads(SegmentVersion version) {
-    return readsByVersion.getOrDefault(version, List.of());
+  /** Returns the reads whose offsets allow them to overlap {@code request}. */
+  private Collection<Read> listNearbyReads(RangeRequest request) {
+    long offset = request.getOffset();
+    return readsByVersion
+        .getOrDefault(request.version(), Collections.emptyNavigableMap())
+        .subMap(
+            getFirstKey(Math.max(0, offset - RangeFetcher.MAX_LENGTH)),
+            getFirstKey(offset + request.getLength()))
+        .values();
+  }
+
+  private static long getFirstKey(long offset) {
+    return offset << Integer.SIZE;
   }
 
   private static int countSharedBytes(RangeRequest first, RangeRequest second) {

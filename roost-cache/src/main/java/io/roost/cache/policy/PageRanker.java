@@ -106,6 +106,11 @@ public final class PageRanker {
     return popularity.isPrefetchEligible(version, entry) ? getRank(version, entry) : 0;
   }
 
+  /** Returns the estimated probes per second of an entry of the version's table. */
+  public double getHitRate(CachedVersion version, int entry) {
+    return popularity.getHitRate(version, entry);
+  }
+
   /** Returns whether the entry is an omitted range whose directory entries are worth holding. */
   public static boolean needsDirectoryOnly(CachedVersion version, int entry) {
     return !version.table.isPage(entry)

@@ -4,13 +4,14 @@ import io.roost.storage.VirtualThreads;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One GET in flight. Guarded by the scheduler's lock.
  *
  * <p>An attempt is suspended while its response waits for the fetch's first buffer. It then holds
- * no concurrency permit, so that it cannot block the reads before it, and its clock is stopped.
+ * no connection permit, so that it cannot block the reads before it, and its clock is stopped.
  */
 final class Attempt {
   final Thread thread;
@@ -18,16 +19,18 @@ final class Attempt {
   /** The buffer that this attempt owns, once its response has started. */
   @Nullable MemorySegment buffer;
 
-  private final ConcurrencyLimit concurrencyLimit;
-  private long startNanos = System.nanoTime();
+  final long sentNanos = System.nanoTime();
+
+  private final IntConsumer addPermits;
+  private long startNanos = sentNanos;
   private long suspendNanos;
   private boolean isSuspended;
 
   /** Takes a permit. The caller starts {@link #thread}, which runs {@code body}. */
-  Attempt(ConcurrencyLimit concurrencyLimit, Consumer<Attempt> body) {
-    this.concurrencyLimit = concurrencyLimit;
+  Attempt(IntConsumer addPermits, Consumer<Attempt> body) {
+    this.addPermits = addPermits;
     this.thread = VirtualThreads.createUnstarted(() -> body.accept(this));
-    concurrencyLimit.acquirePermit();
+    addPermits.accept(1);
   }
 
   long getElapsedNanos(long now) {
@@ -39,7 +42,7 @@ final class Attempt {
     if (!isSuspended) {
       isSuspended = true;
       suspendNanos = System.nanoTime();
-      concurrencyLimit.releasePermit();
+      addPermits.accept(-1);
     }
   }
 
@@ -48,7 +51,7 @@ final class Attempt {
     if (isSuspended) {
       isSuspended = false;
       startNanos += System.nanoTime() - suspendNanos;
-      concurrencyLimit.acquirePermit();
+      addPermits.accept(1);
     }
     LockSupport.unpark(thread);
   }

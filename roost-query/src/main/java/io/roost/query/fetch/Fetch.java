@@ -2,15 +2,16 @@ package io.roost.query.fetch;
 
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.store.StoreException;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ final class Fetch {
   final String objectKey;
   final long offset;
   final int length;
-  final FetchQueue queue;
+  final Priority priority;
+  final FetchLimits limits;
+  final StoreReadQueue.Read<Fetch> read;
   final Consumer<MemorySegment> verifier;
   final CompletableFuture<FetchedRange> result = new CompletableFuture<>();
   final List<Attempt> attempts = new ArrayList<>(2);
@@ -35,7 +38,6 @@ final class Fetch {
   long retryNanos = System.nanoTime();
 
   private @Nullable MemorySegment idleBuffer;
-  private boolean isTimeoutStarted;
   private long timeoutStartNanos;
   private int corruptReadCount;
   private @Nullable Throwable lastFailure;
@@ -44,7 +46,8 @@ final class Fetch {
       String objectKey,
       long offset,
       int length,
-      FetchQueue queue,
+      Priority priority,
+      double expectedHits,
       Consumer<MemorySegment> verifier) {
     if (offset < 0 || length < 1 || length > RangeFetcher.MAX_LENGTH) {
       throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
@@ -52,13 +55,23 @@ final class Fetch {
     this.objectKey = objectKey;
     this.offset = offset;
     this.length = length;
-    this.queue = queue;
+    this.priority = priority;
+    this.limits = FetchLimits.of(priority);
     this.verifier = verifier;
+    this.read = new StoreReadQueue.Read<>(this, objectKey, priority, expectedHits);
   }
 
-  void startTimeout() {
-    isTimeoutStarted = true;
-    timeoutStartNanos = System.nanoTime();
+  void startTimeout(long now) {
+    timeoutStartNanos = now;
+  }
+
+  /** Returns when this fetch must have started or, once it has a buffer, ended. */
+  long getDeadlineNanos() {
+    return timeoutStartNanos + getTimeout().toNanos();
+  }
+
+  private Duration getTimeout() {
+    return hasBuffer ? limits.totalTimeout() : limits.startTimeout();
   }
 
   /** Keeps {@code buffer} for the next response. Returns false if one is kept already. */
@@ -105,16 +118,13 @@ final class Fetch {
         : createError(ErrorCode.CORRUPT_DATA, "failed verification " + corruptReadCount + " times");
   }
 
-  /** Returns the error that ends this fetch, or null if it has not timed out. */
-  @Nullable RoostException checkTimeout(long now) {
-    long timeoutNanos = hasBuffer ? queue.totalTimeoutNanos : queue.queueTimeoutNanos;
-    if (!isTimeoutStarted || now - timeoutStartNanos < timeoutNanos) {
-      return null;
-    }
-    long millis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+  RoostException createTimeoutError() {
+    long millis = getTimeout().toMillis();
     return hasBuffer
         ? createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms")
-        : createError(ErrorCode.OVERLOADED, "got no buffer or connection in " + millis + " ms");
+        : createError(
+            ErrorCode.OVERLOADED,
+            "got no buffer, connection or share of the store's request rate in " + millis + " ms");
   }
 
   RoostException createError(ErrorCode code, String outcome) {

@@ -1,13 +1,11 @@
 package io.roost.query.fetch;
 
 import io.roost.cache.load.RangeFetcher.Priority;
-import io.roost.query.fetch.FetchStatistics.Counter;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -15,10 +13,14 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Grants buffers and connections to waiting fetches by priority. Guarded by the scheduler's lock.
+ * Grants buffers and connections to the fetches that the {@link StoreReadQueue} releases. Guarded
+ * by the scheduler's lock.
  */
 final class FetchDispatcher {
+  /** For checks and batches. */
   static final int MAX_CHECK_REQUESTS = 160;
+
+  /** For prefetches and scans. */
   static final int MAX_BACKGROUND_REQUESTS = 96;
 
   /** GETs sent before they have a buffer. Each can fill a socket buffer of 256 KiB. */
@@ -27,21 +29,8 @@ final class FetchDispatcher {
   private static final long SCAN_STARVATION_NANOS = Duration.ofMillis(200).toNanos();
   private static final long SCAN_DEADLOCK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final ConcurrencyLimit checkLimit = new ConcurrencyLimit(8, MAX_CHECK_REQUESTS, 1);
-  private final ConcurrencyLimit backgroundLimit =
-      new ConcurrencyLimit(2, MAX_BACKGROUND_REQUESTS, 2);
-  private final FetchQueue checks =
-      new FetchQueue(
-          Priority.CHECK, checkLimit, 2048, Duration.ofSeconds(1), Duration.ofSeconds(3));
-  private final FetchQueue batches =
-      new FetchQueue(
-          Priority.BATCH, checkLimit, 4096, Duration.ofSeconds(3), Duration.ofSeconds(3));
-  private final FetchQueue prefetches =
-      new FetchQueue(
-          Priority.PREFETCH, backgroundLimit, 1024, Duration.ofSeconds(3), Duration.ofSeconds(5));
-  private final FetchQueue scans =
-      new FetchQueue(
-          Priority.SCAN, backgroundLimit, 2048, Duration.ofSeconds(10), Duration.ofSeconds(12));
+  /** The fetches that have a buffer, and so are in flight, in backoff or queued again. */
+  final SequencedSet<Fetch> startedFetches = new LinkedHashSet<>();
 
   /** Deferred fetches that have neither requested a buffer nor sent a GET. */
   private final SequencedSet<Fetch> deferredFetches = new LinkedHashSet<>();
@@ -49,21 +38,28 @@ final class FetchDispatcher {
   /** Fetches that have sent a GET and have no buffer yet. */
   private final Set<Fetch> earlyFetches = new HashSet<>();
 
+  /** The attempts that are not suspended, by priority. */
+  private final Map<Priority, Integer> requestCounts = new EnumMap<>(Priority.class);
+
+  private final StoreReadQueue<Fetch> queue;
   private final BufferPool pool;
+  private final FetchCounters counters;
   private final BiConsumer<Fetch, Attempt> attemptBody;
 
-  FetchDispatcher(BufferPool pool, BiConsumer<Fetch, Attempt> attemptBody) {
-    this.pool = pool;
-    this.attemptBody = attemptBody;
-  }
+  /** The first queued scan read, if it has found no buffer or connection. */
+  private @Nullable Fetch blockedScan;
 
-  FetchQueue getQueue(Priority priority) {
-    return switch (priority) {
-      case CHECK -> checks;
-      case BATCH -> batches;
-      case PREFETCH -> prefetches;
-      case SCAN -> scans;
-    };
+  private long scanBlockedNanos;
+
+  FetchDispatcher(
+      StoreReadQueue<Fetch> queue,
+      BufferPool pool,
+      FetchCounters counters,
+      BiConsumer<Fetch, Attempt> attemptBody) {
+    this.queue = queue;
+    this.pool = pool;
+    this.counters = counters;
+    this.attemptBody = attemptBody;
   }
 
   void deferFetch(Fetch fetch) {
@@ -71,20 +67,27 @@ final class FetchDispatcher {
     dispatchWaiting();
   }
 
-  void requestBuffer(Fetch fetch) {
-    deferredFetches.remove(fetch);
-    fetch.startTimeout();
-    if (fetch.queue.waiting.isEmpty()) {
-      fetch.queue.lastProgressNanos = System.nanoTime();
+  /** Queues a new or deferred fetch. Returns false if a new one cannot start in time. */
+  boolean requestBuffer(Fetch fetch) {
+    long now = System.nanoTime();
+    fetch.startTimeout(now);
+    if (deferredFetches.remove(fetch) || earlyFetches.contains(fetch)) {
+      queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
+    } else if (!queue.offerRead(fetch.read, fetch.getDeadlineNanos(), now)) {
+      return false;
     }
-    fetch.queue.waiting.add(fetch);
     dispatchWaiting();
+    return true;
   }
 
   void removeFetch(Fetch fetch) {
-    fetch.queue.waiting.remove(fetch);
+    queue.removeRead(fetch.read);
+    startedFetches.remove(fetch);
     deferredFetches.remove(fetch);
     earlyFetches.remove(fetch);
+    if (fetch.equals(blockedScan)) {
+      blockedScan = null;
+    }
     MemorySegment buffer = fetch.takeBuffer();
     if (buffer != null) {
       pool.releaseBuffer(buffer);
@@ -93,20 +96,14 @@ final class FetchDispatcher {
 
   void dispatchWaiting() {
     long now = System.nanoTime();
-    dispatchQueue(checks, Integer.MAX_VALUE, now);
-    dispatchQueue(batches, getMaxBatchRequestCount(), now);
-    if (getScanWaitNanos(now) > SCAN_STARVATION_NANOS) {
-      dispatchQueue(scans, Integer.MAX_VALUE, now);
-      dispatchQueue(prefetches, 1, now);
-    } else {
-      dispatchQueue(prefetches, Integer.MAX_VALUE, now);
-      dispatchQueue(scans, Integer.MAX_VALUE, now);
-    }
+    queue.startReads(now, fetch -> tryDispatchFetch(fetch, now));
     while (!deferredFetches.isEmpty()
         && earlyFetches.size() < MAX_EARLY_REQUESTS
-        && backgroundLimit.hasCapacity()) {
+        && hasConnection(Priority.SCAN, now)
+        && Double.isInfinite(queue.getRateLimit(deferredFetches.getFirst().objectKey, now))) {
       Fetch fetch = deferredFetches.removeFirst();
       earlyFetches.add(fetch);
+      queue.recordStart(fetch.read, now);
       startAttempt(fetch);
     }
   }
@@ -116,74 +113,68 @@ final class FetchDispatcher {
    * by the buffers of waiting scans that it never fits.
    */
   @Nullable Fetch findBlockedScanFetch(long now) {
-    return getScanWaitNanos(now) > SCAN_DEADLOCK_NANOS && backgroundLimit.hasCapacity()
-        ? scans.waiting.getFirst()
+    return getScanWaitNanos(now) > SCAN_DEADLOCK_NANOS && hasConnection(Priority.SCAN, now)
+        ? blockedScan
         : null;
   }
 
-  void recordSuccess() {
-    checkLimit.recordSuccess();
-    backgroundLimit.recordSuccess();
-  }
-
-  void recordThrottling() {
-    checkLimit.recordThrottling();
-    backgroundLimit.recordThrottling();
-  }
-
-  FetchStatistics getStatistics() {
-    Map<Priority, Map<Counter, Long>> counts = new EnumMap<>(Priority.class);
-    int inFlightCount = 0;
-    int queuedCount = 0;
-    for (FetchQueue queue : List.of(checks, batches, prefetches, scans)) {
-      counts.put(queue.priority, new EnumMap<>(queue.counts));
-      inFlightCount += queue.inFlightCount;
-      queuedCount += queue.waiting.size();
-    }
-    return new FetchStatistics(
-        counts,
-        inFlightCount,
-        queuedCount,
-        pool.getUsedBytes(),
-        checkLimit.getLimit(),
-        backgroundLimit.getLimit());
-  }
-
   /**
-   * Batches leave a fifth of the connections to single checks. While a scan waits for a buffer they
-   * use only a quarter, because their reads could fill the pool.
+   * Batches leave a fifth of their connections to single checks. While a scan waits for a buffer,
+   * batches and then prefetches use few connections, because their reads could fill the pool.
    */
-  private int getMaxBatchRequestCount() {
-    boolean isScanWaitingForBuffer = !scans.waiting.isEmpty() && backgroundLimit.hasCapacity();
-    return isScanWaitingForBuffer ? checkLimit.getLimit() / 4 : checkLimit.getLimit() * 4 / 5;
+  private boolean hasConnection(Priority priority, long now) {
+    int ownCount = getRequestCount(priority);
+    boolean hasCheckConnection =
+        getRequestCount(Priority.CHECK) + getRequestCount(Priority.BATCH) < MAX_CHECK_REQUESTS;
+    boolean hasBackgroundConnection =
+        getRequestCount(Priority.PREFETCH) + getRequestCount(Priority.SCAN)
+            < MAX_BACKGROUND_REQUESTS;
+    return switch (priority) {
+      case CHECK -> hasCheckConnection;
+      case BATCH ->
+          hasCheckConnection
+              && ownCount
+                  < (blockedScan != null && hasBackgroundConnection
+                      ? MAX_CHECK_REQUESTS / 4
+                      : MAX_CHECK_REQUESTS * 4 / 5);
+      case PREFETCH ->
+          hasBackgroundConnection
+              && (ownCount == 0 || getScanWaitNanos(now) <= SCAN_STARVATION_NANOS);
+      case SCAN -> hasBackgroundConnection;
+    };
+  }
+
+  private int getRequestCount(Priority priority) {
+    return requestCounts.getOrDefault(priority, 0);
   }
 
   private long getScanWaitNanos(long now) {
-    return scans.waiting.isEmpty() ? 0 : now - scans.lastProgressNanos;
+    return blockedScan == null ? 0 : now - scanBlockedNanos;
   }
 
-  private void dispatchQueue(FetchQueue queue, int maxInFlight, long now) {
-    while (!queue.waiting.isEmpty()
-        && queue.inFlightCount < maxInFlight
-        && tryDispatchFetch(queue.waiting.getFirst())) {
-      queue.waiting.removeFirst();
-      queue.lastProgressNanos = now;
+  private boolean tryDispatchFetch(Fetch fetch, long now) {
+    boolean isDispatched = tryGrantResources(fetch, now);
+    if (fetch.priority == Priority.SCAN) {
+      scanBlockedNanos = blockedScan == null ? now : scanBlockedNanos;
+      blockedScan = isDispatched ? null : fetch;
     }
+    return isDispatched;
   }
 
   /** A retry or hedge lacks only a GET, an early fetch only a buffer, and any other fetch both. */
-  private boolean tryDispatchFetch(Fetch fetch) {
+  private boolean tryGrantResources(Fetch fetch, long now) {
     boolean needsRequest = fetch.hasBuffer || fetch.attempts.isEmpty();
-    if (needsRequest && !fetch.queue.concurrencyLimit.hasCapacity()) {
+    if (needsRequest && !hasConnection(fetch.priority, now)) {
       return false;
     }
     if (!fetch.hasBuffer) {
-      MemorySegment buffer = pool.tryAllocate(fetch.length, fetch.queue.priority);
+      MemorySegment buffer = pool.tryAllocate(fetch.length, fetch.priority);
       if (buffer == null) {
         return false;
       }
       fetch.hasBuffer = fetch.offerBuffer(buffer);
       earlyFetches.remove(fetch);
+      startedFetches.add(fetch);
     }
     if (needsRequest) {
       startAttempt(fetch);
@@ -192,11 +183,13 @@ final class FetchDispatcher {
   }
 
   private void startAttempt(Fetch fetch) {
-    FetchQueue queue = fetch.queue;
-    queue.inFlightCount++;
-    queue.addCount(Counter.REQUESTS, 1);
-    var attempt = new Attempt(queue.concurrencyLimit, self -> attemptBody.accept(fetch, self));
+    var attempt =
+        new Attempt(
+            change -> requestCounts.merge(fetch.priority, change, Integer::sum),
+            self -> attemptBody.accept(fetch, self));
     fetch.attempts.add(attempt);
+    counters.addCount(fetch.priority, FetchStatistics.Counter.REQUESTS, 1);
+    counters.inFlightCount++;
     attempt.thread.start();
   }
 }

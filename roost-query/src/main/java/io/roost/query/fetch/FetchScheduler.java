@@ -7,6 +7,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.query.fetch.FetchStatistics.Counter;
 import io.roost.storage.VirtualThreads;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.RangeResponse;
 import io.roost.storage.store.RateLimitedLogger;
@@ -14,27 +15,29 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
 /**
- * Runs ranged GETs by priority, within a fixed buffer pool and adaptive concurrency limits.
+ * Runs ranged GETs in the order of a {@link StoreReadQueue}, within a fixed buffer pool.
  *
- * <p>An active fetch is deferred, waiting in its queue, in flight with one or more attempts, or in
- * backoff. A hedge puts a fetch that is in flight back at the head of its queue. Each attempt is a
- * virtual thread, which takes the fetch's buffer when its response starts, or a second buffer if
- * that one is taken.
+ * <p>An active fetch is deferred, waiting in the queue, in flight with one or more attempts, or in
+ * backoff. A hedge puts a fetch that is in flight back in the queue. Each attempt is a virtual
+ * thread, which takes the fetch's buffer when its response starts, or a second buffer if that one
+ * is taken.
  *
  * <p>Invariant: a buffer has one owner, and only the owner returns it to the pool. That is the
  * fetch, then an attempt until its GET has returned, then the caller if the attempt won or the
@@ -64,7 +67,10 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private final BufferPool pool;
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final FetchDispatcher dispatcher;
-  private final SequencedSet<Fetch> activeFetches = new LinkedHashSet<>();
+  private final StoreReadQueue<Fetch> queue = new StoreReadQueue<>(System.nanoTime());
+  private final FetchCounters counters = new FetchCounters();
+  private final Set<Fetch> activeFetches = new HashSet<>();
+  private final Map<Priority, Integer> activeCounts = new EnumMap<>(Priority.class);
   private long fillBytes;
   private volatile boolean isClosed;
   private volatile Predicate<String> isCurrentObject = _ -> false;
@@ -77,13 +83,49 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     this.store = store;
     this.bufferPoolBytes = bufferPoolBytes;
     this.pool = new BufferPool(bufferPoolBytes);
-    this.dispatcher = new FetchDispatcher(pool, this::runAttempt);
+    this.dispatcher = new FetchDispatcher(queue, pool, counters, this::runAttempt);
     this.timer = Thread.ofPlatform().daemon().name("roost-fetch-timer").start(this::runTimer);
   }
 
   /** Counts a missing object as a corrupt read if its key passes {@code isCurrentObject}. */
   public void detectMissingObjects(Predicate<String> isCurrentObject) {
     this.isCurrentObject = isCurrentObject;
+  }
+
+  /**
+   * Returns a view of {@code reservedStore} for polls, the lease or pointer reads. Its requests
+   * never wait for data reads, which slow down when they are throttled.
+   */
+  public ObjectStore reserveRequests(ObjectStore reservedStore) {
+    return new InterceptingObjectStore(reservedStore) {
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        long sentNanos = System.nanoTime();
+        try {
+          T response = request.get();
+          recordReservedResponse(false, sentNanos);
+          return response;
+        } catch (StoreException failure) {
+          if (failure.getKind() == StoreException.Kind.THROTTLED) {
+            recordReservedResponse(true, sentNanos);
+          }
+          throw failure;
+        }
+      }
+    };
+  }
+
+  private void recordReservedResponse(boolean isThrottled, long sentNanos) {
+    synchronized (lock) {
+      queue.recordReservedResponse(isThrottled, sentNanos, System.nanoTime());
+    }
+  }
+
+  /** Returns the reads per second to which throttling limits {@code objectKey}, or infinity. */
+  public double getRateLimit(String objectKey) {
+    synchronized (lock) {
+      return queue.getRateLimit(objectKey, System.nanoTime());
+    }
   }
 
   /** Returns the bytes that all scans together may hold. The rest absorbs fragmentation. */
@@ -98,8 +140,19 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       int length,
       Priority priority,
       Consumer<MemorySegment> verifier) {
+    return fetch(objectKey, offset, length, priority, priority.getDefaultHits(), verifier);
+  }
+
+  @Override
+  public CompletableFuture<FetchedRange> fetch(
+      String objectKey,
+      long offset,
+      int length,
+      Priority priority,
+      double expectedHits,
+      Consumer<MemorySegment> verifier) {
     return submitFetch(
-        new Fetch(objectKey, offset, length, dispatcher.getQueue(priority), verifier), false);
+        new Fetch(objectKey, offset, length, priority, expectedHits, verifier), false);
   }
 
   @Override
@@ -109,7 +162,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       int length,
       CompletableFuture<?> bufferRequest,
       Consumer<MemorySegment> verifier) {
-    var fetch = new Fetch(objectKey, offset, length, dispatcher.getQueue(Priority.SCAN), verifier);
+    var fetch = new Fetch(objectKey, offset, length, Priority.SCAN, 0, verifier);
     boolean isDeferred = !bufferRequest.isDone();
     CompletableFuture<FetchedRange> result = submitFetch(fetch, isDeferred);
     if (isDeferred) {
@@ -121,7 +174,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private void requestBuffer(Fetch fetch) {
     synchronized (lock) {
       if (activeFetches.contains(fetch)) {
-        dispatcher.requestBuffer(fetch);
+        var _ = dispatcher.requestBuffer(fetch);
       }
     }
   }
@@ -131,10 +184,10 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       var _ =
           fetch.result.handle((_, failure) -> failure != null && endFailedFetch(fetch, failure));
     } else {
-      String reason =
-          isClosed ? "the scheduler is closed" : "the " + fetch.queue.priority + " queue is full";
       fetch.result.completeExceptionally(
-          fetch.createError(ErrorCode.OVERLOADED, "was refused because " + reason));
+          isClosed
+              ? fetch.createError(ErrorCode.OVERLOADED, "was refused by a shutdown")
+              : fetch.limits.refusal());
     }
     return fetch.result;
   }
@@ -182,7 +235,12 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
 
   public FetchStatistics getStatistics() {
     synchronized (lock) {
-      return dispatcher.getStatistics();
+      return new FetchStatistics(
+          counters.copyCounts(),
+          counters.inFlightCount,
+          queue.getQueuedCount(),
+          pool.getUsedBytes(),
+          queue.getRateLimit(System.nanoTime()));
     }
   }
 
@@ -203,22 +261,21 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   }
 
   private boolean tryEnqueue(Fetch fetch, boolean isDeferred) {
-    FetchQueue queue = fetch.queue;
     synchronized (lock) {
-      queue.addCount(Counter.FETCHES, 1);
-      if (isClosed || queue.activeCount == queue.capacity) {
-        queue.addCount(Counter.REFUSALS, 1);
+      counters.addCount(fetch.priority, Counter.FETCHES, 1);
+      if (isClosed
+          || activeCounts.getOrDefault(fetch.priority, 0) == fetch.limits.maxActiveCount()
+          || !(isDeferred || dispatcher.requestBuffer(fetch))) {
+        counters.addCount(fetch.priority, Counter.REFUSALS, 1);
         return false;
       }
       if (activeFetches.isEmpty()) {
         LockSupport.unpark(timer);
       }
       activeFetches.add(fetch);
-      queue.activeCount++;
+      activeCounts.merge(fetch.priority, 1, Integer::sum);
       if (isDeferred) {
         dispatcher.deferFetch(fetch);
-      } else {
-        dispatcher.requestBuffer(fetch);
       }
       return true;
     }
@@ -241,7 +298,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     if (!activeFetches.remove(fetch)) {
       return false;
     }
-    fetch.queue.activeCount--;
+    activeCounts.merge(fetch.priority, -1, Integer::sum);
     dispatcher.removeFetch(fetch);
     fetch.attempts.forEach(attempt -> attempt.thread.interrupt());
     return true;
@@ -283,7 +340,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           attempt.suspend();
           dispatcher.dispatchWaiting();
         } else if (attempt.buffer == null) {
-          attempt.buffer = pool.tryAllocate(fetch.length, fetch.queue.priority);
+          attempt.buffer = pool.tryAllocate(fetch.length, fetch.priority);
         }
         if (attempt.buffer != null) {
           return attempt.buffer;
@@ -297,9 +354,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private boolean recordSuccess(Fetch fetch, Attempt attempt) {
     synchronized (lock) {
       endCurrentAttempt(fetch, attempt);
-      dispatcher.recordSuccess();
+      queue.recordResponse(fetch.read, false, attempt.sentNanos, System.nanoTime());
       hedgePolicy.recordSuccess(fetch, attempt.getElapsedNanos(System.nanoTime()));
-      fetch.queue.addCount(Counter.BYTES, fetch.length);
+      counters.addCount(fetch.priority, Counter.BYTES, fetch.length);
       boolean isFirst = deactivateFetch(fetch);
       dispatcher.dispatchWaiting();
       return isFirst;
@@ -321,11 +378,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         pool.releaseBuffer(buffer);
       }
       if (isCorrupt || isObjectDamaged) {
-        fetch.queue.addCount(Counter.CORRUPT_READS, 1);
+        counters.addCount(fetch.priority, Counter.CORRUPT_READS, 1);
       } else if (failure instanceof StoreException storeFailure
           && storeFailure.getKind() == StoreException.Kind.THROTTLED) {
-        fetch.queue.addCount(Counter.THROTTLED_REQUESTS, 1);
-        dispatcher.recordThrottling();
+        counters.addCount(fetch.priority, Counter.THROTTLED_REQUESTS, 1);
+        queue.recordResponse(fetch.read, true, attempt.sentNanos, System.nanoTime());
       }
       RoostException error = null;
       if (activeFetches.contains(fetch)) {
@@ -347,15 +404,17 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     // The caller's callbacks run on this thread, and must not see an interrupt meant for the GET.
     Thread.interrupted();
     attempt.suspend();
-    fetch.queue.inFlightCount--;
+    counters.inFlightCount--;
   }
 
   private void deactivateFailedFetch(Fetch fetch, RoostException error) {
     deactivateFetch(fetch);
-    fetch.queue.addCount(
-        error.getCode() == ErrorCode.OVERLOADED ? Counter.REFUSALS : Counter.FAILURES, 1);
+    counters.addCount(
+        fetch.priority,
+        error.getCode() == ErrorCode.OVERLOADED ? Counter.REFUSALS : Counter.FAILURES,
+        1);
     if (error.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-      fetch.queue.addCount(Counter.UNAVAILABLE_READS, 1);
+      counters.addCount(fetch.priority, Counter.UNAVAILABLE_READS, 1);
     }
   }
 
@@ -370,13 +429,14 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         if (blocked != null) {
           timedOut.put(blocked, blocked.createError(ErrorCode.OVERLOADED, "found no free buffer"));
         }
-        // Newest first, so that the oldest retry ends up at the head of its queue.
-        for (Fetch fetch : activeFetches.reversed()) {
-          RoostException error = fetch.checkTimeout(now);
-          if (error != null) {
-            timedOut.put(fetch, error);
+        for (Fetch fetch; (fetch = queue.pollExpiredRead(now)) != null; ) {
+          timedOut.put(fetch, fetch.createTimeoutError());
+        }
+        for (Fetch fetch : dispatcher.startedFetches) {
+          if (now - fetch.getDeadlineNanos() >= 0) {
+            timedOut.put(fetch, fetch.createTimeoutError());
             hedgePolicy.recordTimeout(fetch);
-          } else if (fetch.hasBuffer && now - fetch.retryNanos >= 0) {
+          } else if (now - fetch.retryNanos >= 0) {
             retryOrHedge(fetch, now);
           }
         }
@@ -391,35 +451,34 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   }
 
   private void retryOrHedge(Fetch fetch, long now) {
-    FetchQueue queue = fetch.queue;
     if (fetch.attempts.isEmpty()) {
-      if (!queue.waiting.contains(fetch)) {
-        queue.waiting.addFirst(fetch);
-        queue.addCount(Counter.RETRIES, 1);
+      if (!fetch.read.isQueued()) {
+        queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
+        counters.addCount(fetch.priority, Counter.RETRIES, 1);
       }
       return;
     }
     // A slow body means a busy link. Repeating prefetches then keeps it congested.
-    if (queue.priority == Priority.PREFETCH && fetch.attempts.getFirst().buffer != null) {
+    if (fetch.priority == Priority.PREFETCH && fetch.attempts.getFirst().buffer != null) {
       return;
     }
-    if (queue.waiting.contains(fetch)) {
+    if (fetch.read.isQueued()) {
       return;
     }
     long delayNanos = hedgePolicy.getDelayNanos(fetch.length);
     long elapsedNanos = fetch.attempts.getLast().getElapsedNanos(now);
     // A scan's slow body usually means a busy CPU or link, which a duplicate would make worse.
     boolean isReceivingScan =
-        queue.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
+        fetch.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
     // The delay doubles with each attempt, because the whole fleet may be hedging this range.
     if (elapsedNanos > delayNanos << (fetch.attempts.size() - 1)
         && !isReceivingScan
-        && queue.priority != Priority.PREFETCH
+        && fetch.priority != Priority.PREFETCH
         && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
         && hedgePolicy.canHedge(fetch)) {
-      queue.waiting.addFirst(fetch);
+      queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
       hedgePolicy.recordHedge();
-      queue.addCount(Counter.HEDGES, 1);
+      counters.addCount(fetch.priority, Counter.HEDGES, 1);
       return;
     }
     // The timeout grows with each failure, so that a store slower than it can still be read. It

@@ -6,15 +6,15 @@ import java.util.Map;
 /**
  * A snapshot of a {@link FetchScheduler}.
  *
- * @param backgroundConcurrencyLimit the limit that prefetches and scans share
+ * @param rateLimit the reads per second to which throttling limits all prefixes together, or
+ *     infinity
  */
 public record FetchStatistics(
     Map<Priority, Map<Counter, Long>> counts,
     int inFlightCount,
     int queuedCount,
     long usedBufferBytes,
-    int checkConcurrencyLimit,
-    int backgroundConcurrencyLimit) {
+    double rateLimit) {
   /** What is counted for each priority. */
   public enum Counter {
     /** Calls of {@code fetch}. */

@@ -10,6 +10,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ConditionalRead;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.RateLimitedLogger;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,8 @@ final class CatalogPoller {
 
   /** The delay before a hedge. After a timely answer, the next poll starts after twice this. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+
+  private static final int MAX_THROTTLED_ATTEMPT_COUNT = 3;
 
   /** After this many consecutive failures, loads are one freshness period apart. */
   private static final int MAX_IMMEDIATE_LOAD_COUNT = 3;
@@ -167,17 +171,32 @@ final class CatalogPoller {
   private PollResponse readHead(@Nullable AppliedHead known, Timestamp sentAt) {
     requestsInFlight.put(Thread.currentThread(), sentAt);
     try {
-      HeadGuard guard = metadata.beginHeadTransaction().readGuard();
+      HeadGuard guard = retryIfThrottled(() -> metadata.beginHeadTransaction().readGuard());
       return new PollResponse(
           guard,
-          known != null && Objects.equals(guard, known.guard)
-              ? store.getIfChanged(CatalogHead.KEY, known.etag)
-              : store
-                  .get(CatalogHead.KEY)
-                  .map(ConditionalRead.class::cast)
-                  .orElseGet(ConditionalRead.Missing::new));
+          retryIfThrottled(() ->
+              known != null && Objects.equals(guard, known.guard)
+                  ? store.getIfChanged(CatalogHead.KEY, known.etag)
+                  : store
+                      .get(CatalogHead.KEY)
+                      .map(ConditionalRead.class::cast)
+                      .orElseGet(ConditionalRead.Missing::new)));
     } finally {
       requestsInFlight.remove(Thread.currentThread());
+    }
+  }
+
+  /** Data reads keep a saturated store throttling a tenth of all requests, and a poll needs two. */
+  private static <T extends @Nullable Object> T retryIfThrottled(Supplier<T> request) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return request.get();
+      } catch (StoreException failure) {
+        if (failure.getKind() != StoreException.Kind.THROTTLED
+            || attemptCount == MAX_THROTTLED_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -239,12 +239,25 @@ class FetchSchedulerTest {
   }
 
   @Test
-  void throttlingLowersTheBackgroundLimitFirst() {
-    requestHook = number -> failIf(number % 10 == 0, Kind.THROTTLED);
+  void throttledReservedRequestsLimitDataReads() {
+    ObjectStore reservedStore =
+        scheduler.reserveRequests(
+            new InterceptingObjectStore(new InMemoryObjectStore()) {
+              @Override
+              protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+                throw new StoreException(Kind.THROTTLED, "injected fault");
+              }
+            });
+    for (int i = 0; i < 8; i++) {
+      assertThatThrownBy(() -> reservedStore.get("head")).isInstanceOf(StoreException.class);
+    }
 
-    fetchMany(1500, 1, SCAN).forEach(fetch -> assertFetched(fetch, 0, 1));
-    assertThat(scheduler.getStatistics().backgroundConcurrencyLimit()).isLessThan(30);
-    assertThat(scheduler.getStatistics().checkConcurrencyLimit()).isGreaterThan(120);
+    List<CompletableFuture<FetchedRange>> prefetches = fetchMany(500, 1, PREFETCH);
+    assertThat(prefetches.getLast()).isDone();
+    assertFails(prefetches.getLast(), ErrorCode.OVERLOADED);
+    prefetches.forEach(prefetch -> {
+      var _ = prefetch.thenAccept(FetchedRange::close);
+    });
   }
 
   @Test

@@ -85,7 +85,7 @@ final class ReaderCache implements LocalCache {
 
   /** The bytes were verified against the sender's entries, so those must be the directory's. */
   private void offerPages(RangeRequest request, PageDirectory directory, MemorySegment bytes) {
-    if (request instanceof PageRequest(var version, List<PageEntry> pages, _)) {
+    if (request instanceof PageRequest(var version, List<PageEntry> pages, _, _)) {
       int start = directory.findCeilingPage(pages.getFirst().firstKey());
       int end = Math.min(directory.getPageCount(), start + pages.size());
       if (pages.equals(PageEntry.listEntries(directory, start, end))) {

@@ -121,6 +121,10 @@ final class MetricsPage {
     }
     addGauge("roost_store_in_flight", "Data reads in flight", fetches.inFlightCount());
     addGauge("roost_store_queued", "Data reads that wait", fetches.queuedCount());
+    addGauge(
+        "roost_store_rate_limit",
+        "Data reads per second that throttling allows, or 0 without a limit",
+        Double.isFinite(fetches.rateLimit()) ? Math.round(fetches.rateLimit()) : 0);
     addGauge("roost_store_buffer_bytes", "Fetch buffers in use", fetches.usedBufferBytes());
   }
 

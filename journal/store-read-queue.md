@@ -1,0 +1,44 @@
+# One queue for store reads, with a rate as its budget
+
+**Problem.** S3 starts a prefix at 28 reads/s for each of 200 readers. With that limit and 100 misses/s, 0cd6bf2 refused 369 of 1,000 cached
+checks on one reader, and 1,489 of 3,000 on three. Its [concurrency limit](fetch-scheduling.md) kept at least 8 reads in flight, which is 160 a second, and
+a poll needs two GETs in a row.
+
+## The rate
+
+Random throttling of 5% must cost nothing, and looks like a real limit. So a controller that halves on each throttled response is out, and any
+controller is steady only above 5% throttled. Polls therefore have to survive a tenth of their requests being throttled.
+
+`ThrottledFleet` simulates readers with real queues on one token bucket. The limit falls from none to 28 reads/s a reader, under 1 to 200 readers, 60 to 5,000 misses/s
+each, and one to thousands of prefixes. A poll that is 1,900 ms old refuses cached checks. Each figure is the worst over nine such fleets.
+
+| Controller; polls repeat a throttled GET twice in all rows | Seeds | Oldest poll, ms | Use of the rest of the limit | Slowest reader over the mean |
+| --- | ---: | ---: | ---: | ---: |
+| An alarm lowers the rate to the accepted rate | 10 | 3,532 | 0.99 | 0.22 |
+| It also multiplies it by its sample's success share, and data pauses for 0.1 s after a throttled poll (chosen) | 30 | 1,600 | 0.98 | 0.17 |
+| The same, with alarms only above 25% throttled once there is a limit | 30 | 1,725 | 0.99 | 0.15 |
+
+The first failed because an average with a time constant of 0.5 s needs 2.3 s to fall from 3,000 to 28. The second row's changes, and a doubled increase per second, were measured only together.
+The third row tested the guess that alarms near the steady share cause the unequal shares. They do not, so it was dropped. Shares stay unequal over 30 s, but no reader starves.
+A store that throttles well over a tenth of the requests at any rate drives the limit down to a few reads a second.
+
+## Real readers
+
+One run each unless stated, on six cores of a machine at load average 30-90.
+
+| Load | 0cd6bf2 | The queue |
+| --- | --- | --- |
+| 28 reads/s and 100 misses/s on one reader: cached checks refused of 1,000 | 369 | 0 |
+| The same for each of three readers, of 3,000 | 1,489 | 0; 91 with all processes on three cores, cause not found |
+| Three readers restart with 2 GiB hot, 4,500 checks/s and 300 GET/s: failed checks | 108,870 | 67,217 |
+| There, seconds until under 1% of checks are slow | Over 62 | 46 |
+| There, throttled GETs | 15,148 | 789 |
+
+The restart's gain has three causes that were not separated: the rate, the order by expected hits, and aligned reads of up to 2 MiB that bridge cached pages.
+The rival order, fixed shares with misses newest first, was not built.
+
+## Overload without throttling
+
+Each miss scanned all pending reads of its version, and the timer scanned all queued fetches every 5 ms. Both are now indexed. That alone did not end the collapse:
+two one-core readers completed 3,050 GET/s at 4,000 cold checks/s, and 1,750 at 6,000 and 12,000, while the collector's CPU time rose to 0.2-0.3 cores. A queue of one second starts no
+more reads than one of 0.1 s, so a backlog that lasts a second is cut to that.
