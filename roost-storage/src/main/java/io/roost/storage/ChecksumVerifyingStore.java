@@ -1,6 +1,7 @@
 package io.roost.storage;
 
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectChecksum;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
@@ -76,7 +77,7 @@ final class ChecksumVerifyingStore extends InterceptingObjectStore {
     if (checksum.isPresent() && !checksum.get().matchesBytes() && hasUsableChecksums()) {
       throw new StoreException(
           Kind.UNAVAILABLE,
-          "the responses for %s differ from the store's checksum, so they are damaged in transit; if another network path gives the same result, the store's disk is damaged: save the key, delete it and run `roost repair`"
+          "the responses for %s differ from the store's checksum, so they are damaged in transit; if another network path gives the same result, the store's disk is damaged: run `roost repair`, and if that fails too, save the key and delete it first"
               .formatted(key));
     }
   }

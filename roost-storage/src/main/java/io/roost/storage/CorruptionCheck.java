@@ -27,6 +27,13 @@ public record CorruptionCheck(int readCount, Duration interval, boolean usesStor
   public static final CorruptionCheck EXTENDED =
       new CorruptionCheck(32, Duration.ofMillis(65), true);
 
+  /**
+   * For an object whose replacement an operator has requested. A store that serves a damaged disk
+   * block under its old checksum would never pass {@link #EXTENDED}.
+   */
+  public static final CorruptionCheck REPEATED =
+      new CorruptionCheck(EXTENDED.readCount, EXTENDED.interval, false);
+
   /** Tells an enclosing check not to repeat the read. */
   private static final class ConfirmedCorruptionException extends RoostException {
     ConfirmedCorruptionException(RoostException failure) {

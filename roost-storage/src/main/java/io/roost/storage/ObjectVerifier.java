@@ -107,18 +107,12 @@ public final class ObjectVerifier {
   /**
    * Returns whether the stored object is missing or corrupt by {@link CorruptionCheck#EXTENDED},
    * and false if it was collected.
-   *
-   * @param readsPages whether to verify more than the directory
    */
-  public boolean isDamaged(SegmentVersion version, boolean readsPages) {
+  public boolean isDamaged(SegmentVersion version) {
     ObjectVerifier verifier =
         new ObjectVerifier(store, environment.withExtendedCorruptionCheck(), rangePermits);
     try {
-      if (readsPages) {
-        verifier.verifyObject(version);
-      } else {
-        var _ = verifier.verifyDirectory(version);
-      }
+      verifier.verifyObject(version);
       return false;
     } catch (RoostException failure) {
       return switch (failure.getCode()) {

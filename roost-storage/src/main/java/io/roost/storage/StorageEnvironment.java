@@ -48,7 +48,11 @@ public record StorageEnvironment(
   }
 
   public StorageEnvironment withExtendedCorruptionCheck() {
-    return new StorageEnvironment(time, random, executor, retryTimeout, CorruptionCheck.EXTENDED);
+    return withCorruptionCheck(CorruptionCheck.EXTENDED);
+  }
+
+  public StorageEnvironment withCorruptionCheck(CorruptionCheck check) {
+    return new StorageEnvironment(time, random, executor, retryTimeout, check);
   }
 
   /** Returns a retrier that waits on this environment's clock. */

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that a restored store uses no version number again, and works across the skipped ones. */
 class VersionGapTest extends DamageFixture {
@@ -157,6 +158,25 @@ class VersionGapTest extends DamageFixture {
     assertVerifies();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairOfACopySkipsTheVersionsAfterTheSelectedObject(boolean endsWithTombstone) {
+    publishVersions(1);
+    String objectKey = readPointer().getData().getObjectKey();
+    addId(publisher, 2);
+    if (endsWithTombstone) {
+      publisher.deleteSegment("vip", LoadOptions.DEFAULT);
+    }
+    Map<String, byte[]> backup = createBackup();
+    backup.remove(POINTER_KEY);
+    restoreAndConfirm(backup);
+
+    repairer.repairPointer("vip", objectKey);
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> metadata.readMinimumRecord(readPointer(), 2));
+    assertVerifies();
+  }
+
   @Test
   void repairWithoutAnyObjectSkipsEveryVersion() {
     publishVersions(2);
@@ -178,13 +198,11 @@ class VersionGapTest extends DamageFixture {
     assertFails(ErrorCode.VERSION_EXPIRED, () -> metadata.readMinimumRecord(readPointer(), 2));
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureRepairSkipsTheVersionWhoseObjectTheCopyCorrupted() {
+  void repairSkipsTheVersionWhoseObjectTheCopyCorrupted() {
     repairDamagedCopy(content -> new byte[content.length]);
 
-    assertThatThrownBy(() -> assertThat(readPointer().gaps().containsVersion(2)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> metadata.readMinimumRecord(readPointer(), 2));
   }
 
   /** Restores a copy whose object of version 2 has {@code damage}, and selects version 1's. */
@@ -212,9 +230,8 @@ class VersionGapTest extends DamageFixture {
     assertVerifies();
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureRepairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion() {
+  void repairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion() {
     publishVersions(1);
     String objectKey = readPointer().getData().getObjectKey();
     publishVersions(1);
@@ -223,8 +240,7 @@ class VersionGapTest extends DamageFixture {
 
     repairer.repairPointer("vip", objectKey);
 
-    assertThatThrownBy(() -> assertThat(readPointer().gaps().containsVersion(2)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(readPointer().gaps().containsVersion(2)).isFalse();
   }
 
   @Test
@@ -459,10 +475,16 @@ class VersionGapTest extends DamageFixture {
     long floor = guard.finishRestore(false, environment).orElseThrow();
     assertThat(guard.finishRestore(false, environment)).isEmpty();
     catalogWriter.rebuildCatalog();
-    return floor;
+    return auditRestore(floor);
   }
 
   private long confirmRestore() {
-    return guard.finishRestore(true, environment).orElseThrow();
+    return auditRestore(guard.finishRestore(true, environment).orElseThrow());
+  }
+
+  private long auditRestore(long floor) {
+    new RestoreAudit(store, environment.createRetrier())
+        .recordDamage(floor, inspector.verifySegments(List.of()).failedSegments());
+    return floor;
   }
 }

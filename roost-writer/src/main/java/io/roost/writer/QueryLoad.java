@@ -114,7 +114,9 @@ public final class QueryLoad {
         Optional.ofNullable(options.loadId())
             .flatMap(loadId -> metadata.findLoad(target, loadId))
             .filter(record ->
-                query.equals(record.notes().get(SegmentLoader.QUERY_NOTE)) && !record.isDeleted());
+                query.equals(record.notes().get(SegmentLoader.QUERY_NOTE))
+                    && record.notes().containsKey(SegmentLoader.SOURCE_VERSIONS_NOTE)
+                    && !record.isDeleted());
     SegmentChange change;
     if (published.isPresent()) {
       // A repeated load id has its original result, although the operands may have changed since.

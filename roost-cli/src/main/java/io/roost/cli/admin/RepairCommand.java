@@ -1,8 +1,10 @@
 package io.roost.cli.admin;
 
+import io.roost.protocol.Arguments;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.backup.BackupObjects;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.ObjectStore;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,14 +27,21 @@ final class RepairCommand extends AdminCommand {
       names = "--object",
       paramLabel = "KEY",
       description =
-          "Give the damaged segment the ids of this object under data/; none deletes it."
-              + " Default: those of the latest recorded version.")
+          "Declare the later loads lost, and give the damaged segment the ids of this object under data/; none deletes it."
+              + " Default: recompute the latest version.")
   @Nullable String objectKey;
+
+  @Option(
+      names = "--from",
+      paramLabel = "LOCATION",
+      description = "Also recompute from the versions that `roost backup` wrote there.")
+  @Nullable String backupLocation;
+
+  @Mixin BackupLocationOptions locationOptions = new BackupLocationOptions();
 
   @Override
   protected int executeCommand(ObjectStore store) {
-    PointerRepairer.RepairResult result =
-        new PointerRepairer(store, StorageEnvironment.SYSTEM).repairPointer(segment, objectKey);
+    PointerRepairer.RepairResult result = repairSegment(store);
     Pointer pointer = result.pointer();
     SegmentVersion data = pointer.getData();
     printRow(
@@ -54,5 +64,20 @@ final class RepairCommand extends AdminCommand {
               .formatted(segment, segment));
     }
     return 0;
+  }
+
+  private PointerRepairer.RepairResult repairSegment(ObjectStore store) {
+    var repairer = new PointerRepairer(store, StorageEnvironment.SYSTEM);
+    if (backupLocation == null) {
+      return repairer.repairPointer(segment, objectKey);
+    }
+    if (objectKey != null) {
+      throw Arguments.createError("pass either --from or --object");
+    }
+    try (ObjectStore location = locationOptions.openLocation(backupLocation, storeOptions)) {
+      repairer.setBackupLoader(
+          new BackupObjects(location, StorageEnvironment.SYSTEM, segment)::loadObject);
+      return repairer.repairPointer(segment, null);
+    }
   }
 }

@@ -43,6 +43,6 @@ final class Ancestry {
   }
 
   private static boolean isLoad(VersionRecord record) {
-    return !record.isReconstructed() && !record.source().equals(VersionRecord.REPAIR_SOURCE);
+    return !record.isReconstructed() && !record.isRepair();
   }
 }

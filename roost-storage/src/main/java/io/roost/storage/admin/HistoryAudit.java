@@ -167,6 +167,7 @@ final class HistoryAudit {
               repairer.accept(new Fault(fault.key(), fault.description(), copy));
             }
           });
+      forEachWithPermit(lostRecords.values(), this::checkMissing);
       forEachWithPermit(lostRecords.values(), repairer);
     }
     return hasWritten.get();
@@ -211,6 +212,18 @@ final class HistoryAudit {
           }
         });
     batchReader.run();
+  }
+
+  /** A lost record undoes all earlier loads, which reads that fail verification must not cause. */
+  private void checkMissing(Fault fault) {
+    String key = fault.key();
+    if (metadata.readObject(key, StoredObject::etag).isPresent()
+        && readRecord(key).record() == null) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "%s, and it has no intact copy; restore that key, or delete it to declare its version and the earlier load ids lost"
+              .formatted(fault.description()));
+    }
   }
 
   /** Never replaces an intact record of a version, even if reads are damaged in transit. */

@@ -7,10 +7,12 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.Backoff;
 import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.CorruptionCheck;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.RestoreAudit;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -42,6 +44,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,8 +55,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a missing, restored or corrupt pointer from the history, the copy of its settings, the
- * catalog and the segment's objects. It also replaces a version whose object is damaged, and fills
- * the gaps of the history. Publishers, collectors and other repairs may run meanwhile.
+ * catalog and the segment's objects. It also recomputes or replaces a damaged object, and fills the
+ * gaps of the history. Publishers, collectors and other repairs may run meanwhile.
  *
  * <p>Invariant: every write is conditional on what its attempt read, and the history is completed
  * before the pointer is written. An interrupted repair therefore leaves the segment damaged or
@@ -66,6 +69,8 @@ public final class PointerRepairer {
     INTACT,
     /** The pointer and the history describe the latest version again. */
     RESTORED,
+    /** The latest version's object was written again, with the same bytes. */
+    RECOMPUTED,
     /** The latest content got a new version, above every number that may have been used. */
     REPUBLISHED
   }
@@ -87,7 +92,7 @@ public final class PointerRepairer {
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
   private final ObjectLoader loader;
-  private final ObjectVerifier objectVerifier;
+  private Function<SegmentVersion, Optional<SegmentObject>> backupLoader = _ -> Optional.empty();
 
   public PointerRepairer(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
@@ -96,15 +101,19 @@ public final class PointerRepairer {
     this.metadata = new MetadataReader(store, extended.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
     this.loader = new ObjectLoader(store, extended);
-    this.objectVerifier = new ObjectVerifier(store, extended);
+  }
+
+  /** Sets the source of intact versions that the store no longer has. */
+  public void setBackupLoader(Function<SegmentVersion, Optional<SegmentObject>> backupLoader) {
+    this.backupLoader = backupLoader;
   }
 
   /**
    * Repairs {@code segment} if it is damaged, and puts its version in the catalog.
    *
    * @param objectKey the object whose ids the repaired segment gets, or null for those of the
-   *     latest recorded version. It is required if that version's object is damaged, or if a later
-   *     version may exist and has no record.
+   *     latest recorded version. It declares the later loads lost, and is required if that
+   *     version's object cannot be recomputed, or if a later version may exist and has no record.
    * @throws RoostException {@code conflict} if another process ended the damage before the ids of
    *     {@code objectKey} were published
    */
@@ -116,6 +125,10 @@ public final class PointerRepairer {
         catalog.refreshEntries().isPresent()
             ? catalog.getEntry(segment)
             : CatalogEntry.createUnknown(segment);
+    boolean isRecomputed =
+        objectKey == null
+            && new ObjectRecomputer(store, environment, segment, backupLoader)
+                .recomputeLatestObject(announced);
     Repair repair = new Repair(announced, objectKey);
     VerifiedPointer repaired = Backoff.retryConditionalWrite(environment, repair::attemptRepair);
     CatalogWriter catalogWriter = new CatalogWriter(store, environment);
@@ -136,6 +149,9 @@ public final class PointerRepairer {
               ? Outcome.REPUBLISHED
               : Outcome.RESTORED,
           undoLoadIds(repaired.getPointer()));
+    }
+    if (isRecomputed && outcome != Outcome.REPUBLISHED) {
+      return new RepairResult(Outcome.RECOMPUTED, repaired.getPointer());
     }
     return new RepairResult(
         outcome == Outcome.INTACT && hadHistoryFaults ? Outcome.RESTORED : outcome,
@@ -251,7 +267,9 @@ public final class PointerRepairer {
     private boolean isReadable(@Nullable SegmentVersion data) {
       try {
         if (data != null) {
-          objectVerifier.verifyObject(data);
+          CorruptionCheck check =
+              objectKey == null ? CorruptionCheck.EXTENDED : CorruptionCheck.REPEATED;
+          new ObjectVerifier(store, environment.withCorruptionCheck(check)).verifyObject(data);
         }
         return true;
       } catch (RoostException failure) {
@@ -361,7 +379,9 @@ public final class PointerRepairer {
       long floor = store.checkOrigin();
       VersionGaps nextGaps = gaps;
       Map<String, String> notes = new HashMap<>();
-      if (plan.getKnownVersion() < floor && lacksWholeObject(plan.getKnownData())) {
+      if (plan.getKnownVersion() < floor
+          && !Objects.equals(content, plan.getKnownData())
+          && new RestoreAudit(store, environment.createRetrier()).mayHaveDamaged(segment, floor)) {
         // An interrupted repair leaves an upload from the floor on, whose source is unknown.
         long keptVersion = content == null || content.version() >= floor ? 0 : content.version();
         nextGaps = gaps.withFloor(keptVersion, floor);
@@ -372,17 +392,6 @@ public final class PointerRepairer {
           Outcome.REPUBLISHED,
           nextGaps,
           List.of(copyVersion(content, ids, nextGaps.getSuccessor(lastVersion), epoch, notes)));
-    }
-
-    /** A copy omits or truncates objects. Other damage may have followed the restore. */
-    private boolean lacksWholeObject(@Nullable SegmentVersion data) {
-      if (data == null) {
-        return false;
-      }
-      String key = data.getObjectKey();
-      return environment.createRetrier().call(() -> store.list(key)).stream()
-          .noneMatch(
-              object -> object.key().equals(key) && object.length() == data.object().length());
     }
 
     /** Extends inferred gaps over the records that an earlier repair skipped. */
@@ -397,7 +406,7 @@ public final class PointerRepairer {
                 .filter(record -> record.filter(VersionRecord::isLost).isEmpty())
                 .findFirst()
                 .orElseThrow()
-                .filter(record -> record.source().equals(VersionRecord.REPAIR_SOURCE))
+                .filter(VersionRecord::isRepair)
                 .map(record -> record.notes().getOrDefault(GAP_NOTE, ""))
                 .filter(note -> note.matches("\\d{1,18}"));
         if (keptVersion.isPresent()) {
@@ -444,7 +453,7 @@ public final class PointerRepairer {
                       : plan.getRecord(version));
       throw new RoostException(
           ErrorCode.CORRUPT_DATA,
-          "the latest record of %s is version %d, but its object is missing or corrupt, or a later version has no record; %s"
+          "the latest record of %s is version %d, but its object is damaged and cannot be recomputed, or a later version has no record; try --from with a backup. To declare the later loads lost instead: %s"
               .formatted(
                   segment,
                   plan.getKnownVersion(),
@@ -478,7 +487,7 @@ public final class PointerRepairer {
           segment,
           version,
           data,
-          "repair-" + HexFormat.of().toHexDigits(nonce),
+          VersionRecord.REPAIR_SOURCE + "-" + HexFormat.of().toHexDigits(nonce),
           Instant.ofEpochMilli(environment.time().currentTimeMillis()),
           VersionRecord.REPAIR_SOURCE,
           notes);

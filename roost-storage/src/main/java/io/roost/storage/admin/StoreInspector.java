@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -56,9 +57,14 @@ public final class StoreInspector {
    *
    * @param errors damaged or missing data
    * @param warnings states that a publish or the next collection resolves
+   * @param failedSegments those that have an error
    */
   public record VerificationReport(
-      int segmentCount, long byteCount, List<String> errors, List<String> warnings) {}
+      int segmentCount,
+      long byteCount,
+      List<String> errors,
+      List<String> warnings,
+      Set<String> failedSegments) {}
 
   /** Whether a version can be queried. Only a tombstone is {@code DELETED}. */
   public enum VersionState {
@@ -211,6 +217,7 @@ public final class StoreInspector {
   private VerificationReport runVerification(Collection<String> names) {
     Queue<String> errors = new ConcurrentLinkedQueue<>();
     Queue<String> warnings = new ConcurrentLinkedQueue<>();
+    Set<String> failedSegments = new ConcurrentSkipListSet<>();
     LongAdder byteCount = new LongAdder();
     boolean hasCatalog =
         catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
@@ -227,7 +234,11 @@ public final class StoreInspector {
         segments,
         PARALLELISM,
         segment -> {
-          Consumer<String> errorListener = error -> errors.add("segment " + segment + ": " + error);
+          Consumer<String> errorListener =
+              error -> {
+                errors.add("segment " + segment + ": " + error);
+                failedSegments.add(segment);
+              };
           try {
             CatalogEntry entry =
                 hasCatalog ? catalog.getEntry(segment) : CatalogEntry.createUnknown(segment);
@@ -243,6 +254,7 @@ public final class StoreInspector {
         segments.size(),
         byteCount.sum(),
         errors.stream().sorted().toList(),
-        warnings.stream().sorted().toList());
+        warnings.stream().sorted().toList(),
+        failedSegments);
   }
 }

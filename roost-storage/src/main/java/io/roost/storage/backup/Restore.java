@@ -4,6 +4,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.RestoreAudit;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogWriter;
@@ -147,6 +148,7 @@ public final class Restore {
         .createCatalog(entries.values(), () -> guard.findRunningRestore().isPresent());
     long versionFloor =
         guard.endRestore(manifest.versionFloor(), manifest.storeNonces(), environment);
+    new RestoreAudit(store, environment.createRetrier()).recordDamage(versionFloor, List.of());
     return new Report(
         manifestBlob.backupNumber(),
         manifest.startTime(),

@@ -1,5 +1,6 @@
 package io.roost.storage.metadata;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -27,8 +28,8 @@ public enum VersionKind {
   public static final String ALLOW_REMOVALS_NOTE = "allow_removals";
 
   /**
-   * The version that a rollback copied. It is 0 in a version that replaced an unreadable object,
-   * and so derives from no earlier one.
+   * The version that a rollback copied. It is 0 in a version that derives from no earlier one, as a
+   * repair can write it.
    */
   public static final String ROLLBACK_NOTE = "rollback_of";
 
@@ -75,9 +76,15 @@ public enum VersionKind {
     return VERSION.matcher(note).matches() && Long.parseLong(note) < version;
   }
 
+  /**
+   * Returns whether {@code notes} are an update's. A caller's note of that name has another form.
+   */
+  public static boolean hasUpdateSummary(Map<String, String> notes) {
+    return UPDATE_SUMMARY.matcher(notes.getOrDefault(UPDATE_NOTE, "")).matches();
+  }
+
   /** Returns an empty string unless {@code record} is an update. */
   private static String getUpdateSummary(VersionRecord record) {
-    String note = record.notes().getOrDefault(UPDATE_NOTE, "");
-    return UPDATE_SUMMARY.matcher(note).matches() ? note : "";
+    return hasUpdateSummary(record.notes()) ? record.notes().getOrDefault(UPDATE_NOTE, "") : "";
   }
 }

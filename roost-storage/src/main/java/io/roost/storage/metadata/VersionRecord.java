@@ -95,7 +95,17 @@ public record VersionRecord(
    * published the next one. No record of that release or its successor has links.
    */
   public boolean mayHaveUnrecordedSuccessor() {
-    return !notes.containsKey(HistoryLinks.NOTE) && !source.equals(REPAIR_SOURCE);
+    return !notes.containsKey(HistoryLinks.NOTE) && !isRepair();
+  }
+
+  /**
+   * Returns whether a repair wrote this version without a publisher. A caller can choose the same
+   * source and load id, but its record then has links.
+   */
+  public boolean isRepair() {
+    return source.equals(REPAIR_SOURCE)
+        && loadId.matches(REPAIR_SOURCE + "-[0-9a-f]{16}")
+        && !notes.containsKey(HistoryLinks.NOTE);
   }
 
   /** Returns the version's {@link TaggedVersion#tag}. */

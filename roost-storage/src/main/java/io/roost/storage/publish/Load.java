@@ -214,7 +214,13 @@ public final class Load {
       IdSet ids, Map<String, String> derivation, Map<String, String> details) {
     Map<String, String> notes = new HashMap<>(details);
     notes.putAll(derivation);
-    return publishVersion(ids, notes, record -> hasSameContent(record, ids, derivation));
+    // A caller's note can have the name of a derivation's, but not of its details.
+    return publishVersion(
+        ids,
+        notes,
+        record ->
+            hasSameContent(record, ids, derivation)
+                && record.notes().keySet().containsAll(details.keySet()));
   }
 
   /**

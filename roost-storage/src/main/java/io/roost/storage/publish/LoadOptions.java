@@ -1,13 +1,10 @@
 package io.roost.storage.publish;
 
 import io.roost.protocol.Arguments;
-import io.roost.storage.metadata.CombinedLoads;
-import io.roost.storage.metadata.HistoryLinks;
-import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.VersionKind;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,15 +41,15 @@ public record LoadOptions(
   /** The limit on the source and the notes together, in characters. */
   public static final int MAX_ANNOTATION_LENGTH = 65_536;
 
-  private static final List<String> RESERVED_NOTES =
-      List.of(
-          CombinedLoads.NOTE,
-          HistoryLinks.NOTE,
-          SendTime.NOTE,
-          SendTime.STORE_TIME_NOTE,
+  private static final String RESERVED_NOTE_PREFIX = "roost.";
+
+  private static final Set<String> RESERVED_NOTES =
+      Set.of(
           VersionKind.ALLOW_REMOVALS_NOTE,
-          VersionKind.REAPPLIED_NOTE,
-          VersionKind.ROLLBACK_NOTE);
+          VersionKind.ROLLBACK_NOTE,
+          "allow_empty",
+          "override_policy",
+          "source_versions");
 
   public static final LoadOptions DEFAULT =
       new LoadOptions(null, null, null, "", Map.of(), false, false, false, null);
@@ -68,10 +65,14 @@ public record LoadOptions(
     if (loadId != null) {
       checkLoadId(loadId);
     }
-    for (String name : RESERVED_NOTES) {
-      if (notes.containsKey(name)) {
+    for (String name : notes.keySet()) {
+      if (RESERVED_NOTES.contains(name) || name.startsWith(RESERVED_NOTE_PREFIX)) {
         throw Arguments.createError("the note name " + name + " is reserved");
       }
+    }
+    if (VersionKind.hasUpdateSummary(notes)) {
+      throw Arguments.createError(
+          "the note update must not have the form +COUNT:CHECKSUM, which is reserved");
     }
     long annotationLength = source.length();
     for (Map.Entry<String, String> note : notes.entrySet()) {

@@ -214,21 +214,22 @@ final class PointerTransaction {
   }
 
   /**
-   * Marks a replacement or deletion of an unreadable object as undoing all earlier loads. Its
-   * caller cannot have seen their ids, so a repeat of one must not count as applied.
+   * Refuses to replace or delete an unreadable object that holds additions. Its caller cannot have
+   * seen their ids, yet a repeat of one would count as applied. A failed read proves no loss
+   * either, so only a repair may declare them lost.
    */
-  private Map<String, String> markUnreadableBase(Map<String, String> notes) {
+  private void checkBaseReadable(Map<String, String> notes) {
     SegmentVersion data = baseData;
-    if (data == null
-        || notes.containsKey(VersionKind.UPDATE_NOTE)
-        || notes.containsKey(VersionKind.ROLLBACK_NOTE)) {
-      return notes;
+    if (data != null
+        && !VersionKind.hasUpdateSummary(notes)
+        && !notes.containsKey(VersionKind.ROLLBACK_NOTE)
+        && links.findProtectedAddition(getPointer()) > 0
+        && verifier.isDamaged(data)) {
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "%s is missing or corrupt, and holds additions; run `roost repair %s` first"
+              .formatted(data.getObjectKey(), segment));
     }
-    Map<String, String> marked = new HashMap<>(notes);
-    if (verifier.isDamaged(data, links.mayHaveAdditions(getPointer()))) {
-      marked.put(VersionKind.ROLLBACK_NOTE, "0");
-    }
-    return marked;
   }
 
   /** Reads the pointer again, and throws {@code conflict} if another load has replaced the base. */
@@ -276,7 +277,7 @@ final class PointerTransaction {
   private VersionRecord commitVersion(
       @Nullable IdSet ids, Map<String, String> notes, Runnable guard) {
     PointerSettings checkedSettings = null;
-    Map<String, String> markedNotes = null;
+    boolean isBaseChecked = false;
     Backoff backoff = null;
     CompletableFuture<Long> originCheck = null;
     while (committed == null) {
@@ -300,7 +301,10 @@ final class PointerTransaction {
       if (baseVersion == 0 && applyVersionFloor(originCheck)) {
         continue;
       }
-      markedNotes = markedNotes == null ? markUnreadableBase(notes) : markedNotes;
+      if (!isBaseChecked) {
+        checkBaseReadable(notes);
+        isBaseChecked = true;
+      }
       if (ids != null && (upload == null || upload.epoch() != getPointer().epoch())) {
         CompletableFuture<Void> archive =
             CompletableFuture.runAsync(
@@ -308,8 +312,7 @@ final class PointerTransaction {
                 environment.executor());
         uploadObject(
             ids,
-            notes.containsKey(VersionKind.UPDATE_NOTE)
-                && !notes.containsKey(VersionKind.ROLLBACK_NOTE));
+            VersionKind.hasUpdateSummary(notes) && !notes.containsKey(VersionKind.ROLLBACK_NOTE));
         StorageEnvironment.joinFuture(archive);
         backoff = null;
         continue;
@@ -321,7 +324,7 @@ final class PointerTransaction {
       timeline.awaitProvableOrder(sentNanos);
       options.checkCaller();
       try {
-        swapPointer(markedNotes);
+        swapPointer(notes);
       } catch (StoreException failure) {
         if (failure.getKind() == Kind.REJECTED) {
           throw failure;

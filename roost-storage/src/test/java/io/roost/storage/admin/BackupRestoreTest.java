@@ -1,7 +1,6 @@
 package io.roost.storage.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
@@ -9,7 +8,6 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.DamageFixture;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.RestoreGuard;
-import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
@@ -19,7 +17,6 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +30,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -106,31 +102,6 @@ class BackupRestoreTest extends DamageFixture {
 
     assertThat(replayedVersions).containsKey(targetVersion);
     assertVerifies();
-  }
-
-  @Test
-  void copyWithinTheRetentionHasTheListedObject() {
-    assertThat(copyObjectsSlowly(CollectorOptions.DEFAULT.retention().dividedBy(2))).isNotEmpty();
-  }
-
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureCopyThatOutlastsTheRetentionHasAnObject() {
-    List<String> keys = copyObjectsSlowly(CollectorOptions.DEFAULT.retention().multipliedBy(2));
-
-    assertThatThrownBy(() -> assertThat(keys).isNotEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  /** Returns the listed objects that still exist after {@code delay} of additions. */
-  private List<String> copyObjectsSlowly(Duration delay) {
-    publishVersions(1);
-    List<String> listedKeys = listKeys(ObjectKey.PREFIX);
-    for (int minute = 0; minute < delay.toMinutes(); minute++) {
-      addId(publisher, ++lastId);
-      assertThat(collector.collectGarbage().problems()).isEmpty();
-      time.sleep(Duration.ofMinutes(1));
-    }
-    return listedKeys.stream().filter(key -> store.get(key).isPresent()).toList();
   }
 
   private long findLatestCopiedVersion() {

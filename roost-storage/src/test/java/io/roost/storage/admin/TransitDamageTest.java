@@ -3,7 +3,6 @@ package io.roost.storage.admin;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
@@ -13,9 +12,11 @@ import io.roost.storage.ObjectLoader;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectChecksum;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
@@ -110,8 +111,7 @@ class TransitDamageTest extends DamageFixture {
     var verifier =
         new ObjectVerifier(damaging, environment.withRetryTimeout(Duration.ofMinutes(5)));
 
-    assertFails(
-        ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData()));
   }
 
   @Test
@@ -149,8 +149,7 @@ class TransitDamageTest extends DamageFixture {
   void permanentDamageInTransitDoesNotMarkABaseAsDamaged() {
     var verifier = new ObjectVerifier(damageReads("data/", _ -> 1), environment);
 
-    assertFails(
-        ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData(), true));
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> verifier.isDamaged(readPointer().getData()));
   }
 
   @Test
@@ -168,10 +167,12 @@ class TransitDamageTest extends DamageFixture {
     assertContent("vip", 1);
   }
 
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureObjectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced() {
-    publisher.addIds("vip", IdSet.of(50), LoadOptions.DEFAULT);
+  @ParameterizedTest
+  @ValueSource(strings = {"recomputation", "object", "replacement"})
+  void objectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced(String remedy) {
+    if (remedy.equals("recomputation")) {
+      publisher.addIds("vip", IdSet.of(50), LoadOptions.DEFAULT);
+    }
     String key = readPointer().getData().getObjectKey();
     store.put("original", store.get(key).orElseThrow().content(), WriteCondition.NONE);
     flipByte(key, 10);
@@ -187,16 +188,17 @@ class TransitDamageTest extends DamageFixture {
             return super.readChecksum(name.equals(key) ? "original" : name, retrier);
           }
         };
-    var replacer = new Publisher(staleChecksumStore, environment);
+    var repairer = new PointerRepairer(staleChecksumStore, environment);
 
-    Throwable failure = catchThrowable(() -> replacer.publishSegment("vip", IdSet.of(1), REMOVING));
+    switch (remedy) {
+      case "recomputation" -> repairer.repairPointer("vip", null);
+      case "object" -> repairer.repairPointer("vip", firstKey);
+      default ->
+          new Publisher(staleChecksumStore, environment)
+              .publishSegment("vip", IdSet.of(1), REMOVING);
+    }
 
-    assertThatThrownBy(() -> assertThat(failure).isNull())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("damaged in transit");
-    store.delete(key);
-    replacer.publishSegment("vip", IdSet.of(1), REMOVING);
-    assertContent("vip", 1);
+    assertContent("vip", remedy.equals("recomputation") ? new int[] {12, 50} : new int[] {1});
   }
 
   @ParameterizedTest
@@ -205,17 +207,40 @@ class TransitDamageTest extends DamageFixture {
     flipByte(readPointer().getData().getObjectKey(), 10);
     var verifier = new ObjectVerifier(replaceChecksums(store, hasRandomEtags), environment);
 
-    assertThat(verifier.isDamaged(readPointer().getData(), true)).isTrue();
+    assertThat(verifier.isDamaged(readPointer().getData())).isTrue();
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureVerificationWithoutChecksumsReportsNoDamageAfterALongBurst() {
+  void anIntactObjectThatCountsAsCorruptWithoutChecksumsUndoesNoAddition() {
+    LoadOptions addition = LoadOptions.DEFAULT.withLoadId("addition");
+    long version = publisher.addIds("vip", IdSet.of(50), addition).version();
     ObjectStore damaging =
-        replaceChecksums(damageReads("data/", count -> count <= 200 ? 1 : 0), false);
-    var errors = new StoreInspector(damaging, environment).verifySegments(List.of()).errors();
+        replaceChecksums(damageReads(readPointer().getData().getObjectKey(), _ -> 1), false);
+    var damaged = new Publisher(damaging, environment);
 
-    assertThatThrownBy(() -> assertThat(errors).isEmpty()).isInstanceOf(AssertionError.class);
+    assertFails(ErrorCode.CORRUPT_DATA, () -> damaged.publishSegment("vip", IdSet.of(1), REMOVING));
+    assertFails(ErrorCode.CORRUPT_DATA, () -> damaged.deleteSegment("vip", LoadOptions.DEFAULT));
+    assertThatThrownBy(() -> new PointerRepairer(damaging, environment).repairPointer("vip", null))
+        .hasMessageContaining("damaged in transit")
+        .hasMessageNotContaining("--object");
+    assertContent("vip", 12, 50);
+
+    publisher.publishSegment("vip", IdSet.of(1), REMOVING);
+    assertThat(publisher.addIds("vip", IdSet.of(50), addition).version()).isEqualTo(version);
+    assertContent("vip", 1);
+  }
+
+  @Test
+  void intactRecordsThatCountAsCorruptWithoutChecksumsAreNotReplacedWithLostOnes() {
+    store.delete(VersionRecord.getLoadKey("vip", "load-2"));
+    List<ObjectSummary> before = store.list("");
+    ObjectStore damaging = replaceChecksums(damageReads("history/vip/versions/2", _ -> 1), false);
+
+    assertFails(
+        ErrorCode.CORRUPT_DATA,
+        () -> new PointerRepairer(damaging, environment).repairPointer("vip", null));
+
+    assertThat(store.list("")).isEqualTo(before);
   }
 
   /** Returns a view whose objects have the checksum of another object, or none. */

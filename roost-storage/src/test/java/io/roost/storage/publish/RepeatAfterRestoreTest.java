@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
@@ -45,34 +46,28 @@ class RepeatAfterRestoreTest extends StorageFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void additionsApplyAgainAfterAnUnreadableObjectWasReplaced(boolean isMissing) {
+  void anUnreadableObjectWithAdditionsIsNeitherReplacedNorDeletedBeforeItsRepair(
+      boolean isMissing) {
     IntStream.of(1, 2).forEach(id -> addId(publisher, id));
     damageCurrentObject(isMissing);
-    publisher.publishSegment("a", IdSet.of(0), ALLOW_REMOVALS);
 
-    assertThat(IntStream.of(1, 2, 1).mapToLong(id -> addId(publisher, id)))
-        .containsExactly(5L, 6L, 5L);
+    assertFails(
+        ErrorCode.CORRUPT_DATA, () -> publisher.publishSegment("a", IdSet.of(0), ALLOW_REMOVALS));
+    assertFails(ErrorCode.CORRUPT_DATA, () -> publisher.deleteSegment("a", LoadOptions.DEFAULT));
+    new PointerRepairer(store, environment).repairPointer("a", null);
+
+    assertThat(IntStream.of(1, 2).mapToLong(id -> addId(publisher, id))).containsExactly(2L, 3L);
     assertContent("a", 0, 1, 2);
   }
 
   @Test
-  void additionsApplyAgainAfterASegmentWithoutItsObjectWasDeletedAndCreated() {
-    addId(publisher, 1);
-    damageCurrentObject(true);
-    publisher.deleteSegment("a", LoadOptions.DEFAULT);
-    publisher.publishSegment("a", IdSet.of(0));
-
-    addId(publisher, 1);
-    assertContent("a", 0, 1);
-  }
-
-  @Test
-  void aReplacementWhoseMissingObjectWasReplacedConflicts() {
+  void theReplacementOfAMissingObjectWithoutAdditionsUndoesNothing() {
     publisher.publishSegment("a", IdSet.of(1), NIGHTLY);
     damageCurrentObject(true);
     publisher.publishSegment("a", IdSet.of(0));
 
-    assertFails(ErrorCode.CONFLICT, () -> publisher.publishSegment("a", IdSet.of(1), NIGHTLY));
+    assertThat(publisher.publishSegment("a", IdSet.of(1), NIGHTLY).version()).isEqualTo(2);
+    assertContent("a", 0);
   }
 
   @ParameterizedTest
