@@ -1,5 +1,7 @@
 package io.roost.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -154,8 +156,30 @@ class AdminCommandTest {
     assertThat(runCommand(0, "rollback vip 1")).contains("vip\t3\t1");
   }
 
-  @Test
-  void invalidArgumentsAreRefused() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void backupRepairsAnObjectAndRestoresTheStore(boolean isDirectory, @TempDir Path backups) {
+  String location = isDirectory ? backups.toString() : "s3://backups/roost";
+  assertThat(runCommand(2, "restore --from " + location)).contains("no complete backup");
+  assertThat(runCommand(0, "backup --json --to " + location)).contains("\"backup\":1", "\"copied_segments\":1");
+  assertThat(runCommand(0, "backup --json --to " + location)).contains("\"copied_segments\":0");
+  assertThat(runCommand(2, "restore --from " + location)).contains("needs an empty prefix");
+
+  store.delete(current.getObjectKey());
+  assertThat(runCommand(0, "repair vip --from " + location)).contains("vip\t2\t2\trecomputed");
+
+  store.list("").forEach(object -> store.delete(object.key()));
+  assertThat(runCommand(1, "backup --to " + location)).contains("has no segments");
+  assertThat(runCommand(2, "restore --backup 3 --from " + location)).contains("[1, 2]");
+  assertThat(runCommand(0, "restore --from " + location)).contains("replay_from", "vip\t2\t2\t");
+  runCommand(0, "verify");
+  assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
+}
+
+@Test void invalidArgumentsAreRefused() {
+assertThat(runCommand(2, "backup --to " + STORE_URL)).contains("must differ");
+assertThat(runCommand(2, "backup --to gs://bucket")).contains("s3://BUCKET");
+assertThat(runCommand(2, "backup --to s3://backups --keep 0")).contains("--keep");
     assertThat(runCommand(2, "gc --retention 9m")).contains("at least 10 minutes");
     assertThat(runCommand(2, "gc --retention soon")).contains("'soon'");
     assertThat(runCommand(2, "policy vip --max-removed-share NaN")).contains("from 0 to 1");

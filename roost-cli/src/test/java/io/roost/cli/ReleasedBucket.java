@@ -1,5 +1,9 @@
 package io.roost.cli;
 
+import io.roost.storage.backup.DirectoryStore;
+import io.roost.storage.backup.TransferProgress;
+import io.roost.storage.backup.Backup;
+import io.roost.storage.backup.Restore;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.CatalogWriter;
@@ -136,5 +140,15 @@ final class ReleasedBucket {
       }
       publisher.updatePolicy("opted-out", _ -> POLICY);
     }
+  }
+
+  /** Returns a new store that was restored from a backup of {@code store} in {@code directory}. */
+  static ObjectStore restoreBackup(ObjectStore store, Path directory) {
+    var location = new DirectoryStore(directory);
+    var restored = new InMemoryObjectStore();
+    var progress = new TransferProgress();
+    Backup.createBackup(store, location, StorageEnvironment.SYSTEM, new Backup.Options(1, false), progress);
+    Restore.restoreBackup(restored, location, StorageEnvironment.SYSTEM, Restore.Options.DEFAULT, progress);
+    return restored;
   }
 }

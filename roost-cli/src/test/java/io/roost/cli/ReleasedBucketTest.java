@@ -1,5 +1,8 @@
 package io.roost.cli;
 
+import io.roost.storage.metadata.MetadataReader;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static io.roost.cli.ReleasedBucket.VERSION_COUNT;
 import static io.roost.cli.ReleasedBucket.createLoadOptions;
 import static io.roost.cli.ReleasedBucket.createOptedOutIds;
@@ -104,7 +107,24 @@ class ReleasedBucketTest {
   }
 
   @Test
-  void aDeletedPointerIsDamageAndNotANewSegment() {
+void aRestoredBackupHasTheSameSegmentsHistoryAndPolicy(@TempDir Path directory) {
+  ObjectStore restored = ReleasedBucket.restoreBackup(store, directory);
+  var report = new StoreInspector(restored, StorageEnvironment.SYSTEM).verifySegments(List.of());
+
+  assertThat(report.errors()).isEmpty();
+  assertThat(report.warnings()).isEmpty();
+  assertThat(report.segmentCount()).isEqualTo(4);
+  for (String segment : List.of("mixed", "eu:empty.1", "deleted", "opted-out")) {
+    assertThat(new MetadataReader(restored).readPointer(segment).pointer()).isEqualTo(publisher.readPointer(segment));
+    assertThat(readRecords(restored, segment)).isEqualTo(readRecords(store, segment));
+  }
+}
+
+private static List<VersionRecord> readRecords(ObjectStore target, String segment) {
+  return new StoreInspector(target, StorageEnvironment.SYSTEM).readHistory(segment, 1000).stream().map(StoreInspector.HistoryEntry::record).toList();
+}
+
+@Test void aDeletedPointerIsDamageAndNotANewSegment() {
     var objects = store.list(ObjectKey.PREFIX);
     store.delete(Pointer.getKey("mixed"));
 

@@ -1,5 +1,9 @@
 package io.roost.cli;
 
+import java.nio.file.Path;
+import io.roost.storage.RestoreGuard;
+import org.junit.jupiter.api.io.TempDir;
+import io.roost.storage.store.StoreRetrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,15 +22,18 @@ class ReleasedUpdatesTest {
   @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
   void additionsAndRollbacksRemainInForce(String archiveName) throws IOException {
     ObjectStore store = ReleasedBucket.loadArchive(archiveName);
-    try (var publisher = new Publisher(store)) {
-      assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
+    checkUpdateRules(store, 42); }
+
+@ParameterizedTest @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"}) void theyRemainInForceThroughABackup(String archiveName, @TempDir Path directory) throws IOException { ObjectStore restored = ReleasedBucket.restoreBackup(ReleasedBucket.loadArchive(archiveName), directory); checkUpdateRules(restored, new RestoreGuard(restored, StoreRetrier.NONE).readVersionFloor()); }
+
+private static void checkUpdateRules(ObjectStore store, long nextVersion) { try (var publisher = new Publisher(store)) { assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
           .hasMessageContaining("addition at version 40");
       assertThat(IntStream.of(2, -20, 39, 40, 40))
           .map(id ->
               publisher
                   .addIds("opted-out", IdSet.of(id), LoadOptions.DEFAULT.withLoadId("add-" + id))
                   .version())
-          .containsExactly(2L, 20L, 39L, 42L, 42L);
+          .containsExactly(2L, 20L, 39L, nextVersion, nextVersion);
     }
   }
 }

@@ -19,8 +19,11 @@ final class TestReaders {
   private TestReaders() {}
 
   /** Returns a reader that is ready. */
-  static ReaderServer startReader(ObjectStore store) throws InterruptedException {
-    var settings =
+  static ReaderServer startReader(ObjectStore store) throws InterruptedException { ReaderServer reader = createReader(store); awaitReady(reader); return reader; }
+
+static void awaitReady(ReaderServer reader) throws InterruptedException { waitUntil(reader::isReady); }
+
+static ReaderServer createReader(ObjectStore store) throws InterruptedException { var settings =
         new ReaderSettings(
             new HostPort("127.0.0.1", 0),
             null,
@@ -30,9 +33,7 @@ final class TestReaders {
             1,
             new ConnectionOptions(TOKEN, null),
             null);
-    var reader = new ReaderServer(settings, (_, _) -> store);
-    waitUntil(reader::isReady);
-    return reader;
+    return new ReaderServer(settings, (_, _) -> store);
   }
 
   static RoostClient connectClient(ReaderServer reader) {

@@ -89,7 +89,12 @@ public final class StoreIdentity implements AutoCloseable {
     return isRestoreRunning || (ids.isEmpty() && !wasRejected);
   }
 
-  /** Returns the refusal for a request that arrives while {@link #isPending}. */
+  /** Fails with {@code store_unavailable} while {@code roost restore} has not finished. */
+public void checkRestoreFinished() {
+  if (isRestoreRunning) { throw RestoreGuard.createRunningRestoreError(); }
+}
+
+/** Returns the refusal for a request that arrives while {@link #isPending}. */
   public static RoostException createPendingError() {
     return new RoostException(
         ErrorCode.STORE_UNAVAILABLE,

@@ -96,6 +96,7 @@ final class QueryCommands {
   }
 
   private PreparedExpression prepareKey(RespCommand command, int index) {
+    services.storeIdentity().checkRestoreFinished();
     return services
         .checks()
         .prepare(command.getBytes(), command.getOffset(index), command.getLength(index));

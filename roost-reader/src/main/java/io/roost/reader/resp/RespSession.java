@@ -156,6 +156,7 @@ final class RespSession implements Session {
       if (command.getArgumentCount() == 3
           && connectionCommands.isAuthenticated()
           && (command.hasName(GETBIT) || command.hasName(SISMEMBER))) {
+        frontEnd.services.storeIdentity().checkRestoreFinished();
         frontEnd.pipeline.addCheck(command, replies);
         return true;
       }

@@ -1,0 +1,44 @@
+package io.roost.cli;
+
+import java.util.List;
+import io.roost.reader.ReaderServer;
+import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.Publisher;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.InMemoryObjectStore;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
+
+class RunningRestoreTest {
+  @Test
+  @Timeout(60)
+  void aReaderAnswersNothingUntilTheRestoreHasFinished() throws Exception {
+    var store = new InMemoryObjectStore();
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("vip", IdSet.of(1));
+    }
+    var guard = new RestoreGuard(store, StoreRetrier.NONE);
+    guard.beginRestore("0123456789abcdef");
+
+    try (ReaderServer reader = TestReaders.createReader(store);
+        var socket = new Socket("127.0.0.1", reader.getAddress().port());
+        var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+      socket.getOutputStream().write(("AUTH " + TestReaders.TOKEN + "\r\nGETBIT vip 1\r\n").getBytes(UTF_8));
+      assertThat(replies.readLine()).isEqualTo("+OK");
+      assertThat(replies.readLine()).startsWith("-").contains("roost restore");
+      assertThat(reader.isReady()).isFalse();
+
+      guard.endRestore(0, List.of(), StorageEnvironment.SYSTEM);
+      TestReaders.awaitReady(reader);
+      socket.getOutputStream().write("GETBIT vip 1\r\n".getBytes(UTF_8));
+      assertThat(replies.readLine()).isEqualTo(":1");
+    }
+  }
+}
