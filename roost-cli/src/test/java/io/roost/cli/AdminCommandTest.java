@@ -1,7 +1,5 @@
 package io.roost.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminCommandTest {
   private static final String STORE_URL = "s3://bucket/prefix";
@@ -157,29 +157,31 @@ class AdminCommandTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void backupRepairsAnObjectAndRestoresTheStore(boolean isDirectory, @TempDir Path backups) {
-  String location = isDirectory ? backups.toString() : "s3://backups/roost";
-  assertThat(runCommand(2, "restore --from " + location)).contains("no complete backup");
-  assertThat(runCommand(0, "backup --json --to " + location)).contains("\"backup\":1", "\"copied_segments\":1");
-  assertThat(runCommand(0, "backup --json --to " + location)).contains("\"copied_segments\":0");
-  assertThat(runCommand(2, "restore --from " + location)).contains("needs an empty prefix");
+  @ValueSource(booleans = {false, true})
+  void backupRepairsAnObjectAndRestoresTheStore(boolean isDirectory, @TempDir Path backups) {
+    String location = isDirectory ? backups.toString() : "s3://backups/roost";
+    assertThat(runCommand(2, "restore --from " + location)).contains("no complete backup");
+    assertThat(runCommand(0, "backup --json --to " + location))
+        .contains("\"backup\":1", "\"copied_segments\":1");
+    assertThat(runCommand(0, "backup --json --to " + location)).contains("\"copied_segments\":0");
+    assertThat(runCommand(2, "restore --from " + location)).contains("needs an empty prefix");
 
-  store.delete(current.getObjectKey());
-  assertThat(runCommand(0, "repair vip --from " + location)).contains("vip\t2\t2\trecomputed");
+    store.delete(current.getObjectKey());
+    assertThat(runCommand(0, "repair vip --from " + location)).contains("vip\t2\t2\trecomputed");
 
-  store.list("").forEach(object -> store.delete(object.key()));
-  assertThat(runCommand(1, "backup --to " + location)).contains("has no segments");
-  assertThat(runCommand(2, "restore --backup 3 --from " + location)).contains("[1, 2]");
-  assertThat(runCommand(0, "restore --from " + location)).contains("replay_from", "vip\t2\t2\t");
-  runCommand(0, "verify");
-  assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
-}
+    store.list("").forEach(object -> store.delete(object.key()));
+    assertThat(runCommand(1, "backup --to " + location)).contains("has no segments");
+    assertThat(runCommand(2, "restore --backup 3 --from " + location)).contains("[1, 2]");
+    assertThat(runCommand(0, "restore --from " + location)).contains("replay_from", "vip\t2\t2\t");
+    runCommand(0, "verify");
+    assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
+  }
 
-@Test void invalidArgumentsAreRefused() {
-assertThat(runCommand(2, "backup --to " + STORE_URL)).contains("must differ");
-assertThat(runCommand(2, "backup --to gs://bucket")).contains("s3://BUCKET");
-assertThat(runCommand(2, "backup --to s3://backups --keep 0")).contains("--keep");
+  @Test
+  void invalidArgumentsAreRefused() {
+    assertThat(runCommand(2, "backup --to " + STORE_URL)).contains("must differ");
+    assertThat(runCommand(2, "backup --to gs://bucket")).contains("s3://BUCKET");
+    assertThat(runCommand(2, "backup --to s3://backups --keep 0")).contains("--keep");
     assertThat(runCommand(2, "gc --retention 9m")).contains("at least 10 minutes");
     assertThat(runCommand(2, "gc --retention soon")).contains("'soon'");
     assertThat(runCommand(2, "policy vip --max-removed-share NaN")).contains("from 0 to 1");

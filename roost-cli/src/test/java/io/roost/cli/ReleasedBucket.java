@@ -1,11 +1,11 @@
 package io.roost.cli;
 
-import io.roost.storage.backup.DirectoryStore;
-import io.roost.storage.backup.TransferProgress;
-import io.roost.storage.backup.Backup;
-import io.roost.storage.backup.Restore;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.backup.Backup;
+import io.roost.storage.backup.DirectoryStore;
+import io.roost.storage.backup.Restore;
+import io.roost.storage.backup.TransferProgress;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
@@ -147,8 +147,10 @@ final class ReleasedBucket {
     var location = new DirectoryStore(directory);
     var restored = new InMemoryObjectStore();
     var progress = new TransferProgress();
-    Backup.createBackup(store, location, StorageEnvironment.SYSTEM, new Backup.Options(1, false), progress);
-    Restore.restoreBackup(restored, location, StorageEnvironment.SYSTEM, Restore.Options.DEFAULT, progress);
+    Backup.createBackup(
+        store, location, StorageEnvironment.SYSTEM, new Backup.Options(1, false), progress);
+    Restore.restoreBackup(
+        restored, location, StorageEnvironment.SYSTEM, Restore.Options.DEFAULT, progress);
     return restored;
   }
 }

@@ -1,8 +1,5 @@
 package io.roost.cli;
 
-import io.roost.storage.metadata.MetadataReader;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static io.roost.cli.ReleasedBucket.VERSION_COUNT;
 import static io.roost.cli.ReleasedBucket.createLoadOptions;
 import static io.roost.cli.ReleasedBucket.createOptedOutIds;
@@ -20,18 +17,21 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -107,24 +107,27 @@ class ReleasedBucketTest {
   }
 
   @Test
-void aRestoredBackupHasTheSameSegmentsHistoryAndPolicy(@TempDir Path directory) {
-  ObjectStore restored = ReleasedBucket.restoreBackup(store, directory);
-  var report = new StoreInspector(restored, StorageEnvironment.SYSTEM).verifySegments(List.of());
+  void aRestoredBackupHasTheSameSegmentsHistoryAndPolicy(@TempDir Path directory) {
+    ObjectStore restored = ReleasedBucket.restoreBackup(store, directory);
+    var report = new StoreInspector(restored, StorageEnvironment.SYSTEM).verifySegments(List.of());
 
-  assertThat(report.errors()).isEmpty();
-  assertThat(report.warnings()).isEmpty();
-  assertThat(report.segmentCount()).isEqualTo(4);
-  for (String segment : List.of("mixed", "eu:empty.1", "deleted", "opted-out")) {
-    assertThat(new MetadataReader(restored).readPointer(segment).pointer()).isEqualTo(publisher.readPointer(segment));
-    assertThat(readRecords(restored, segment)).isEqualTo(readRecords(store, segment));
+    assertThat(report.errors()).isEmpty();
+    assertThat(report.warnings()).isEmpty();
+    assertThat(report.segmentCount()).isEqualTo(4);
+    for (String segment : List.of("mixed", "eu:empty.1", "deleted", "opted-out")) {
+      assertThat(new MetadataReader(restored).readPointer(segment).pointer())
+          .isEqualTo(publisher.readPointer(segment));
+      assertThat(readRecords(restored, segment)).isEqualTo(readRecords(store, segment));
+    }
   }
-}
 
-private static List<VersionRecord> readRecords(ObjectStore target, String segment) {
-  return new StoreInspector(target, StorageEnvironment.SYSTEM).readHistory(segment, 1000).stream().map(StoreInspector.HistoryEntry::record).toList();
-}
+  private static List<VersionRecord> readRecords(ObjectStore target, String segment) {
+    return new StoreInspector(target, StorageEnvironment.SYSTEM)
+        .readHistory(segment, 1000).stream().map(StoreInspector.HistoryEntry::record).toList();
+  }
 
-@Test void aDeletedPointerIsDamageAndNotANewSegment() {
+  @Test
+  void aDeletedPointerIsDamageAndNotANewSegment() {
     var objects = store.list(ObjectKey.PREFIX);
     store.delete(Pointer.getKey("mixed"));
 

@@ -1,18 +1,18 @@
 package io.roost.cli;
 
-import java.nio.file.Path;
-import io.roost.storage.RestoreGuard;
-import org.junit.jupiter.api.io.TempDir;
-import io.roost.storage.store.StoreRetrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,11 +22,21 @@ class ReleasedUpdatesTest {
   @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
   void additionsAndRollbacksRemainInForce(String archiveName) throws IOException {
     ObjectStore store = ReleasedBucket.loadArchive(archiveName);
-    checkUpdateRules(store, 42); }
+    checkUpdateRules(store, 42);
+  }
 
-@ParameterizedTest @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"}) void theyRemainInForceThroughABackup(String archiveName, @TempDir Path directory) throws IOException { ObjectStore restored = ReleasedBucket.restoreBackup(ReleasedBucket.loadArchive(archiveName), directory); checkUpdateRules(restored, new RestoreGuard(restored, StoreRetrier.NONE).readVersionFloor()); }
+  @ParameterizedTest
+  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
+  void theyRemainInForceThroughABackup(String archiveName, @TempDir Path directory)
+      throws IOException {
+    ObjectStore restored =
+        ReleasedBucket.restoreBackup(ReleasedBucket.loadArchive(archiveName), directory);
+    checkUpdateRules(restored, new RestoreGuard(restored, StoreRetrier.NONE).readVersionFloor());
+  }
 
-private static void checkUpdateRules(ObjectStore store, long nextVersion) { try (var publisher = new Publisher(store)) { assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
+  private static void checkUpdateRules(ObjectStore store, long nextVersion) {
+    try (var publisher = new Publisher(store)) {
+      assertThatThrownBy(() -> publisher.publishSegment("opted-out", IdSet.of(1)))
           .hasMessageContaining("addition at version 40");
       assertThat(IntStream.of(2, -20, 39, 40, 40))
           .map(id ->

@@ -1,20 +1,22 @@
 package io.roost.cli;
 
-import java.util.List;
-import io.roost.reader.ReaderServer;
-import io.roost.bitmap.IdSet;
-import io.roost.storage.publish.Publisher;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import io.roost.storage.RestoreGuard;
-import io.roost.storage.StorageEnvironment;
-import io.roost.storage.store.StoreRetrier;
-import io.roost.storage.store.InMemoryObjectStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.reader.ReaderServer;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.StoreRetrier;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RunningRestoreTest {
   @Test
@@ -28,9 +30,11 @@ class RunningRestoreTest {
     guard.beginRestore("0123456789abcdef");
 
     try (ReaderServer reader = TestReaders.createReader(store);
-        var socket = new Socket("127.0.0.1", reader.getAddress().port());
+        var socket = new Socket(InetAddress.getLoopbackAddress(), reader.getAddress().port());
         var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
-      socket.getOutputStream().write(("AUTH " + TestReaders.TOKEN + "\r\nGETBIT vip 1\r\n").getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(("AUTH " + TestReaders.TOKEN + "\r\nGETBIT vip 1\r\n").getBytes(UTF_8));
       assertThat(replies.readLine()).isEqualTo("+OK");
       assertThat(replies.readLine()).startsWith("-").contains("roost restore");
       assertThat(reader.isReady()).isFalse();

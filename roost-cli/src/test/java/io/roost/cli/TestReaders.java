@@ -19,11 +19,18 @@ final class TestReaders {
   private TestReaders() {}
 
   /** Returns a reader that is ready. */
-  static ReaderServer startReader(ObjectStore store) throws InterruptedException { ReaderServer reader = createReader(store); awaitReady(reader); return reader; }
+  static ReaderServer startReader(ObjectStore store) throws InterruptedException {
+    ReaderServer reader = createReader(store);
+    awaitReady(reader);
+    return reader;
+  }
 
-static void awaitReady(ReaderServer reader) throws InterruptedException { waitUntil(reader::isReady); }
+  static void awaitReady(ReaderServer reader) throws InterruptedException {
+    waitUntil(reader::isReady);
+  }
 
-static ReaderServer createReader(ObjectStore store) throws InterruptedException { var settings =
+  static ReaderServer createReader(ObjectStore store) throws InterruptedException {
+    var settings =
         new ReaderSettings(
             new HostPort("127.0.0.1", 0),
             null,

@@ -90,11 +90,13 @@ public final class StoreIdentity implements AutoCloseable {
   }
 
   /** Fails with {@code store_unavailable} while {@code roost restore} has not finished. */
-public void checkRestoreFinished() {
-  if (isRestoreRunning) { throw RestoreGuard.createRunningRestoreError(); }
-}
+  public void checkRestoreFinished() {
+    if (isRestoreRunning) {
+      throw RestoreGuard.createRunningRestoreError();
+    }
+  }
 
-/** Returns the refusal for a request that arrives while {@link #isPending}. */
+  /** Returns the refusal for a request that arrives while {@link #isPending}. */
   public static RoostException createPendingError() {
     return new RoostException(
         ErrorCode.STORE_UNAVAILABLE,

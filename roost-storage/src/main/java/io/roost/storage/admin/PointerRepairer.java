@@ -1,5 +1,7 @@
 package io.roost.storage.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -83,6 +85,9 @@ public final class PointerRepairer {
 
   /** The object key that selects a tombstone. */
   public static final String TOMBSTONE_KEY = "none";
+
+  /** The key of the object whose ids a repair's version has. */
+  private static final String COPY_NOTE = "copy_of";
 
   /** The version after which the gap before a repair's version starts, although records follow. */
   private static final String GAP_NOTE = "gap_after";
@@ -171,7 +176,10 @@ public final class PointerRepairer {
               .withStartVersion(repaired.getVersion())
               .withAllowEmpty(true),
           load ->
-              load.publishIds(load.readBase(), Map.of(VersionKind.ROLLBACK_NOTE, "0"), Map.of()));
+              load.publishIds(
+                  load.readBase(),
+                  Map.of(VersionKind.ROLLBACK_NOTE, "0"),
+                  Map.of(COPY_NOTE, requireNonNull(load.getBaseData()).getObjectKey())));
       return publisher.readPointer(segment);
     }
   }
@@ -478,7 +486,7 @@ public final class PointerRepairer {
       }
       Map<String, String> notes = new HashMap<>(gapNotes);
       if (source != null) {
-        notes.put("copy_of", source.getObjectKey());
+        notes.put(COPY_NOTE, source.getObjectKey());
       }
       if (objectKey != null) {
         notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(findParentVersion(source)));

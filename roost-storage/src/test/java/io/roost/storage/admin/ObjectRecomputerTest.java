@@ -47,7 +47,11 @@ class ObjectRecomputerTest extends DamageFixture {
             publisher
                 .beginLoad("vip", LoadOptions.DEFAULT)
                 .publishUpdate(IdUpdate.of(IdSet.of(-step), ids));
-case 5 -> publisher.publishAfterUpdates("vip", LoadOptions.DEFAULT.withStartVersion(version - random.nextInt(3)), load -> load.publishRollback(version - 3, _ -> {}));
+        case 5 ->
+            publisher.publishAfterUpdates(
+                "vip",
+                LoadOptions.DEFAULT.withStartVersion(version - random.nextInt(3)),
+                load -> load.publishRollback(version - 3, _ -> {}));
         default -> publisher.addIds("vip", ids, LoadOptions.DEFAULT);
       }
     }
