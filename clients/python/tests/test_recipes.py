@@ -3,7 +3,6 @@
 import asyncio
 import json
 import re
-import shutil
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -192,7 +191,9 @@ def test_a_send_survives_a_readers_death_and_its_own(
 
 def test_restores_a_backup(client: roost.Client, cluster: Cluster, tmp_path: Path) -> None:
     client.publish_ids("opted-out", [1, 2])
-    shutil.copytree(cluster.directory / "data", tmp_path / "data")
+    subprocess.run(
+        ["roost", "backup", "--to", "backups"], env=cluster.environment, cwd=tmp_path, check=True
+    )
     (tmp_path / "unsubscribes-since-backup.txt").write_text("3\n")
 
     with Cluster(tmp_path) as restored:

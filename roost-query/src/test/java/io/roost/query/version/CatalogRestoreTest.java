@@ -3,6 +3,7 @@ package io.roost.query.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.HeadGuard;
@@ -10,7 +11,10 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +89,11 @@ class CatalogRestoreTest {
             return response;
           }
         };
-    new CatalogWriter(store, StorageEnvironment.SYSTEM).repairHead();
+    // The hooks are not thread-safe, so parallel requests run on this thread.
+    var environment =
+        new StorageEnvironment(
+            TimeSource.SYSTEM, new Random(), Runnable::run, Duration.ofSeconds(30));
+    new CatalogWriter(store, environment).repairHead();
   }
 
   /** Leaves the catalog as release f3adcc0 writes it on S3. */
