@@ -11,6 +11,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -32,17 +33,24 @@ class RunningRestoreTest {
     try (ReaderServer reader = TestReaders.createReader(store);
         var socket = new Socket(InetAddress.getLoopbackAddress(), reader.getAddress().port());
         var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
-      socket
-          .getOutputStream()
-          .write(("AUTH " + TestReaders.TOKEN + "\r\nGETBIT vip 1\r\n").getBytes(UTF_8));
+      sendCommand(socket, "AUTH", TestReaders.TOKEN);
+      sendCommand(socket, "GETBIT", "vip", "1");
       assertThat(replies.readLine()).isEqualTo("+OK");
       assertThat(replies.readLine()).startsWith("-").contains("roost restore");
       assertThat(reader.isReady()).isFalse();
 
       guard.endRestore(0, List.of(), StorageEnvironment.SYSTEM);
       TestReaders.awaitReady(reader);
-      socket.getOutputStream().write("GETBIT vip 1\r\n".getBytes(UTF_8));
+      sendCommand(socket, "GETBIT", "vip", "1");
       assertThat(replies.readLine()).isEqualTo(":1");
     }
+  }
+
+  private static void sendCommand(Socket socket, String... arguments) throws IOException {
+    var command = new StringBuilder("*" + arguments.length + "\r\n");
+    for (String argument : arguments) {
+      command.append("$" + argument.length() + "\r\n" + argument + "\r\n");
+    }
+    socket.getOutputStream().write(command.toString().getBytes(UTF_8));
   }
 }
