@@ -89,6 +89,10 @@ public final class StoreIdentity implements AutoCloseable {
     return isRestoreRunning || (ids.isEmpty() && !wasRejected);
   }
 
+  public boolean isRestoreRunning() {
+    return isRestoreRunning;
+  }
+
   /** Fails with {@code store_unavailable} while {@code roost restore} has not finished. */
   public void checkRestoreFinished() {
     if (isRestoreRunning) {

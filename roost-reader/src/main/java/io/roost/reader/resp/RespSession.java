@@ -70,6 +70,7 @@ final class RespSession implements Session {
       do {
         int checksEnd =
             connectionCommands.isAuthenticated()
+                    && !frontEnd.services.storeIdentity().isRestoreRunning()
                 ? frontEnd.pipeline.addChecks(bytes, position, length, replies)
                 : position;
         if (checksEnd > position) {
