@@ -25,6 +25,7 @@ import io.roost.writer.input.TestInputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,7 +82,10 @@ class SegmentLoaderTest {
   void aRepeatedQueryLoadSucceedsAfterItsResultIsCollected() {
     LoadOptions options = LoadOptions.DEFAULT.withLoadId("query");
     VersionRecord original =
-        publisher.publishSegment("a", IdSet.of(5), options.withNote("query", "b OR c"));
+        publisher
+            .beginLoad("a", options)
+            .publishIds(
+                IdSet.of(5), Map.of("query", "b OR c"), Map.of("source_versions", "b@1 c@1"));
     replaceAndCollectVersions();
 
     assertThat(
