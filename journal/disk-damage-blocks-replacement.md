@@ -1,4 +1,4 @@
-# A damaged disk block stops a replacement until its key is deleted (open)
+# A damaged disk block stops a replacement until its key is deleted
 
 Found by an independent model tester, as a cost of [comparing the store's checksum](transit-damage-taken-for-corruption.md).
 
@@ -17,3 +17,5 @@ A third kind of version, after which repeats of earlier additions are refused, w
 
 **Tests.** `TransitDamageTest.expectedFailureObjectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced` shows the bug. `replacementDuringDamageOfOneKeyInTransitUndoesNoAddition`
 fails with the attempt.
+
+[A later change](failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

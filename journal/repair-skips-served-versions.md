@@ -1,4 +1,4 @@
-# A repair long after a restore skipped versions that had been served (partly fixed)
+# A repair long after a restore skipped versions that had been served
 
 Found by an independent model tester, in the review of [skipped version numbers](whole-bucket-restore.md).
 
@@ -10,3 +10,5 @@ Found by an independent model tester, in the review of [skipped version numbers]
 The other guess would answer `@>=N` without the ids of N after an ordinary restore, so a fix needs a new record from the confirmation. That was not attempted.
 
 **Test.** `VersionGapTest.repairOfAnObjectThatIsCorruptedAfterTheRestoreSkipsNoServedVersion`, and `expectedFailureRepairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion`.
+
+[A later change](failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

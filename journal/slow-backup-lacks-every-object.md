@@ -12,3 +12,5 @@ Found by an independent model tester.
 A copy only lists and reads, which changes no response that a collector gets, so only a collector that deletes nothing could avoid it.
 
 **Cost.** Replaced versions take space for that long.
+
+[`roost backup`](backup-and-restore.md) has no such limit, and its tests replaced the one named here.

@@ -32,3 +32,5 @@ Without a checksum, as with SSE-KMS, the two remain indistinguishable. A repair 
 ## Cost
 
 Each check of a key that is really corrupt takes 2 s, 32 reads instead of 4, and a read of the whole object. A repair checks it up to three times.
+
+[A later change](failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

@@ -1,4 +1,4 @@
-# A truncated object in a backup left its version out of the gap (partly fixed)
+# A truncated object in a backup left its version out of the gap
 
 Found by an independent model tester. 9157ec8 has it too.
 
@@ -13,3 +13,5 @@ Found by an independent model tester. 9157ec8 has it too.
 **Tests.** `VersionGapTest.repairSkipsTheVersionWhoseObjectTheCopyTruncated` and `expectedFailureRepairSkipsTheVersionWhoseObjectTheCopyCorrupted`.
 
 **Cost.** One LIST in such a repair. An object that is truncated after the restore now refuses running clients after the repair, as a deleted one does.
+
+[A later change](failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

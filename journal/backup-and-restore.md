@@ -1,0 +1,39 @@
+# Backup and restore as commands
+
+## Problem
+
+A backup was a copy of every key by an S3 tool. Such a copy mixes keys of different times, so the manual's restore had six steps with a dozen branches,
+and many entries of this journal repair one mixture each. A copy that outlasted the retention [lacked every object of a busy segment](slow-backup-lacks-every-object.md).
+The tool lacks one fact, which Roost has: a pointer names everything that a segment needs, and all of that is immutable.
+
+## Design
+
+A segment's copy is the state at one read of its pointer. The object is copied first, since only it can be collected; if it has been, the segment starts again.
+
+| Decision | Chosen | Rejected, and why (by reasoning; only the chosen design was built) |
+| --- | --- | --- |
+| Layout | One blob for the object, and packs for the history | A mirror of the keys: a list with 300 additions a second gains 26 million keys a day, which each run would list and copy one by one |
+| Load keys and the load index | Computed by the restore from the records | Copying them: they can describe versions after the pointer |
+| What changed | The listed ETag of the pointer; records by version number; other history keys by ETag | Modification times, which need a margin for clocks |
+| Completion | A compare-and-swap of one head | A manifest key that is created once: a stalled run can create it again after cleanup |
+| Cleanup | Each blob's key has its run's number, and a run deletes only up to its own | Content-addressed keys alone: a stalled run deletes a blob that a later one has reused |
+| The mark of an unfinished restore | In `guard/version-floor` | Its own key: one more read for each publish, and earlier releases would ignore it |
+| A damaged segment | It keeps its previous copy, and the command exits with 1 | Failing the run, which leaves all other segments without a backup |
+
+A start record after the pointer's version is left out, because it would fail that load's replay. Unknown directories of the history are copied as they are.
+
+## Wrong guesses
+
+- Cleanup first skipped an unreadable manifest, since nothing can be restored from it. `InterruptionTest` stalled a run at each request in turn, and found that its
+  own manifest can be unreadable because two later runs have replaced it. It then deleted the blobs that those runs had kept. Now an unreadable manifest stops the cleanup.
+- Refusing a restore's queries in `RespSession.executeCommand` looked complete. `RunningRestoreTest` got an answer through the pipelined fast path.
+- Load ids alone do not make an overlapping replay safe. A review replayed a removal that had no load id, and then an addition that the backup held: the removal applied again, and the addition did not.
+
+## Measurements
+
+None yet.
+
+## Limits
+
+Replaced versions' objects are not copied, so a rollback to one cannot be replayed. A later run checks earlier blobs only by their listed length.
+A restore writes one key for each combined load id, so its time grows with a list's whole history.
