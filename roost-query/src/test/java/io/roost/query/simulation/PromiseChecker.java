@@ -260,7 +260,10 @@ final class PromiseChecker extends InterceptingObjectStore {
     pointer
         .findRecord(pointer.getVersion())
         .filter(record -> !commits.contains(record))
-        .ifPresent(record -> updates.deriveAdditions(pointer, record));
+        .ifPresent(record -> {
+          updates.deriveAdditions(pointer, record);
+          updates.deriveRollback(record, version -> metadata.readRecordOrLost(pointer, version));
+        });
     if (timeline.wasDamaged) {
       pointer
           .findRecord(pointer.getVersion())

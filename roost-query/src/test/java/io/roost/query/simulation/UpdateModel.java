@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -76,8 +77,7 @@ final class UpdateModel {
 
   /** If additions made {@code record}, expects their ids and those of the version before it. */
   void deriveAdditions(Pointer pointer, VersionRecord record) {
-    List<AddedId> additions =
-        listCallerIds(record).stream().map(additionsByLoad::get).filter(Objects::nonNull).toList();
+    List<AddedId> additions = listUpdates(record);
     if (additions.isEmpty()) {
       return;
     }
@@ -116,6 +116,34 @@ final class UpdateModel {
       ids.remove(update.removedId());
     }
     idsAfterAdditions.put(record.data(), ids.stream().mapToInt(id -> id).toArray());
+  }
+
+  /**
+   * If {@code record} is a rollback that kept later updates, expects its target's ids with them.
+   */
+  void deriveRollback(VersionRecord record, LongFunction<VersionRecord> history) {
+    String startVersion = record.notes().get("roost.reapplied_after");
+    if (startVersion == null) {
+      return;
+    }
+    Set<Integer> ids = new HashSet<>(IntStream.of(checker.getIds(record)).boxed().toList());
+    for (long version = Long.parseLong(startVersion) + 1; version < record.version(); version++) {
+      List<AddedId> updates = listUpdates(history.apply(version));
+      checker.check(
+          !updates.isEmpty(), "P3", record + " passed version " + version + ", which is no update");
+      for (AddedId update : updates) {
+        ids.add(update.id());
+        ids.remove(update.removedId());
+      }
+    }
+    idsAfterAdditions.put(record.data(), ids.stream().mapToInt(id -> id).toArray());
+  }
+
+  private List<AddedId> listUpdates(VersionRecord record) {
+    return listCallerIds(record).stream()
+        .map(additionsByLoad::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Omits the suffix of an addition that was applied again. */
