@@ -107,7 +107,7 @@ clocks, separate clocks beside eight busy loops, and one clock beside eight busy
 ## Cost
 
 A replacement, removal, rollback or deletion reads the pointer once more. Each writer sends one conditional GET a second. Each record has a
-note of about 50 bytes. [load-order.md](../docs/load-order.md) lists the faults in which a load conflicts without a competitor.
+note of about 50 bytes. load-order.md lists the faults in which a load conflicts without a competitor.
 
 `bin/roost bench-unsubscribe --seed 42` ran alternately on b050df6 and 54a5fae, three times each, on 32 cores. This is the cost of all fixes between them;
 it was not divided among them. No run lost an update.
