@@ -28,4 +28,5 @@ so the next token goes to a segment in proportion to its requests. Loads that ke
 
 The remaining failures were not analysed here. The readers drain into each other first, and then serve without a placement.
 
-`.ci/checks/restart` does not reproduce the collapse itself, which depends on the number of cores. It delays the snapshot by 1 s and counts pointer reads.
+`.ci/checks/restart` does not reproduce the collapse itself, which depends on the number of cores. It delays the snapshot by 1 s and counts pointer reads:
+0cd6bf2 sent 149, and the limit is 24.

@@ -42,3 +42,16 @@ The rival order, fixed shares with misses newest first, was not built.
 Each miss scanned all pending reads of its version, and the timer scanned all queued fetches every 5 ms. Both are now indexed. That alone did not end the collapse:
 two one-core readers completed 3,050 GET/s at 4,000 cold checks/s, and 1,750 at 6,000 and 12,000, while the collector's CPU time rose to 0.2-0.3 cores. A queue of one second starts no
 more reads than one of 0.1 s, so a backlog that lasts a second is cut to that.
+
+**That guess was wrong, and the collapse remains.** Answers a second on those readers, from single runs that did not alternate:
+
+| Offered cold checks/s | 0cd6bf2, two runs | With the indexes | And the short queue (e54ef6ed) |
+| ---: | ---: | ---: | ---: |
+| 4,000 | 1,627, 2,611 | 4,035 | 4,001 |
+| 6,000 | 2,506, 3,625 | 3,410 | 3,428 |
+| 12,000 | 3,597, 3,687 | 4,861 | 4,216 |
+| GET/s at 12,000 | 955, 1,061 | 1,732 | 1,242 |
+
+About 5,000 misses a second still reach the cache thread, and the collector still takes a quarter of a core. So the backlog is probably before the read queue, where
+misses are admitted by heap bytes. The next experiment is to refuse them on the event loop, by the number or the age of pending misses. Its risk is a cold start, in which thousands of misses
+wait for few reads.
