@@ -122,12 +122,11 @@ final class PartitionKeys {
     if (USER_ID_NAME.matcher(columnName).matches()) {
       return USER_ID_NAME.matcher(key).matches();
     }
-    if (USER_ID_NAME.matcher(key).matches() || PERSON_NAME.matcher(key).matches()) {
+    if (Fields.isIdName(key) || PERSON_NAME.matcher(key).matches()) {
       return true;
     }
     return !PERSON_NAME.matcher(columnName).matches()
-        && (Fields.isIdName(key)
-            || !(DIMENSION_NAME.matcher(key).matches()
-                || DATE_VALUE.matcher(partition.value()).matches()));
+        && !DIMENSION_NAME.matcher(key).matches()
+        && !DATE_VALUE.matcher(partition.value()).matches();
   }
 }

@@ -200,6 +200,9 @@ class InputReaderTest {
     "101/DE, 102/DE, age",
     "101/1/2027-01-08, 102/1/2027-01-08, age",
     "user_id=7, user_id=8, uid",
+    "id=7, id=8, account_id",
+    "player_id=7, player_id=8, account_id",
+    "campaign_id=7, campaign_id=8, customer_id",
     "101/20270108, 102/20270109, age",
     "101/2027, 102/2027, age",
     "101/2027-01-08, 102/2027-01-08, age",
@@ -224,7 +227,6 @@ class InputReaderTest {
     "2026/12/2026-12-31, 2027/01/2027-01-01, number",
     "101/2027-01-08, 102/2027-01-08, customer_id",
     "store=7, store=8, customer_id",
-    "campaign_id=7, campaign_id=8, customer_id",
     "account_id=7, account_id=8, user_id",
     "country=DE, country=FR, number"
   })
