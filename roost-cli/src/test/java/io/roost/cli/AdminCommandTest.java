@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.devstore.StoreSettings;
 import io.roost.devstore.TestStore;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.Pointer;
@@ -13,12 +14,14 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,9 +175,20 @@ class AdminCommandTest {
     store.list("").forEach(object -> store.delete(object.key()));
     assertThat(runCommand(1, "backup --to " + location)).contains("has no segments");
     assertThat(runCommand(2, "restore --backup 3 --from " + location)).contains("[1, 2]");
-    assertThat(runCommand(0, "restore --from " + location)).contains("replay_from", "vip\t2\t2\t");
+    assertThat(runCommand(0, "restore --from " + location))
+        .contains("after each segment's version", "replay_from", "vip\t2\t2\t");
     runCommand(0, "verify");
     assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
+  }
+
+  @Test
+  void aStoreThatIsBeingRestoredIsRefused() {
+    new RestoreGuard(store, StoreRetrier.NONE).beginRestore("0123456789abcdef");
+
+    for (String command :
+        List.of("list", "history vip", "verify", "verify vip", "policy vip", "cancel new a")) {
+      assertThat(runCommand(1, command)).contains("store_unavailable", "roost restore");
+    }
   }
 
   @Test

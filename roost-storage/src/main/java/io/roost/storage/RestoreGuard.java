@@ -90,6 +90,17 @@ public final class RestoreGuard {
     }
   }
 
+  /** As {@link #checkNoRunningRestore}, but passes if the credentials may not read the key. */
+  public void checkNoRunningRestoreIfReadable() {
+    try {
+      checkNoRunningRestore();
+    } catch (StoreException failure) {
+      if (failure.isTransient()) {
+        throw failure;
+      }
+    }
+  }
+
   /** Returns the id of the restore that has begun and not ended. */
   public Optional<String> findRunningRestore() {
     return readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeRestoreId);

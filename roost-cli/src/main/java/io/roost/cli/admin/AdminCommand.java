@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.roost.cli.options.StoreOptions;
 import io.roost.protocol.TaggedVersion;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.io.PrintWriter;
@@ -42,6 +44,12 @@ public abstract class AdminCommand implements Callable<Integer> {
     try (ObjectStore store = storeOptions.openStore()) {
       return executeCommand(store);
     }
+  }
+
+  /** Fails during a restore, in which the segments that exist so far would pass for all of them. */
+  static void checkNoRunningRestore(ObjectStore store) {
+    new RestoreGuard(store, StorageEnvironment.SYSTEM.createRetrier())
+        .checkNoRunningRestoreIfReadable();
   }
 
   /** Prints a result row, with one value per column. Text output starts with the column names. */

@@ -19,6 +19,7 @@ final class CancelCommand extends AdminCommand {
 
   @Override
   protected int executeCommand(ObjectStore store) {
+    checkNoRunningRestore(store);
     try (Publisher publisher = new Publisher(store)) {
       publisher
           .cancelLoad(segment, loadId)

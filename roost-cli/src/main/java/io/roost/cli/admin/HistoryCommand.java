@@ -22,6 +22,7 @@ final class HistoryCommand extends AdminCommand {
 
   @Override
   protected int executeCommand(ObjectStore store) {
+    checkNoRunningRestore(store);
     for (StoreInspector.HistoryEntry entry :
         new StoreInspector(store, StorageEnvironment.SYSTEM).readHistory(segment, limit)) {
       Map<String, Object> fields = entry.getFields();

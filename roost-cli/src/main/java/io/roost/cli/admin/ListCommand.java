@@ -23,6 +23,7 @@ final class ListCommand extends AdminCommand {
 
   @Override
   protected int executeCommand(ObjectStore store) {
+    checkNoRunningRestore(store);
     for (CatalogEntry entry : new StoreInspector(store, StorageEnvironment.SYSTEM).listSegments()) {
       SegmentVersion data = entry.data();
       if (entry.segment().startsWith(prefix) && (data != null || includeDeleted)) {

@@ -41,6 +41,7 @@ final class PolicyCommand extends AdminCommand {
 
   @Override
   protected int executeCommand(ObjectStore store) {
+    checkNoRunningRestore(store);
     try (Publisher publisher = new Publisher(store)) {
       RevisedPolicy result = publisher.readPolicy(segment);
       if (maxRemovedShare != null || retention != null || revision != null) {

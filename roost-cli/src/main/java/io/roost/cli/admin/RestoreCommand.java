@@ -63,7 +63,7 @@ final class RestoreCommand extends AdminCommand {
                 "warning: segment %s is not restored, because the backup has no intact copy of it; load it again"
                     .formatted(segment)));
     printMessage(
-        "Restored backup %d of %s. New versions are numbered from %d. Before you send, replay the later loads with their original ids."
+        "Restored backup %d of %s. New versions are numbered from %d. Before you send, replay the loads after each segment's version; see docs/backup.md."
             .formatted(report.number(), report.startTime(), report.versionFloor()));
     return 0;
   }

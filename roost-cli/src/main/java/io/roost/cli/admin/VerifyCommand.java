@@ -19,6 +19,7 @@ final class VerifyCommand extends AdminCommand {
 
   @Override
   protected int executeCommand(ObjectStore store) {
+    checkNoRunningRestore(store);
     StoreInspector.VerificationReport report =
         new StoreInspector(store, StorageEnvironment.SYSTEM).verifySegments(segments);
     if (report.segmentCount() == 0 && report.errors().isEmpty()) {
