@@ -71,7 +71,16 @@ final class ObjectRecomputer {
             .orElseGet(() -> Pointer.createInitial(segment));
     this.versions = metadata.listArchivedVersions(segment);
     pointer.history().forEach(record -> versions.add(record.version()));
+    versions.removeAll(versions.stream().filter(this::isGapStart).toList());
     this.gaps = pointer.gaps().withInferredGaps(versions);
+  }
+
+  /** The first number of a gap has a record too, which must not count as a used version. */
+  private boolean isGapStart(long version) {
+    Long successor = versions.higher(version);
+    return successor != null
+        && VersionGaps.mayBeSkipped(version, successor)
+        && findArchivedRecord(version).filter(VersionRecord::isSkipped).isPresent();
   }
 
   /** Returns whether the latest version's object was unreadable, and has been written again. */
@@ -232,9 +241,13 @@ final class ObjectRecomputer {
 
   /** The history has precedence over the pointer, as in {@link RepairPlan}. */
   private Optional<VersionRecord> readRecord(long version) {
-    return MetadataReader.ignoreCorruption(() -> metadata.findArchivedRecord(segment, version))
-        .flatMap(Function.identity())
+    return findArchivedRecord(version)
         .or(() -> pointer.findRecord(version))
         .filter(record -> !record.isLost());
+  }
+
+  private Optional<VersionRecord> findArchivedRecord(long version) {
+    return MetadataReader.ignoreCorruption(() -> metadata.findArchivedRecord(segment, version))
+        .flatMap(Function.identity());
   }
 }

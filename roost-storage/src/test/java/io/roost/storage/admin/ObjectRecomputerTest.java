@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roost.bitmap.IdSet;
 import io.roost.storage.DamageFixture;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.backup.Backup;
 import io.roost.storage.backup.BackupObjects;
@@ -16,6 +17,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.nio.file.Path;
@@ -81,6 +83,24 @@ class ObjectRecomputerTest extends DamageFixture {
     assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(Outcome.RECOMPUTED);
 
     assertThat(publisher.addIds("vip", IdSet.of(7), addition).version()).isEqualTo(3);
+    assertContent("vip", 2, 7);
+    assertVerifies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recomputesAcrossTheGapOfARestoreWithoutThePointer(boolean hasSettings) {
+    publishVersions(2);
+    new RestoreGuard(store, environment.createRetrier()).finishRestore(true, environment);
+    var restored = new Publisher(store, environment);
+    store.delete(restored.addIds("vip", IdSet.of(7), LoadOptions.DEFAULT).data().getObjectKey());
+    store.delete(POINTER_KEY);
+    if (!hasSettings) {
+      store.delete("settings/vip");
+    }
+
+    repairer.repairPointer("vip", null);
+
     assertContent("vip", 2, 7);
     assertVerifies();
   }
