@@ -25,3 +25,6 @@ A replay is correct if it applies all of a suffix of the loads: each id ends as 
 
 After a restore was killed, `roost list` printed a partial list and exited with 0, and `policy` and `cancel` reported a damaged pointer. Only servers and
 writes checked the restore's mark. `list`, `history`, `verify`, `policy` and `cancel` now read it first, which costs one request.
+
+A stopped run that resumed after another had finished did no harm, but gave the wrong error. A backup to a directory failed with `internal`, since its upload
+had been aborted. A restore advised starting again on another prefix, although the store was in use. Both now check for the other run before they report.

@@ -16,6 +16,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import java.time.Instant;
 import java.util.HashMap;
@@ -138,7 +139,18 @@ public final class Backup {
     BackupHead head = location.startRun(store.getUrl());
     number = head.lastNumber();
     startTime = retrier.call(store::getStoreTime);
+    try {
+      return copySegments(head, versionFloor, retrier);
+    } catch (StoreException failure) {
+      // A later run aborts the uploads of this one.
+      if (!failure.isTransient()) {
+        location.checkLatestRun(head);
+      }
+      throw failure;
+    }
+  }
 
+  private Report copySegments(BackupHead head, long versionFloor, StoreRetrier retrier) {
     Set<String> segments = new ConcurrentSkipListSet<>();
     Map<String, String> pointerEtags = new HashMap<>();
     environment.runInParallel(

@@ -93,15 +93,26 @@ final class BackupLocation {
               if (head.manifests().contains(manifest)) {
                 return head;
               }
-              if (!head.equals(started)) {
-                throw new RoostException(
-                    ErrorCode.CONFLICT,
-                    "backup %d is incomplete, because backup %d started at %s meanwhile"
-                        .formatted(started.lastNumber(), head.lastNumber(), store.getUrl()));
-              }
+              checkSameRun(started, head);
               return completed;
             });
     return completed;
+  }
+
+  /** Fails with {@code conflict} if a run has started since {@code started}. */
+  void checkLatestRun(BackupHead started) {
+    metadata
+        .readObject(BackupHead.KEY, object -> BackupHead.decode(object.content()))
+        .ifPresent(head -> checkSameRun(started, head));
+  }
+
+  private void checkSameRun(BackupHead started, BackupHead head) {
+    if (!head.equals(started)) {
+      throw new RoostException(
+          ErrorCode.CONFLICT,
+          "backup %d is incomplete, because backup %d started at %s meanwhile"
+              .formatted(started.lastNumber(), head.lastNumber(), store.getUrl()));
+    }
   }
 
   Set<Blob> listBlobs() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -95,6 +96,11 @@ final class SegmentRestorer {
   private StoredPointer readRestoredPointer(Pointer expected) {
     StoredPointer stored = metadata.readPointer(expected.segment());
     if (!stored.pointer().equals(expected)) {
+      if (new RestoreGuard(store, retrier).findRunningRestore().isEmpty()) {
+        throw new RoostException(
+            ErrorCode.CONFLICT,
+            "another run has finished this restore, and %s is in use".formatted(store.getUrl()));
+      }
       throw new RoostException(
           ErrorCode.CONFLICT,
           "another process wrote %s during the restore; restore to another empty prefix"
