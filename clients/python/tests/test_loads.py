@@ -336,3 +336,25 @@ def test_a_modified_file_is_not_sent_again(servers: MockServers, tmp_path: Path)
     with pytest.raises(roost.OutcomeUnknownError, match="was modified"):
         servers.create_client(modify_file, PUBLISHED).publish_file("a", path, format="text")
     assert len(servers.requests) == 1
+
+
+def test_a_redelivered_addition_starts_again_after_its_segment_was_missing(
+    servers: MockServers,
+) -> None:
+    client = servers.create_client(None, create_error(404, "segment_not_found"), PUBLISHED)
+    options = roost.LoadOptions(load_id="event")
+    servers.current_version = 0
+    with pytest.raises(roost.SegmentNotFoundError):
+        client.add_ids("a", [7], options)
+    servers.current_version = 1
+
+    client.add_ids("a", [7], options)
+
+    assert [request.parameters["start_version"] for request in servers.requests] == ["0", "0", "1"]
+
+
+def test_a_missing_segment_settles_no_attempt_with_other_options(servers: MockServers) -> None:
+    client = servers.create_client(UNKNOWN, create_error(404, "segment_not_found"), retry_timeout=0)
+    for source in ("first", "second"):
+        with pytest.raises(roost.OutcomeUnknownError):
+            client.add_ids("a", [7], roost.LoadOptions(load_id="event", source=source))

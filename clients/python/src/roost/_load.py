@@ -25,6 +25,7 @@ from .errors import (
     ConflictError,
     OutcomeUnknownError,
     RoostError,
+    SegmentNotFoundError,
     convert_settled_failure,
 )
 from .options import LoadOptions
@@ -113,6 +114,9 @@ class Loader:
             self._unsettled.settle_load(load.segment, load_id)
             raise
         except BaseException as failure:
+            if _ends_addition(load, failure, options, state):
+                self._unsettled.settle_load(load.segment, load_id)
+                raise
             if not exchange.may_have_published:
                 state.sent_options.remove(options)
             if not state.sent_options or isinstance(failure, GeneratorExit):
@@ -192,6 +196,20 @@ def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None
 
 def _is_addition(load: Load) -> bool:
     return load.parameters.get("mode") == "add"
+
+
+def _ends_addition(
+    load: Load, failure: BaseException, options: LoadOptions, state: UnsettledLoad
+) -> bool:
+    """Return whether `failure` holds for all attempts, so that a redelivery needs a new start.
+
+    A writer's `segment_not_found` is final for the requests that have the same parameters.
+    """
+    return (
+        isinstance(failure, SegmentNotFoundError)
+        and _is_addition(load)
+        and all(sent == options for sent in state.sent_options)
+    )
 
 
 def _restore_options(options: LoadOptions, state: UnsettledLoad) -> LoadOptions:

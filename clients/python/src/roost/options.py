@@ -20,4 +20,4 @@ class LoadOptions:
     """Lets a replacement or a freeze drop ids from a segment that has had additions."""
     override_policy: bool | None = None
     may_have_published: bool = False
-    """Set in `OutcomeUnknownError.options`: only success or a conflict settles the load."""
+    """Set in `OutcomeUnknownError.options`: most errors then leave the load unsettled."""
