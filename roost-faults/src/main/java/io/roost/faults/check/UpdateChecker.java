@@ -120,9 +120,7 @@ final class UpdateChecker {
     for (LoadRecord load : record.loadById().values()) {
       load.getAttempts().forEach(attempt -> checkResponse(load, attempt));
       load.cancellations().forEach(cancellation -> checkCancellation(load, cancellation));
-      load.calls().stream()
-          .filter(UpdateCall::usesPython)
-          .forEach(call -> checkStartVersion(load, call));
+      load.calls().stream().filter(UpdateCall::usesPython).forEach(this::checkStartVersion);
       countDeliveries(load);
     }
   }
@@ -401,15 +399,14 @@ final class UpdateChecker {
     return isUndone || isStale;
   }
 
-  private void checkStartVersion(LoadRecord load, UpdateCall call) {
+  private void checkStartVersion(UpdateCall call) {
     List<Long> versions = call.startVersions();
     coverage.countCase(Case.PYTHON_RETRY, versions.size() > 1);
     if (versions.isEmpty() || call.update().baseVersion() != Update.NO_VERSION) {
       return;
     }
     long version = versions.getFirst();
-    boolean isAddition = load.getKind() == LoadKind.ADD;
-    if ((version == Update.NO_VERSION && !isAddition)
+    if (version == Update.NO_VERSION
         || version > findVersionAtCall(call)
         || versions.stream().anyMatch(other -> other != version)) {
       report.addViolation(Promise.P11, "a client did not fix its start version first", call);
