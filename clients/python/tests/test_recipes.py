@@ -90,6 +90,25 @@ def test_each_send_of_a_campaign_has_its_own_audience(client: roost.Client) -> N
         client.get_segment(interrupted["segment"])
 
 
+@pytest.mark.parametrize("error_type", [roost.SegmentNotFoundError, roost.GuardRefusedError])
+def test_a_send_resumes_after_a_refused_freeze(
+    client: roost.Client, cluster: Cluster, error_type: type[roost.RoostError]
+) -> None:
+    operand = f"late-{error_type.__name__.lower()}"
+    if error_type is roost.GuardRefusedError:
+        client.publish_ids(operand, [], roost.LoadOptions(allow_empty=True))
+    sent: list[int] = []
+    progress: dict[str, str] = {}
+    with roost.Client(**cluster.settings) as sender:
+        with pytest.raises(error_type):
+            RECIPES["send_campaign"](sender, "early", operand, sent.extend, progress)
+        client.publish_ids(operand, [21, 22])
+
+        RECIPES["send_campaign"](sender, "early", operand, sent.extend, progress)
+
+    assert sent == [21, 22]
+
+
 def test_a_send_skips_an_id_that_another_client_has_just_unsubscribed(
     client: roost.Client, cluster: Cluster
 ) -> None:
