@@ -408,7 +408,7 @@ paths:
         - name: load_id
           in: path
           required: true
-          description: The load's id, percent-encoded.
+          description: The load's id, percent-encoded. An unescaped `+` is refused as ambiguous.
           schema: {type: string, minLength: 1, maxLength: 256}
       responses:
         "200":

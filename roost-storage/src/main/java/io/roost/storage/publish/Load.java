@@ -189,6 +189,21 @@ public final class Load {
    * Fails if {@link #publishIds} would refuse {@code ids}. It writes nothing, so it is not final.
    */
   public void checkGuards(IdSet ids) {
+    Optional<AbortRecord> abort =
+        aborts.findAbort(getPointer(), getLoadId(), options, () -> describeContent(ids));
+    if (abort.isPresent()) {
+      throw abort.get().createError();
+    }
+    applyGuards(ids);
+  }
+
+  private String describeContent(IdSet ids) {
+    return findUpdatedSet(ids)
+        .map(updated -> updated.getUpdate().summary())
+        .orElseGet(() -> ObjectUploader.computeDescriptor(ids).toString());
+  }
+
+  private void applyGuards(IdSet ids) {
     IdUpdate update = findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null);
     transaction.getLookup().checkReplay(update);
     new PublishGuards(getPointer(), options).checkNotEmpty(ids.getCardinality(), update != null);
@@ -258,13 +273,9 @@ public final class Load {
     if (options.allowRemovals()) {
       notes.put(VersionKind.ALLOW_REMOVALS_NOTE, "true");
     }
-    Supplier<String> content =
-        () ->
-            findUpdatedSet(ids)
-                .map(updated -> updated.getUpdate().summary())
-                .orElseGet(() -> ObjectUploader.computeDescriptor(ids).toString());
+    Supplier<String> content = () -> describeContent(ids);
     return transaction.publishVersion(
-        ids, notes, () -> runGuard(content, () -> checkGuards(ids)), hasSameContent);
+        ids, notes, () -> runGuard(content, () -> applyGuards(ids)), hasSameContent);
   }
 
   /**

@@ -134,6 +134,11 @@ final class SegmentEndpoints {
   }
 
   private Map<String, ?> cancelLoad(SegmentRequest request) {
+    // The cancellation of another id would be confirmed, although the load may have published.
+    if (request.head().uri().contains("+")) {
+      throw Arguments.createError(
+          "The load id has an unescaped '+', which is a space in the parameter load_id but not in a path. Write %20 if the load's URL had '+', or %2B if it had %2B");
+    }
     Optional<VersionRecord> winner = publisher.cancelLoad(request.segment(), request.resourceId());
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("segment", request.segment());

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that are resent, abandoned or damaged on their way to a writer. */
 @Timeout(120)
@@ -198,6 +199,38 @@ class RequestIntegrityTest {
 
     assertThat(sendRequest(formatLoad("DELETE", "/loads/x")))
         .contains("\"cancelled\":false,\"version\":2");
+  }
+
+  @Test
+  void cancellationRefusesAnUnescapedPlusSign() throws Exception {
+    sendRequest(formatLoad("PUT", "?mode=add&load_id=10:00+00:00"));
+
+    assertThat(sendRequest(formatLoad("DELETE", "/loads/10:00+00:00")))
+        .contains("400 Bad Request", "%2B", "%20");
+    assertThat(sendRequest(formatLoad("DELETE", "/loads/10:00%2000:00")))
+        .contains("\"cancelled\":false,\"version\":2");
+    assertThat(sendRequest(formatLoad("DELETE", "/loads/10:00%2B00:00")))
+        .contains("\"cancelled\":true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "remove", "replace"})
+  void dryRunOfACancelledLoadConflicts(String mode) throws Exception {
+    sendRequest(formatLoad("DELETE", "/loads/x"));
+
+    assertThat(sendRequest(formatLoad("PUT", "?dry_run=true&load_id=x&mode=" + mode)))
+        .contains("409 Conflict", "was cancelled");
+  }
+
+  @Test
+  void dryRunRepeatsARefusalWhoseCauseHasEnded() throws Exception {
+    String target = "?start_version=1&load_id=x";
+    sendRequest(formatLoad("PATCH", "/policy?revision=0&max_removed_share=0"));
+    assertThat(sendRequest(formatLoad("PUT", target))).contains("guard_refused");
+    sendRequest(formatLoad("PATCH", "/policy?revision=1&max_removed_share=1"));
+
+    assertThat(sendRequest(formatLoad("PUT", target + "&dry_run=true")))
+        .contains("guard_refused", "already refused");
   }
 
   @Test
