@@ -26,3 +26,11 @@ It cannot: that case is `corrupt_data`, and the redelivery succeeded once the ob
 ## The fault test
 
 Its new checker excused a Python addition that sent no start version, which that of 0cd6bf2 reported. The client always sends one, so the excuse is removed.
+
+## What held
+
+| Run on two writers | Size | Violations |
+| --- | --- | --- |
+| Random loads of HTTP, Python and the command line, with late copies, cancellations, policy changes, store faults, SIGSTOP and SIGKILL. A separate checker recomputed each version from the requests. | 3,203 loads, 1,258 versions, 70 faults | 0 |
+| A cancellation races the creation of its segment, with late and slow store writes | 90, of which 31 were cancelled | 0 |
+| A cancellation races a batch of 20 additions, with the same faults | 168, of which 35 were cancelled | 0 |
