@@ -31,7 +31,22 @@ A start record after the pointer's version is left out, because it would fail th
 
 ## Measurements
 
-None yet.
+One run each, on real processes and a shared machine. The test store had 20-80 ms of latency and 40,000 small segments with 113 MB in all, so these times
+measure requests and not bandwidth. A writer took 300 additions a second to three lists during the first two steps, and none failed. Each command had three or four cores.
+
+| Step | Time | Result |
+| --- | ---: | --- |
+| First backup, to another bucket | 79 s | 144 MB |
+| Second backup | 13 s | 3 segments and 8 MB: their objects, pointers and new history |
+| Restore of the first, killed after 15 s and run again | 104 s more | A publish in between was refused |
+| `verify` of the restored store, beside a starting reader | 242 s | No error or warning. A reader had all 4,103 additions that were acknowledged before the backup. |
+| Backups to a directory without load, killed after 4, 14 and 22 s | | Each restore found no complete backup |
+| The next backup there | 47 s | 95 MB, since it reused objects of the killed runs |
+
+An earlier run took 184 s for the first backup, while the store, the writer and a build shared its three cores. Half of its additions failed, because the load generator
+reused connections, and a writer closes each after one response.
+
+Buckets that f3adcc0, b4ced8b, b050df6 and 0cd6bf2 wrote restored and verified, and a repeated addition kept its version. Large objects were tested for correctness, but not timed.
 
 ## Limits
 
