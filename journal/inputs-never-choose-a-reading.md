@@ -46,13 +46,13 @@ commonest layout of all. So a name in the export may settle it, but the size or 
 | Exports, without `--column` | Before | After |
 | --- | ---: | ---: |
 | 72 that are partitioned by their ids: loaded another column | 32 | 0 |
-| 128 ordinary ones, with 8 keys and 4 column names: refused | 36 | 32 |
+| 128 ordinary ones, with 8 keys and 4 column names: refused | 36 | 34 |
 
 Eight ordinary exports are newly refused: `store=7/` or `is_member=0/` above a column `id` or `number`. They have the form of `kunde=7/` above an order's `id`.
-Twelve with the column `customer_id` now load. 750 resaved variants of six sample files, each read with four `--column` values, gave the same results as before.
+Ten with the column `customer_id` now load. 750 resaved variants of six sample files, each read with four `--column` values, gave the same results as before.
 
 Letting a person's column win over any other key went too far. `id=7/` and `cust_id=7/` above `account_id`, which 0cd6bf2 refused, loaded the account ids.
-No name tells `player_id` from `campaign_id`, so a key that names an id needs `--column` again, unless the column is `user_id`. The table predates this change.
+No name tells `player_id` from `campaign_id`, so a key that names an id needs `--column` again, unless the column is `user_id`.
 
 ## What remains, as assumptions
 
