@@ -21,7 +21,7 @@ A new version was rejected: it would need all the rules of `--object`.
 A missing object can be the only evidence that its version was replaced, so it is not recomputed if an upload or mark suggests a successor.
 
 `--object` is the explicit declaration of a loss, so it needs no proof from the store's checksum. A corrupt record without a copy is no longer replaced with a
-`lost` one, which also undoes earlier loads; the operator deletes the key. A repair that rebuilds a damaged pointer still replaces such a record among the latest eight.
+`lost` one, which also undoes earlier loads; the operator deletes the key. The first version missed the second place that writes `lost` records, the rebuild of a damaged pointer from the latest eight. It refuses too now, unless `--object` is given.
 
 ## Which numbers a repair skips
 

@@ -219,11 +219,15 @@ final class HistoryAudit {
     String key = fault.key();
     if (metadata.readObject(key, StoredObject::etag).isPresent()
         && readRecord(key).record() == null) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          "%s, and it has no intact copy; restore that key, or delete it to declare its version and the earlier load ids lost"
-              .formatted(fault.description()));
+      throw createUnreadableRecordError(fault.description());
     }
+  }
+
+  static RoostException createUnreadableRecordError(String description) {
+    return new RoostException(
+        ErrorCode.CORRUPT_DATA,
+        description
+            + ", and it has no intact copy; restore that key, or delete it to declare its version and the earlier load ids lost");
   }
 
   /** Never replaces an intact record of a version, even if reads are damaged in transit. */

@@ -370,6 +370,16 @@ public final class PointerRepairer {
                       || conditions.containsKey(VersionRecord.getKey(segment, version)))
               .boxed()
               .collect(Collectors.toCollection(TreeSet::new));
+      for (long version : unarchived) {
+        // A lost record undoes all earlier loads, which only objectKey or a deletion may declare.
+        if (objectKey == null
+            && versions.contains(version)
+            && !archived.containsKey(version)
+            && plan.getRecord(version).isLost()) {
+          throw HistoryAudit.createUnreadableRecordError(
+              VersionRecord.getKey(segment, version) + " is corrupt");
+        }
+      }
       long fenceVersion = gaps.getSuccessor(damaged.getVersion());
       for (NavigableSet<Long> batch :
           List.of(

@@ -104,6 +104,26 @@ class PointerRepairerTest extends DamageFixture {
   }
 
   @Test
+  void unreadableRecordBesideALostPointerUndoesNoLoad() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    LoadOptions options = LoadOptions.DEFAULT.withLoadId("addition");
+    publisher.addIds("vip", IdSet.of(2), options);
+    String key = publisher.addIds("vip", IdSet.of(3), LoadOptions.DEFAULT).getKey();
+    publisher.publishSegment("vip", IdSet.of(1), LoadOptions.DEFAULT.withAllowRemovals(true));
+    byte[] record = store.get(key).orElseThrow().content();
+    store.put(key, new byte[record.length], WriteCondition.NONE);
+    store.delete(POINTER_KEY);
+
+    assertFails(ErrorCode.CORRUPT_DATA, () -> repairer.repairPointer("vip", null));
+
+    store.put(key, record, WriteCondition.NONE);
+    repairer.repairPointer("vip", null);
+    publisher.updatePolicy("vip", _ -> SegmentPolicy.DEFAULT);
+    assertThat(publisher.addIds("vip", IdSet.of(2), options).version()).isEqualTo(2);
+    assertContent("vip", 1);
+  }
+
+  @Test
   void versionWithoutAnyRecordIsLost() {
     publishVersions(3);
     deleteEvidence();
