@@ -13,7 +13,6 @@ import io.roost.storage.SegmentVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ final class FleetUpdates {
   private final Executor cacheThread;
   private final boolean usesRates;
   private final SequencedSet<CachedVersion> outdatedVersions = new LinkedHashSet<>();
-  private CompletableFuture<Void> roleUpdate = CompletableFuture.allOf();
+  private boolean isUpdatingRoles;
 
   FleetUpdates(CacheSettings settings, CacheController controller, Executor cacheThread) {
     this.controller = controller;
@@ -50,8 +49,8 @@ final class FleetUpdates {
   void setAssignment(LocalAssignment assignment) {
     controller.queue.setStandbyShare(assignment.getAssignment().standbyShare());
     outdatedVersions.addAll(index.setAssignment(assignment));
-    if (roleUpdate.isDone() && !outdatedVersions.isEmpty()) {
-      roleUpdate = new CompletableFuture<>();
+    if (!isUpdatingRoles && !outdatedVersions.isEmpty()) {
+
       updateNextRoles();
     }
   }
@@ -74,12 +73,21 @@ final class FleetUpdates {
     versions.prefetcher.startReads();
   }
 
-  CompletableFuture<Void> awaitPrefetch() {
-    return roleUpdate.thenCompose(_ -> versions.prefetcher.getReplicaCompletion());
-  }
-
-  boolean resumeUrgentPrefetch() {
-    return versions.prefetcher.resumeUrgentReads() || !roleUpdate.isDone();
+  LoadProgress measureProgress() {
+    versions.prefetcher.resumeUrgentReads();
+    if (isUpdatingRoles) {
+      return LoadProgress.UNKNOWN;
+    }
+    int minRank = versions.prefetcher.getMinRank(Role.REPLICA);
+    double missingHitRate = 0;
+    double shareHitRate = 0;
+    for (CachedVersion cached : index.listVersions()) {
+      if (!cached.isReplaced) {
+        missingHitRate += controller.ranker.sumMissingHitRate(cached, minRank);
+        shareHitRate += cached.history.hitRate;
+      }
+    }
+    return new LoadProgress(missingHitRate, shareHitRate);
   }
 
   private static boolean isValid(SegmentRate rate) {
@@ -110,9 +118,8 @@ final class FleetUpdates {
       }
     }
     versions.prefetcher.startReads();
-    if (outdatedVersions.isEmpty()) {
-      roleUpdate.complete(null);
-    } else {
+    isUpdatingRoles = !outdatedVersions.isEmpty();
+    if (isUpdatingRoles) {
       cacheThread.execute(this::updateNextRoles);
     }
   }

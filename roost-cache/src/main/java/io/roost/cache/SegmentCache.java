@@ -321,17 +321,12 @@ public final class SegmentCache {
         () -> fleetUpdates.applyRates(rates, findLatestVersion), cacheThread);
   }
 
-  /** Completes when nothing worth loading in the replica role is queued or in flight. */
-  public CompletableFuture<Void> awaitPrefetch() {
-    return submitComposed(fleetUpdates::awaitPrefetch);
-  }
-
   /**
-   * Repeats the prefetches of frequently probed replica pages that the store has failed. The result
-   * is whether any such page is still to be loaded.
+   * Measures what is still to be loaded, and repeats the prefetches of frequently probed replica
+   * pages that the store has failed. It visits every page, so call it only while the share is new.
    */
-  public CompletableFuture<Boolean> resumeUrgentPrefetch() {
-    return CompletableFuture.supplyAsync(fleetUpdates::resumeUrgentPrefetch, cacheThread);
+  public CompletableFuture<LoadProgress> measureProgress() {
+    return CompletableFuture.supplyAsync(fleetUpdates::measureProgress, cacheThread);
   }
 
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */

@@ -44,6 +44,12 @@ class FleetUpdatesTest {
         .toList();
   }
 
+  private double measureMissingHitRate() {
+    CompletableFuture<LoadProgress> progress = fixture.cache.measureProgress();
+    fixture.runTasks();
+    return progress.join().missingHitRate();
+  }
+
   private boolean isCached(SegmentVersion version) {
     return fixture.streamPageKeys(version).allMatch(key -> fixture.cache.hasPage(version, key));
   }
@@ -55,12 +61,12 @@ class FleetUpdatesTest {
     List<Runnable> reads = new ArrayList<>();
     fixture.readExecutor = reads::add;
     var _ = fixture.applyRate(version, 1000);
-    CompletableFuture<Void> prefetch = fixture.cache.awaitPrefetch();
+
     for (fixture.runTasks(); !reads.isEmpty(); fixture.runTasks()) {
-      assertThat(prefetch).isNotDone();
+      assertThat(measureMissingHitRate()).isPositive();
       reads.removeFirst().run();
     }
-    assertThat(prefetch).isCompleted();
+    assertThat(measureMissingHitRate()).isZero();
     assertThat(isCached(version)).isFalse();
     assertThat(fixture.listCachedKeys(version))
         .isNotEmpty()
@@ -71,8 +77,7 @@ class FleetUpdatesTest {
                 .toArray());
 
     var _ = fixture.assignFleet(4, Map.of("a", SegmentRule.ALL_READERS), 0);
-    prefetch = fixture.cache.awaitPrefetch();
-    for (fixture.runTasks(); !prefetch.isDone(); fixture.runTasks()) {
+    while (measureMissingHitRate() > 0) {
       reads.removeFirst().run();
     }
     assertThat(isCached(version)).isTrue();
@@ -92,14 +97,11 @@ class FleetUpdatesTest {
     fixture.runTasks();
     fixture.readError = null;
 
-    CompletableFuture<Boolean> isPending = fixture.cache.resumeUrgentPrefetch();
+    assertThat(measureMissingHitRate()).isGreaterThan(1900);
     fixture.runTicks(1);
-    assertThat(isPending).isCompletedWithValue(true);
     assertThat(List.of(hot, corrupt, rare)).filteredOn(this::isCached).containsExactly(hot);
 
-    isPending = fixture.cache.resumeUrgentPrefetch();
-    fixture.runTasks();
-    assertThat(isPending).isCompletedWithValue(false);
+    assertThat(measureMissingHitRate()).as("the corrupt segment").isBetween(900.0, 1100.0);
   }
 
   @Test

@@ -14,7 +14,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -103,7 +103,7 @@ public final class Prefetcher {
   private final Map<CachedVersion, PrefetchBackoff> backoffs = new HashMap<>();
 
   /** The keys of {@link #backoffs} for which the store has failed an urgent replica read. */
-  private final Set<CachedVersion> urgentFailures = new HashSet<>();
+  private final Set<CachedVersion> urgentFailures = new LinkedHashSet<>();
 
   private final AtomicLong prefetchedBytes = new AtomicLong();
   private final CacheClock clock;
@@ -113,14 +113,8 @@ public final class Prefetcher {
   private final PageLoader loader;
   private final Function<CachedVersion, CompletableFuture<?>> openVersion;
   private final PrefetchRateLimit rateLimit;
-  private CompletableFuture<Void> replicaCompletion = CompletableFuture.allOf();
-
-  /** The queued jobs and the reads in flight in the replica role. */
-  private int replicaTaskCount;
-
   private int pendingBytes;
   private int pendingReadCount;
-  private int urgentReplicaReadCount;
 
   /** Set by a refused read until the next tick. */
   private boolean isPaused;
@@ -148,20 +142,11 @@ public final class Prefetcher {
     return prefetchedBytes.get();
   }
 
-  /** Returns a future that completes when nothing is queued or in flight in the replica role. */
-  public CompletableFuture<Void> getReplicaCompletion() {
-    return replicaCompletion;
-  }
-
-  /**
-   * Ends the backoff of the urgent replica reads that the store has failed. Returns whether any
-   * urgent replica read is then queued or in flight.
-   */
-  public boolean resumeUrgentReads() {
+  /** Ends the backoff of the urgent replica reads that the store has failed. */
+  public void resumeUrgentReads() {
     backoffs.keySet().removeAll(urgentFailures);
     urgentFailures.forEach(this::considerVersion);
     urgentFailures.clear();
-    return urgentReplicaReadCount > 0 || jobs.stream().anyMatch(Prefetcher::isUrgentReplicaJob);
   }
 
   /** Returns the lowest rank at which a page is prefetched in {@code role}. */
@@ -185,7 +170,7 @@ public final class Prefetcher {
 
   /** Queues the pinned pages of {@code firstKey..lastKey} before everything else. */
   public void loadPinnedPages(CachedVersion version, int firstKey, int lastKey) {
-    addJob(new Job(new JobKey(version, Role.REPLICA), EvictionQueue.MAX_RANK, firstKey, lastKey));
+    jobs.add(new Job(new JobKey(version, Role.REPLICA), EvictionQueue.MAX_RANK, firstKey, lastKey));
   }
 
   /**
@@ -294,9 +279,6 @@ public final class Prefetcher {
     } finally {
       isStartingReads = false;
     }
-    if (replicaTaskCount == 0) {
-      replicaCompletion.complete(null);
-    }
   }
 
   private void considerRole(CachedVersion version, Role role) {
@@ -313,26 +295,14 @@ public final class Prefetcher {
       version.setPrefetchRank(role, 0);
       var job = new Job(key, rank, 0, PageTable.MAX_KEY);
       jobsByKey.put(key, job);
-      addJob(job);
-    }
-  }
-
-  private void addJob(Job job) {
-    jobs.add(job);
-    addTasks(job, 1);
-  }
-
-  private void addTasks(Job job, int count) {
-    replicaTaskCount += job.key.role == Role.REPLICA ? count : 0;
-    if (replicaTaskCount > 0 && replicaCompletion.isDone()) {
-      replicaCompletion = new CompletableFuture<>();
+      jobs.add(job);
     }
   }
 
   /** Queues what the job has skipped. After a failure, the next sweep of the versions does that. */
   private void finishJob(Job job) {
     CachedVersion version = job.key.version;
-    addTasks(job, -1);
+
     version.raisePrefetchRank(job.key.role, job.bestSkippedRank);
     if (jobsByKey.remove(job.key, job) && !backoffs.containsKey(version)) {
       considerRole(version, job.key.role);
@@ -425,14 +395,12 @@ public final class Prefetcher {
     }
     pendingBytes += length;
     pendingReadCount++;
-    urgentReplicaReadCount += isUrgentReplicaJob(job) ? 1 : 0;
-    addTasks(job, 1);
+
     var _ =
         read.whenComplete((_, failure) -> {
           pendingBytes -= length;
           pendingReadCount--;
-          urgentReplicaReadCount -= isUrgentReplicaJob(job) ? 1 : 0;
-          addTasks(job, -1);
+
           if (failure == null) {
             prefetchedBytes.addAndGet(length);
           } else {

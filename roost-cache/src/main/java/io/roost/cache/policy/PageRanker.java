@@ -111,6 +111,22 @@ public final class PageRanker {
     return popularity.getHitRate(version, entry);
   }
 
+  /** Returns the hit rate of the uncached replica pages that prefetch loads at {@code minRank}. */
+  public double sumMissingHitRate(CachedVersion version, int minRank) {
+    PageTable table = version.table;
+    double hitRate = 0;
+    for (int entry = 0; prefetchesPopularPages && entry < table.getEntryCount(); entry++) {
+      CachedPage page = table.getPage(entry);
+      if (table.getRole(entry) == Role.REPLICA
+          && (page == null || !page.isCached())
+          && popularity.isPrefetchEligible(version, entry)
+          && getRank(version, entry) >= minRank) {
+        hitRate += popularity.getHitRate(version, entry);
+      }
+    }
+    return hitRate;
+  }
+
   /** Returns whether the entry is an omitted range whose directory entries are worth holding. */
   public static boolean needsDirectoryOnly(CachedVersion version, int entry) {
     return !version.table.isPage(entry)

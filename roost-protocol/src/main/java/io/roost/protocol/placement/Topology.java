@@ -88,6 +88,13 @@ public final class Topology {
     return List.copyOf(membersById.values());
   }
 
+  /** Returns whether no member of {@code other} has a name slot here that it lacks there. */
+  public boolean extendsMembers(Topology other) {
+    return scheme.sizeShift() == other.scheme.sizeShift()
+        && zoneCount == other.zoneCount
+        && indexesById.keySet().containsAll(other.indexesById.keySet());
+  }
+
   /** Returns a hash of the members, the scheme and the range table. */
   public long getId() {
     return id;

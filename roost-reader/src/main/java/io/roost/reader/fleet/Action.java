@@ -48,8 +48,6 @@ public sealed interface Action {
 
   record ApplyRates(List<SegmentRate> rates) implements Action {}
 
-  record AwaitPrefetch(long topologyId) implements Action {}
-
   /** Starts a planner unless one runs. {@code assignment} is null if the reader has none. */
   record StartPlanner(@Nullable Assignment assignment) implements Action {}
 

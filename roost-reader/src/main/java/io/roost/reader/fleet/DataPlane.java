@@ -1,5 +1,6 @@
 package io.roost.reader.fleet;
 
+import io.roost.cache.LoadProgress;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
@@ -18,8 +19,6 @@ public interface DataPlane {
 
   CompletableFuture<ReaderSample> takeSample(boolean isLoading);
 
-  CompletableFuture<Void> awaitPrefetch();
-
   /** {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. */
   static DataPlane of(
       SegmentCache cache,
@@ -37,19 +36,16 @@ public interface DataPlane {
       }
 
       @Override
-      public CompletableFuture<Void> awaitPrefetch() {
-        return cache.awaitPrefetch();
-      }
-
-      @Override
       public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
         return cache
             .drainLoad()
             .thenCombine(
-                isLoading ? cache.resumeUrgentPrefetch() : CompletableFuture.completedFuture(false),
-                (segments, hasUrgentPrefetch) ->
+                isLoading
+                    ? cache.measureProgress()
+                    : CompletableFuture.completedFuture(LoadProgress.UNKNOWN),
+                (segments, progress) ->
                     new ReaderSample(
-                        new LoadReport(segments, drainForwardedCounts.get()), hasUrgentPrefetch));
+                        new LoadReport(segments, drainForwardedCounts.get()), progress));
       }
     };
   }

@@ -265,7 +265,7 @@ public final class FleetDriver {
         case Action.SampleReader(boolean isLoading) ->
             dataPlane.takeSample(isLoading).thenApply(Event.ReaderSampled::new);
         case Action.ApplyRates(List<SegmentRate> rates) -> dataPlane.applyRates(rates);
-        case Action.AwaitPrefetch _ -> dataPlane.awaitPrefetch();
+
         case Action.SetAssignment(LocalAssignment next) -> runNow(() -> setAssignment(next));
         case Action.StartPlanner start -> runNow(() -> startPlanner(start.assignment()));
         case Action.Stop _ -> runNow(() -> stopped.complete(null));

@@ -3,6 +3,7 @@ package io.roost.reader.fleet;
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
 import static java.util.Objects.requireNonNull;
 
+import io.roost.cache.LoadProgress;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It repeats one cycle: find the planner if it is unknown, sample the reader, report, and accept
  * the plan. Without a planner it keeps its assignment.
+ *
+ * <p>A reader is <em>warm</em> when the pages that it has yet to load would cause few misses:
+ * {@link #isWarm} is the only test. The planner moves traffic by it, and readiness follows it.
  */
 public final class MemberStateMachine implements StateMachine {
   public static final Duration REPORT_INTERVAL = TICK.multipliedBy(4);
@@ -36,7 +40,11 @@ public final class MemberStateMachine implements StateMachine {
   /** A reader that no planner has admitted by then reports ready and serves as it is. */
   private static final Duration JOIN_TIMEOUT = Planner.WARM_TIMEOUT.plusSeconds(10);
 
-  private static final Duration FLEET_START_TIMEOUT = Planner.START_TIMEOUT.plusSeconds(10);
+  /** Traffic that moves to a warm reader misses at most this much more often. */
+  private static final double MAX_MISSING_SHARE = 0.001;
+
+  /** A quarter of the reads a second with which S3 starts a prefix, for each of 200 readers. */
+  private static final double MAX_MISSING_RATE = 7;
 
   /** A draining reader stops waiting for a planner that has been silent for this long. */
   private static final Duration PLANNER_TIMEOUT = Duration.ofSeconds(3);
@@ -60,7 +68,7 @@ public final class MemberStateMachine implements StateMachine {
   private final long cacheBytes;
   private final Catalog catalog;
   private final PlannerLocator locator;
-  private final RateFeed rates = new RateFeed();
+  private final RateFeed rates;
   private final SequencedSet<Long> unreachableIncarnations = new LinkedHashSet<>();
 
   /** When each segment last changed between placement by name and by range. */
@@ -77,16 +85,16 @@ public final class MemberStateMachine implements StateMachine {
   private long nextReportNanos;
   private long nextRegistrationNanos;
 
-  private long firstPlanNanos;
-  private long loadingTopologyId;
+  /** The target that the sample in flight measures, or 0 if the cache lacks its rates. */
+  private long sampledTopologyId;
+
   private long warmTopologyId;
-  private boolean hasLoadedShare;
-  private boolean hasUrgentPrefetch = true;
 
   public MemberStateMachine(FleetSettings settings, Catalog catalog, Time now) {
     this.catalog = catalog;
     self = settings.self();
     cacheBytes = settings.cacheBytes();
+    rates = new RateFeed(self);
     locator = new PlannerLocator(Registration.of(self));
     stateNanos = now.nanos();
     lastPlanNanos = now.nanos();
@@ -122,25 +130,16 @@ public final class MemberStateMachine implements StateMachine {
         locator.recordWrite(lease);
         startReport(actions);
       }
-      case Event.Succeeded(Action.AwaitPrefetch(long topologyId)) -> {
-        hasLoadedShare |= assignment.target().topology().findMemberIndex(self) != NO_MEMBER;
-        warmTopologyId = topologyId == loadingTopologyId ? topologyId : warmTopologyId;
-      }
       case Event.ReaderSampled(ReaderSample sample) ->
           actions.add(
               new Action.SendReport(
-                  requireNonNull(locator.getPlanner()), createReport(sample, now), assignment));
+                  requireNonNull(locator.getPlanner()), createReport(sample), assignment));
       case Event.PlanReceived(PlanMessage plan) -> acceptPlan(plan, now, actions);
       case Event.Failed(Action action, RoostException failure) ->
           handleFailure(action, failure, now);
       default -> {}
     }
     rates.handleEvent(event, actions);
-    if (rates.getRatedTarget() != Topology.EMPTY
-        && rates.getRatedTarget().getId() != loadingTopologyId) {
-      loadingTopologyId = rates.getRatedTarget().getId();
-      actions.add(new Action.AwaitPrefetch(loadingTopologyId));
-    }
     return actions;
   }
 
@@ -155,7 +154,7 @@ public final class MemberStateMachine implements StateMachine {
     }
     switch (state) {
       case JOINING -> {
-        if (now.hasElapsed(isFleetStarting() ? FLEET_START_TIMEOUT : JOIN_TIMEOUT, stateNanos)) {
+        if (now.hasElapsed(JOIN_TIMEOUT, stateNanos)) {
           advanceState(MemberState.ACTIVE, now);
         }
       }
@@ -203,7 +202,10 @@ public final class MemberStateMachine implements StateMachine {
   }
 
   private Action createSampleAction() {
-    return new Action.SampleReader(state == MemberState.JOINING || isFleetStarting());
+    Topology target = assignment.target().topology();
+    boolean isLoading = hasPlan() && warmTopologyId != target.getId() && rates.hasRatesFor(target);
+    sampledTopologyId = isLoading ? target.getId() : 0;
+    return new Action.SampleReader(isLoading);
   }
 
   private void handleFailure(Action action, RoostException failure, Time now) {
@@ -231,21 +233,17 @@ public final class MemberStateMachine implements StateMachine {
     }
   }
 
-  private ReportMessage createReport(ReaderSample sample, Time now) {
-    hasUrgentPrefetch = sample.hasUrgentPrefetch();
-    long reportedTopologyId =
-        !isFleetStarting()
-            ? warmTopologyId
-            : hasUrgentPrefetch
-                ? 0
-                : shouldAwaitWholeShare(now) ? warmTopologyId : loadingTopologyId;
+  private ReportMessage createReport(ReaderSample sample) {
+    if (sampledTopologyId != 0 && isWarm(sample.progress())) {
+      warmTopologyId = sampledTopologyId;
+    }
     var status =
         new MemberStatus(
             self,
             isLeaving(),
             !catalog.isFresh(),
             cacheBytes,
-            reportedTopologyId,
+            warmTopologyId,
             List.copyOf(unreachableIncarnations));
     unreachableIncarnations.clear();
     return new ReportMessage(
@@ -258,17 +256,13 @@ public final class MemberStateMachine implements StateMachine {
   private void acceptPlan(PlanMessage plan, Time now, List<Action> actions) {
     isReporting = false;
     locator.recordReply();
-    if (!hasPlan()) {
-      firstPlanNanos = now.nanos();
-    }
+
     changeId = plan.changeId();
     planCountInState++;
     lastPlanNanos = now.nanos();
     setAssignment(plan.assignment(), now, actions);
     rates.acceptPlan(plan, now, actions);
-    if (assignment.serving().topology().findMemberIndex(self) != NO_MEMBER
-        && (hasLoadedShare || !shouldAwaitWholeShare(now))
-        && !hasUrgentPrefetch) {
+    if (isServing() && warmTopologyId != 0) {
       advanceState(MemberState.ACTIVE, now);
     }
     plan.suspects().forEach(suspect -> actions.add(new Action.PingMember(suspect)));
@@ -291,9 +285,19 @@ public final class MemberStateMachine implements StateMachine {
         new Action.SetAssignment(new LocalAssignment(next, self, moveNanosBySegment.keySet())));
   }
 
-  private boolean shouldAwaitWholeShare(Time now) {
-    return assignment.target().topology().getMemberCount() > 1
-        && !now.hasElapsed(Planner.WARM_TIMEOUT, firstPlanNanos);
+  /**
+   * While other readers serve this reader's share, it must match their misses. Once it serves, its
+   * misses must only fit in its share of the store's request rate.
+   */
+  private boolean isWarm(LoadProgress progress) {
+    boolean hasOtherHolders = !isServing() || warmTopologyId != 0;
+    return progress.missingHitRate()
+        <= Math.max(
+            MAX_MISSING_SHARE * progress.shareHitRate(), hasOtherHolders ? 0 : MAX_MISSING_RATE);
+  }
+
+  private boolean isServing() {
+    return assignment.serving().topology().findMemberIndex(self) != NO_MEMBER;
   }
 
   private boolean hasPlan() {
@@ -309,8 +313,7 @@ public final class MemberStateMachine implements StateMachine {
   }
 
   private boolean isHandoverPending() {
-    return assignment.serving().topology().findMemberIndex(self) != NO_MEMBER
-        && assignment.target().topology().findMemberIndex(self) == NO_MEMBER;
+    return isServing() && assignment.target().topology().findMemberIndex(self) == NO_MEMBER;
   }
 
   private void advanceState(MemberState next, Time now) {

@@ -1,5 +1,8 @@
 package io.roost.reader.fleet;
 
+import static io.roost.protocol.placement.Topology.NO_MEMBER;
+
+import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
 import java.time.Duration;
@@ -33,6 +36,7 @@ final class RateFeed {
   /** What a pass over the saved rates is for. */
   private record Pass(long saveId, Topology target) {}
 
+  private final Member self;
   private final Set<String> hotSegments = ConcurrentHashMap.newKeySet();
   private final Set<String> savedHotSegments = new HashSet<>();
 
@@ -47,14 +51,23 @@ final class RateFeed {
   /** The running pass's action in flight. */
   private @Nullable Action pendingAction;
 
+  RateFeed(Member self) {
+    this.self = self;
+  }
+
   /** Any thread may call it. */
   boolean isHot(String segment) {
     return hotSegments.contains(segment);
   }
 
-  /** Returns the last target for which the cache has received all rates. */
-  Topology getRatedTarget() {
-    return completedPass.target();
+  /**
+   * Returns whether the cache has the rates of all that this reader holds in {@code target}. It
+   * ignores those of other segments, and gains a segment only from a member that leaves.
+   */
+  boolean hasRatesFor(Topology target) {
+    Topology rated = completedPass.target();
+    return rated.equals(target)
+        || (rated.findMemberIndex(self) != NO_MEMBER && target.extendsMembers(rated));
   }
 
   void acceptPlan(PlanMessage plan, Time now, List<Action> actions) {
@@ -71,7 +84,8 @@ final class RateFeed {
       actions.add(new Action.ApplyRates(plan.rateChanges()));
     }
     latestPass = new Pass(plan.saveId(), plan.assignment().target().topology());
-    if (runningPass == null && !latestPass.equals(completedPass)) {
+    if (runningPass == null
+        && (plan.saveId() != completedPass.saveId() || !hasRatesFor(latestPass.target()))) {
       runningPass = latestPass;
       pendingAction = new Action.ReadSavedAssignment();
       actions.add(pendingAction);
@@ -93,7 +107,7 @@ final class RateFeed {
       default -> {}
     }
     // All readers get new rates at once, and a burst of work on each would delay checks.
-    boolean isDue = event instanceof Event.Tick || !latestPass.target().equals(getRatedTarget());
+    boolean isDue = event instanceof Event.Tick || !hasRatesFor(latestPass.target());
     if (runningPass != null && pendingAction == null && isDue) {
       continuePass(runningPass, actions);
     }

@@ -3,6 +3,7 @@ package io.roost.reader.fleet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.cache.LoadProgress;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -59,7 +60,7 @@ final class MemberStateMachineTest {
 
   private Assignment assignment = Assignment.of(1, new Placement(TOPOLOGY, Map.of()));
   private LocalAssignment localAssignment;
-  private ReaderSample sample = new ReaderSample(LoadReport.EMPTY, false);
+  private ReaderSample sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(0, 0));
   private int plannerStartCount;
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.simulation.cluster;
 
+import io.roost.cache.LoadProgress;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentLoad;
@@ -58,19 +59,15 @@ final class ModelledCache implements DataPlane {
   }
 
   @Override
-  public CompletableFuture<Void> awaitPrefetch() {
-    var result = new CompletableFuture<Void>();
-    process.schedule(
-        Math.max(0, loadedNanos - process.getTime().nanos()), () -> result.complete(null));
-    return result;
-  }
-
-  @Override
   public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
     List<SegmentLoad> segments = new ArrayList<>();
     probeCounts.forEach((segment, count) -> segments.add(new SegmentLoad(segment, count, count)));
     probeCounts.clear();
     return CompletableFuture.completedFuture(
-        new ReaderSample(new LoadReport(segments, drainForwardedCounts.get()), false));
+        new ReaderSample(
+            new LoadReport(segments, drainForwardedCounts.get()),
+            process.getTime().nanos() < loadedNanos
+                ? LoadProgress.UNKNOWN
+                : new LoadProgress(0, 0)));
   }
 }
