@@ -160,7 +160,7 @@ public final class ReaderServer implements AutoCloseable {
                 allocator,
                 memory.fetchBytes(),
                 pointerStore),
-            fleet::getFillAssignment,
+            fleet::getAssignment,
             peerConnections,
             settings.peerOptions());
     closeActions.push(fills::close);

@@ -163,7 +163,8 @@ final class DiskFiller {
   private void updatePlan() {
     long now = nanoClock.getAsLong();
     Placement placement = environment.assignment().get().getAssignment().target();
-    if (now - earliestPlanNanos < 0) {
+    // Without an assignment, every extent would count as another reader's.
+    if (now - earliestPlanNanos < 0 || placement.topology().getMemberCount() == 0) {
       return;
     }
     if (now - periodicPlanNanos >= 0) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.UnaryOperator;
 
 /**
  * The members of the fleet, and their order of choice for every slot. Immutable and thread-safe.
@@ -73,13 +74,26 @@ public final class Topology {
       return this;
     }
     List<Member> sorted = sortMembers(newMembers);
+    if (newScheme.equals(scheme) && listIdsAndZones(sorted).equals(listIdsAndZones(members))) {
+      return new Topology(sorted, scheme, rangeTable);
+    }
     var withoutTable = new Topology(sorted, newScheme, new char[newScheme.rangeCount()][0]);
     return new Topology(sorted, newScheme, new RangeBalancer(this, withoutTable).createTable());
+  }
+
+  /** Returns this topology with other processes under the same ids. No slot moves. */
+  public Topology withProcesses(UnaryOperator<Member> findProcess) {
+    List<Member> processes = members.stream().map(findProcess).toList();
+    return processes.equals(members) ? this : new Topology(processes, scheme, rangeTable);
   }
 
   /** Returns whether {@link #withMembers} would return this topology. */
   public boolean hasMembers(Collection<Member> otherMembers, PartitionScheme otherScheme) {
     return otherScheme.equals(scheme) && sortMembers(otherMembers).equals(members);
+  }
+
+  private static List<List<String>> listIdsAndZones(List<Member> members) {
+    return members.stream().map(member -> List.of(member.id(), member.zone())).toList();
   }
 
   private static List<Member> sortMembers(Collection<Member> members) {

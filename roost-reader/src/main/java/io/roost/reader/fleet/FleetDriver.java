@@ -43,7 +43,6 @@ public final class FleetDriver {
 
   private volatile @Nullable Runner<PlannerStateMachine> planner;
   private volatile LocalAssignment assignment;
-  private volatile LocalAssignment fillAssignment;
 
   public FleetDriver(
       FleetSettings settings, Scheduler scheduler, FleetTransport transport, FleetStore store) {
@@ -54,12 +53,7 @@ public final class FleetDriver {
     self = settings.self();
     registration = Registration.of(self);
     assignment =
-        new LocalAssignment(
-            Assignment.of(
-                PlannerStateMachine.getClockEpoch(scheduler.getTime()) - (1 << 30),
-                Assignment.createDefault(List.of(self), settings.cacheBytes()).serving()),
-            self);
-    fillAssignment = assignment;
+        new LocalAssignment(MemberStateMachine.createEmptyAssignment(scheduler.getTime()), self);
   }
 
   /** Starts to join. Call it once, when the reader accepts connections. */
@@ -75,17 +69,14 @@ public final class FleetDriver {
     return self;
   }
 
+  /** Returns the one assignment of routing, fills, cache and disk. It starts without members. */
   public LocalAssignment getAssignment() {
     return assignment;
   }
 
-  public LocalAssignment getFillAssignment() {
-    return fillAssignment;
-  }
-
-  /** Returns the assignment for a client that asks for it. */
-  public Assignment getClientAssignment() {
-    return assignment.getAssignment();
+  /** Returns whether callers that can choose another reader may send queries to this one. */
+  public boolean acceptsQueries() {
+    return !getMembers().isEmpty();
   }
 
   /** Returns the readers that callers use. */
@@ -280,10 +271,7 @@ public final class FleetDriver {
     private void setAssignment(LocalAssignment next) {
       List<Member> previousMembers = getMembers();
       dataPlane.setAssignment(next);
-      fillAssignment = next;
-      if (next.getAssignment().serving().topology().getMemberCount() > 0) {
-        assignment = next;
-      }
+      assignment = next;
       if (!getMembers().equals(previousMembers)) {
         LOGGER.info("The member list changed; reader count: {}", getMembers().size());
         transport.retainConnections(next.getAssignment());

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's part in the fleet. It owns the reader's one assignment.
@@ -77,7 +76,10 @@ public final class MemberStateMachine implements StateMachine {
   private volatile MemberState state = MemberState.JOINING;
   private long stateNanos;
   private Assignment assignment = Assignment.EMPTY;
-  private @Nullable Assignment servedAssignment;
+
+  /** Whether the reader has made {@link #assignment} itself, for want of a planner. */
+  private boolean isAlone;
+
   private long changeId;
   private int planCountInState;
   private long lastPlanNanos;
@@ -100,6 +102,12 @@ public final class MemberStateMachine implements StateMachine {
     lastPlanNanos = now.nanos();
     nextReportNanos = now.nanos();
     nextRegistrationNanos = now.nanos();
+  }
+
+  /** Returns what a reader has before its first plan. Its epoch is older than any planner's. */
+  static Assignment createEmptyAssignment(Time now) {
+    return Assignment.of(
+        PlannerStateMachine.getClockEpoch(now) - (1 << 30), Assignment.EMPTY.serving());
   }
 
   /** Any thread may call it. */
@@ -136,7 +144,7 @@ public final class MemberStateMachine implements StateMachine {
                   requireNonNull(locator.getPlanner()), createReport(sample), assignment));
       case Event.PlanReceived(PlanMessage plan) -> acceptPlan(plan, now, actions);
       case Event.Failed(Action action, RoostException failure) ->
-          handleFailure(action, failure, now);
+          handleFailure(action, failure, now, actions);
       default -> {}
     }
     rates.handleEvent(event, actions);
@@ -155,7 +163,7 @@ public final class MemberStateMachine implements StateMachine {
     switch (state) {
       case JOINING -> {
         if (now.hasElapsed(JOIN_TIMEOUT, stateNanos)) {
-          advanceState(MemberState.ACTIVE, now);
+          endJoin(now, actions);
         }
       }
       case ACTIVE -> {}
@@ -180,10 +188,19 @@ public final class MemberStateMachine implements StateMachine {
     }
   }
 
+  /** Reports ready without being warm or admitted. A reader without members serves alone. */
+  private void endJoin(Time now, List<Action> actions) {
+    if (!hasMembers(assignment)) {
+      Placement alone = Assignment.createDefault(List.of(self), cacheBytes).serving();
+      setAssignment(Assignment.of(createEmptyAssignment(now).epoch() + 1, alone), now, actions);
+      isAlone = true;
+    }
+    advanceState(MemberState.ACTIVE, now);
+  }
+
   private void startDrain(Time now, List<Action> actions) {
     advanceState(MemberState.DRAINING, now);
-    if (servedAssignment == null
-        || servedAssignment.serving().topology().getMembers().equals(List.of(self))) {
+    if (List.of(self).containsAll(assignment.serving().topology().getMembers())) {
       actions.add(new Action.Stop());
     }
   }
@@ -196,7 +213,7 @@ public final class MemberStateMachine implements StateMachine {
       return;
     }
     if (planner.equals(Registration.of(self))) {
-      actions.add(new Action.StartPlanner(servedAssignment));
+      actions.add(new Action.StartPlanner(hasPlan() && hasMembers(assignment) ? assignment : null));
     }
     actions.add(createSampleAction());
   }
@@ -208,7 +225,8 @@ public final class MemberStateMachine implements StateMachine {
     return new Action.SampleReader(isLoading);
   }
 
-  private void handleFailure(Action action, RoostException failure, Time now) {
+  private void handleFailure(
+      Action action, RoostException failure, Time now, List<Action> actions) {
     switch (action) {
       case Action.Register _ ->
           nextRegistrationNanos = now.nanos() + FleetTransport.MESSAGE_TIMEOUT.toNanos();
@@ -219,12 +237,15 @@ public final class MemberStateMachine implements StateMachine {
         if (failure instanceof StoreException refusal
             && refusal.getKind() == StoreException.Kind.REJECTED) {
           // Without permission for the lease, the reader serves alone.
-          advanceState(MemberState.ACTIVE, now);
+          endJoin(now, actions);
         }
       }
       case Action.SendReport report -> {
         isReporting = false;
         locator.recordFailure(report.planner(), failure.getCode(), now);
+        if (!hasPlan() && report.planner().equals(Registration.of(self))) {
+          nextReportNanos = now.nanos();
+        }
         if (failure.getCode() == ErrorCode.INVALID_ARGUMENT) {
           nextRegistrationNanos = now.nanos();
         }
@@ -260,8 +281,11 @@ public final class MemberStateMachine implements StateMachine {
     changeId = plan.changeId();
     planCountInState++;
     lastPlanNanos = now.nanos();
-    setAssignment(plan.assignment(), now, actions);
-    rates.acceptPlan(plan, now, actions);
+    // A planner of release 0cd6bf2 names no serving members until it has probed the saved ones.
+    if (hasMembers(plan.assignment()) || !hasMembers(assignment)) {
+      setAssignment(plan.assignment(), now, actions);
+      rates.acceptPlan(plan, now, actions);
+    }
     if (isServing() && warmTopologyId != 0) {
       advanceState(MemberState.ACTIVE, now);
     }
@@ -280,7 +304,7 @@ public final class MemberStateMachine implements StateMachine {
             name -> previous.getRule(name).isByRange() != next.target().getRule(name).isByRange())
         .forEach(name -> moveNanosBySegment.put(name, now.nanos()));
     assignment = next;
-    servedAssignment = isFleetStarting() ? servedAssignment : next;
+    isAlone = false;
     actions.add(
         new Action.SetAssignment(new LocalAssignment(next, self, moveNanosBySegment.keySet())));
   }
@@ -301,11 +325,11 @@ public final class MemberStateMachine implements StateMachine {
   }
 
   private boolean hasPlan() {
-    return !assignment.equals(Assignment.EMPTY);
+    return !isAlone && assignment.target().topology().getMemberCount() > 0;
   }
 
-  private boolean isFleetStarting() {
-    return hasPlan() && assignment.serving().topology().getMemberCount() == 0;
+  private static boolean hasMembers(Assignment assignment) {
+    return assignment.serving().topology().getMemberCount() > 0;
   }
 
   private boolean isLeaving() {

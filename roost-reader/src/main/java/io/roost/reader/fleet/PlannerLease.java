@@ -35,6 +35,8 @@ public record PlannerLease(
   /** Also the least time between a renewal and the next request. */
   static final Duration RENEWAL_TIMEOUT = FleetTransport.MESSAGE_TIMEOUT;
 
+  private static final long RELEASE_MILLIS = 0;
+
   private static final Pattern SYNTAX = Pattern.compile("(\\d{1,18}) (.+)");
 
   static PlannerLease parse(Optional<StoredObject> object) {
@@ -62,14 +64,18 @@ public record PlannerLease(
 
   /**
    * Returns what {@code self} writes to take the lease, renew it or request a renewal, or null.
-   * Another reader's lease is valid at any age, unless that reader is {@code unreachable}.
+   * Another reader's lease is valid at any age, unless that reader is {@code unreachable}, has
+   * released it, or was an earlier process at the address of {@code self}.
    */
   @Nullable PlannerLease findUpdate(
       Registration self, @Nullable Registration unreachable, long nowMillis) {
     boolean isSuspect =
         Objects.equals(holder, unreachable)
             && Math.abs(nowMillis - writtenAtMillis) >= RENEWAL_TIMEOUT.toMillis();
-    if (holder == null || (isRenewalRequested && (isSuspect || holder.equals(self)))) {
+    if (holder == null
+        || writtenAtMillis == RELEASE_MILLIS
+        || (holder.address().equals(self.address()) && !holder.equals(self))
+        || (isRenewalRequested && (isSuspect || holder.equals(self)))) {
       return new PlannerLease(self, nowMillis, false, condition);
     }
     return isSuspect ? new PlannerLease(holder, nowMillis, true, condition) : null;
@@ -77,6 +83,6 @@ public record PlannerLease(
 
   /** Returns what the holder writes to let the lease expire now. */
   PlannerLease createRelease(Registration self) {
-    return new PlannerLease(self, 0, true, condition);
+    return new PlannerLease(self, RELEASE_MILLIS, true, condition);
   }
 }

@@ -1,5 +1,7 @@
 package io.roost.reader.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.SegmentRate;
@@ -43,6 +45,11 @@ public final class PlannerStateMachine implements StateMachine {
   /** Null until the saved assignment has been read. */
   private @Nullable Planner planner;
 
+  /**
+   * Whether the first probes of the saved members are in flight. Reports get no reply until then.
+   */
+  private boolean isRestoring;
+
   private boolean isStopping;
   private int tickCount;
   private int saveTick;
@@ -78,10 +85,14 @@ public final class PlannerStateMachine implements StateMachine {
         savedAssignment = Assignment.EMPTY;
       }
       case Event.SavedAssignmentRead(Optional<SavedAssignment> saved) ->
-          planner = createPlanner(saved, now);
+          startPlanner(saved, now, actions);
       case Event.LeaseRead(PlannerLease lease) -> handleLease(lease, now, actions);
-      case Event.ReportReceived(ReportMessage report) when planner != null ->
-          actions.add(new Action.SendPlan(answerReport(planner, report)));
+      case Event.ReportReceived(ReportMessage report) when planner != null -> {
+        planner.recordReport(report.status(), report.load());
+        if (!isRestoring) {
+          actions.add(new Action.SendPlan(createPlan(planner, report)));
+        }
+      }
       case Event.ProbeAnswered(StatusMessage(Member member, MemberState state)) -> {
         probedIncarnations.remove(member.incarnation());
         if (planner != null && state != MemberState.JOINING) {
@@ -110,6 +121,11 @@ public final class PlannerStateMachine implements StateMachine {
       }
       default -> {}
     }
+    if (planner != null && isRestoring && probedIncarnations.isEmpty()) {
+      isRestoring = false;
+      planner.finishRestore();
+      recordChanges(planner.runTick(now.nanos()));
+    }
     if (isStopping && actions.isEmpty()) {
       continueStop(actions);
     }
@@ -126,21 +142,12 @@ public final class PlannerStateMachine implements StateMachine {
     if (tickCount % LISTING_TICKS == 1) {
       startRequest(new Action.DeleteObsoleteRegistrations(), actions);
     }
-    if (planner == null) {
+    if (planner == null || isRestoring) {
       return;
     }
-    List<SegmentRate> newChanges = planner.runTick(now.nanos());
-    // The highest rates come last, so they remain if there are too many changes.
-    newChanges.stream()
-        .sorted(Comparator.comparingDouble(SegmentRate::probeRate))
-        .forEach(changes::add);
-    changeId += newChanges.size();
-    changes.subList(0, Math.max(0, changes.size() - MAX_CHANGE_COUNT)).clear();
-    for (Member member :
-        tickCount % PROBE_TICKS == 0 ? planner.listSilentMembers() : List.<Member>of()) {
-      if (!Registration.of(member).equals(self) && probedIncarnations.add(member.incarnation())) {
-        actions.add(new Action.ProbeMember(member));
-      }
+    recordChanges(planner.runTick(now.nanos()));
+    if (tickCount % PROBE_TICKS == 0) {
+      probeMembers(planner.listSilentMembers(), actions);
     }
     if (tickCount - saveTick >= SAVE_TICKS
         && planner.isSaveDue(savedAssignment, tickCount - saveTick)) {
@@ -148,13 +155,35 @@ public final class PlannerStateMachine implements StateMachine {
     }
   }
 
+  private void recordChanges(List<SegmentRate> newChanges) {
+    // The highest rates come last, so they remain if there are too many changes.
+    newChanges.stream()
+        .sorted(Comparator.comparingDouble(SegmentRate::probeRate))
+        .forEach(changes::add);
+    changeId += newChanges.size();
+    changes.subList(0, Math.max(0, changes.size() - MAX_CHANGE_COUNT)).clear();
+  }
+
+  private void probeMembers(List<Member> members, List<Action> actions) {
+    for (Member member : members) {
+      if (!member.address().equals(self.address())
+          && probedIncarnations.add(member.incarnation())) {
+        actions.add(new Action.ProbeMember(member));
+      }
+    }
+  }
+
   /** Saves the rates, and then lets another reader take the lease at once. */
   private void continueStop(List<Action> actions) {
-    if (planner != null && savedAssignment.equals(Assignment.EMPTY)) {
-      startSave(planner, actions);
+    if (isSavePending()) {
+      startSave(requireNonNull(planner), actions);
     } else if (!pendingTypes.contains(Action.WriteLease.class)) {
       startRequest(new Action.ReadLease(), actions);
     }
+  }
+
+  private boolean isSavePending() {
+    return planner != null && !isRestoring && savedAssignment.equals(Assignment.EMPTY);
   }
 
   private void handleLease(PlannerLease lease, Time now, List<Action> actions) {
@@ -163,7 +192,7 @@ public final class PlannerStateMachine implements StateMachine {
     if (lease.holder() != null && !self.equals(lease.holder())) {
       actions.add(new Action.Stop());
     } else if (isStopping) {
-      if (planner == null || !savedAssignment.equals(Assignment.EMPTY)) {
+      if (!isSavePending()) {
         startRequest(new Action.WriteLease(lease.createRelease(self)), actions);
       }
     } else if (update != null && (planner == null || planner.hasMajority())) {
@@ -188,7 +217,8 @@ public final class PlannerStateMachine implements StateMachine {
     }
   }
 
-  private Planner createPlanner(Optional<SavedAssignment> saved, Time now) {
+  private void startPlanner(Optional<SavedAssignment> saved, Time now, List<Action> actions) {
+    isRestoring = initialAssignment == null && saved.isPresent();
     Assignment base =
         initialAssignment != null
             ? initialAssignment
@@ -202,18 +232,21 @@ public final class PlannerStateMachine implements StateMachine {
     var created =
         new Planner(
             new Assignment(epoch, base.serving(), base.target(), base.standbyShare()),
-            initialAssignment == null && saved.isPresent(),
+            isRestoring,
             catalog::findLatestVersion,
             settings.copyShare(),
             settings.rateHeapBytes());
     saved.stream()
         .flatMap(restored -> restored.rateSlices().stream())
         .forEach(slice -> slice.forEach(created::restoreRate));
-    return created;
+    planner = created;
+    if (isRestoring) {
+      probeMembers(base.serving().topology().getMembers(), actions);
+      probeMembers(base.target().topology().getMembers(), actions);
+    }
   }
 
-  private PlanMessage answerReport(Planner planner, ReportMessage report) {
-    planner.recordReport(report.status(), report.load());
+  private PlanMessage createPlan(Planner planner, ReportMessage report) {
     long newCount = changeId - report.changeId();
     int firstIndex =
         newCount < 0 || newCount > changes.size() ? 0 : changes.size() - (int) newCount;

@@ -146,6 +146,10 @@ final class NativeSession implements Session {
     if (wasStoreIdPending) {
       throw StoreIdentity.createPendingError();
     }
+    if (!services.fleet().acceptsQueries()) {
+      throw new RoostException(
+          ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet");
+    }
     return frontEnd.prepareExpression(input);
   }
 
@@ -161,7 +165,7 @@ final class NativeSession implements Session {
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
           replies.writeAssignment(
-              connection.getOutput(), frame, services.fleet().getClientAssignment());
+              connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
       case STATUS ->
           registerReply(
               requestId,

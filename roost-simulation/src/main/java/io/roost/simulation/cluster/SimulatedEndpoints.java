@@ -1,6 +1,5 @@
 package io.roost.simulation.cluster;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.client.rpc.CallListener;
@@ -20,6 +19,7 @@ import io.roost.reader.fleet.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,9 @@ final class SimulatedEndpoints implements EndpointPool {
                   machineIndex,
                   target,
                   FleetTransport.MESSAGE_TIMEOUT,
-                  reader -> supplyAsync(reader.getDriver()::getClientAssignment, Runnable::run))
+                  reader ->
+                      CompletableFuture.completedFuture(
+                          reader.getDriver().getAssignment().getAssignment()))
               .whenComplete((assignment, failure) -> {
                 if (failure == null) {
                   listener.onReply((R) assignment, assignment.epoch());

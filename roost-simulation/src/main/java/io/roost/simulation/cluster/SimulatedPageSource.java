@@ -69,10 +69,7 @@ final class SimulatedPageSource implements PageSource {
   }
 
   private LocalAssignment.SegmentRoles getRoles(SegmentVersion version) {
-    return reader
-        .getDriver()
-        .getFillAssignment()
-        .getRoles(version.segment(), version.chooseLayout());
+    return reader.getDriver().getAssignment().getRoles(version.segment(), version.chooseLayout());
   }
 
   private boolean isResponsive(Member member) {

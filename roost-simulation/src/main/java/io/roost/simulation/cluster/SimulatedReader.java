@@ -143,7 +143,7 @@ public final class SimulatedReader implements Catalog {
   }
 
   boolean answersQueries() {
-    return isFresh();
+    return isFresh() && driver.acceptsQueries();
   }
 
   SegmentPlacement locateVersion(SegmentVersion version) {

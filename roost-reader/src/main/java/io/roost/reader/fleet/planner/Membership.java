@@ -30,8 +30,8 @@ final class Membership {
     Member member;
     boolean isDraining;
 
-    /** Whether only a saved assignment names the member, which may have stopped long ago. */
-    boolean isUnconfirmed;
+    /** Whether the member has loaded a share, so that its cache is worth waiting for. */
+    boolean hasBeenWarm;
 
     /** Null while the member does not report, and only answers probes. */
     @Nullable MemberStatus status;
@@ -51,15 +51,16 @@ final class Membership {
 
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
 
-  void addMember(Member member, boolean isUnconfirmed) {
-    entries.computeIfAbsent(member.incarnation(), _ -> new Entry(member)).isUnconfirmed =
-        isUnconfirmed;
+  /** Adds a member that was serving before this planner started. */
+  void addMember(Member member) {
+    entries.computeIfAbsent(member.incarnation(), _ -> new Entry(member)).hasBeenWarm = true;
   }
 
   void recordStatus(MemberStatus status) {
     Entry entry = recordContact(status.member(), status.isDraining());
     entry.member = status.member();
     entry.status = status;
+    entry.hasBeenWarm = status.warmTopologyId() != 0;
     for (long incarnation : status.unreachableIncarnations()) {
       Entry suspect = entries.get(incarnation);
       if (suspect != null && suspect.isSuspect()) {
@@ -78,7 +79,7 @@ final class Membership {
     }
     Entry entry = entries.computeIfAbsent(member.incarnation(), _ -> new Entry(member));
     entry.isDraining |= isDraining;
-    entry.isUnconfirmed = false;
+
     entry.silentTicks = 0;
     entry.witnesses.clear();
     return entry;
@@ -111,19 +112,23 @@ final class Membership {
         .values()
         .removeIf(entry ->
             (entry.isDraining && entry.isSuspect())
-                || (entry.isUnconfirmed
-                    ? entry.silentTicks >= MANY_REMOVAL_TICKS
-                    : entry.silentTicks >= removalTicks && entry.witnesses.size() >= witnessCount));
+                || (entry.silentTicks >= removalTicks && entry.witnesses.size() >= witnessCount));
   }
 
   /** Returns whether over half of the members answer, or all but one. */
   boolean hasMajority() {
-    int suspectCount = listMembers(entry -> entry.isSuspect() && !entry.isUnconfirmed).size();
+    int suspectCount = listSuspects().size();
     return suspectCount <= 1 || 2 * suspectCount < entries.size();
   }
 
-  boolean hasUnconfirmedMembers() {
-    return entries.values().stream().anyMatch(entry -> entry.isUnconfirmed);
+  /** Returns whether at least half of the members of {@code serving} are alive and warm. */
+  boolean hasWarmMajority(Topology serving) {
+    long warmCount =
+        serving.getMembers().stream()
+            .map(member -> entries.get(member.incarnation()))
+            .filter(entry -> entry != null && entry.hasBeenWarm && !entry.isSuspect())
+            .count();
+    return warmCount > 0 && 2 * warmCount >= serving.getMemberCount();
   }
 
   boolean isAlive(Member member) {
@@ -131,16 +136,12 @@ final class Membership {
     return entry != null && !entry.isSuspect();
   }
 
-  /**
-   * Returns whether every staying member that reports has loaded its share of {@code target}.
-   *
-   * @param includesStale whether staying members that cannot reach the store count too
-   */
-  boolean isWarm(Topology target, boolean includesStale) {
+  /** Returns whether every staying member that reports and reaches the store is warm. */
+  boolean isWarm(Topology target) {
     return entries.values().stream()
         .allMatch(entry ->
             entry.isDraining
-                || entry.staleTicks >= (includesStale ? FEW_REMOVAL_TICKS : 1)
+                || entry.staleTicks > 0
                 || entry.isSuspect()
                 || entry.status == null
                 || entry.status.warmTopologyId() == target.getId());

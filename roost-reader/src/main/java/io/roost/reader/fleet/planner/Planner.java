@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,7 @@ public final class Planner {
   /** Leaves a draining reader time to exit within the usual grace period of 30 s. */
   public static final Duration WARM_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Replaces {@link #WARM_TIMEOUT} while no reader serves, because all must read the store. */
-  public static final Duration START_TIMEOUT = Duration.ofSeconds(45);
+  static final long WARM_TIMEOUT_TICKS = WARM_TIMEOUT.toSeconds() * TICKS_PER_SECOND;
 
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
@@ -35,11 +35,12 @@ public final class Planner {
   private static final int MAX_UNSAVED_RATE_COUNT = 1024;
 
   private final Membership membership = new Membership();
+  private final AbsentMembers absentMembers = new AbsentMembers();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
   private final RateEstimator rates;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final double copyShare;
-  private final Topology initialTopology;
+
   private Assignment assignment;
   private int tickCount;
   private int warmingTicks;
@@ -48,7 +49,9 @@ public final class Planner {
   /**
    * Continues from {@code assignment}.
    *
-   * @param isSaved whether it comes from the store, so that its members may have stopped long ago
+   * @param isSaved whether it comes from the store, so that its members may have stopped long ago.
+   *     The caller then probes them, and calls {@link #finishRestore} before it uses the
+   *     assignment.
    * @param heapBytes the heap for the rates, which limits the number of rated segments
    */
   public Planner(
@@ -57,19 +60,36 @@ public final class Planner {
       Function<String, @Nullable SegmentVersion> findLatestVersion,
       double copyShare,
       long heapBytes) {
-    // Saved members serve only once they answer: in a copied bucket, they belong to the original.
-    this.assignment =
-        isSaved
-            ? AssignmentPlanner.planTopologies(
-                assignment, Topology.EMPTY, assignment.target().topology())
-            : assignment;
+    this.assignment = assignment;
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
-    initialTopology = assignment.serving().topology();
-    for (Member member : assignment.target().topology().getMembers()) {
-      membership.addMember(member, isSaved);
+    if (!isSaved) {
+      Topology target = assignment.target().topology();
+      target.getMembers().stream()
+          .filter(member -> !AbsentMembers.isAbsent(member))
+          .forEach(membership::addMember);
+      absentMembers.addMembers(target);
     }
+  }
+
+  /**
+   * Marks the saved members that have neither answered nor reported as absent. If they are the
+   * majority, the fleet has restarted: the saved placement serves at once, and each takes its slots
+   * back as it starts. Otherwise the others take their slots over, as after a crash.
+   */
+  public void finishRestore() {
+    UnaryOperator<Member> markUnlessAlive =
+        member -> membership.isAlive(member) ? member : AbsentMembers.markAbsent(member);
+    Topology serving = assignment.serving().topology().withProcesses(markUnlessAlive);
+    Topology target = assignment.target().topology().withProcesses(markUnlessAlive);
+    List<Member> survivors = serving.getMembers().stream().filter(membership::isAlive).toList();
+    survivors.forEach(membership::addMember);
+    if (2 * survivors.size() <= serving.getMemberCount()) {
+      serving = target;
+      absentMembers.addMembers(target);
+    }
+    assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
   }
 
   public Assignment getAssignment() {
@@ -167,30 +187,43 @@ public final class Planner {
   }
 
   private void updateTopologies(long cacheBytes) {
-    Topology serving = assignment.serving().topology();
+    List<Member> staying = membership.listStayingMembers();
+    Topology serving = replaceRestarted(assignment.serving().topology(), staying);
     Topology target = assignment.target().topology();
-    List<Member> members = membership.listStayingMembers();
+    List<Member> members = new ArrayList<>(absentMembers.runTick(staying));
+    members.addAll(staying);
     PartitionScheme scheme = target.getScheme().withCacheBytes(cacheBytes);
-    if (serving.getMemberCount() == 0 && !membership.hasUnconfirmedMembers()) {
-      // Readers that served and still run have caches, so a joining planner gets a handover too.
-      List<Member> survivors =
-          initialTopology.getMembers().stream().filter(membership::isAlive).toList();
-      serving = survivors.isEmpty() ? serving : initialTopology.withMembers(survivors, scheme);
-    }
-    if (members.isEmpty()) {
+    if (staying.isEmpty()) {
       target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
       target = serving.withMembers(members, scheme);
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
-    boolean isStarting = serving.getMemberCount() == 0;
-    long timeoutTicks = (isStarting ? START_TIMEOUT : WARM_TIMEOUT).toSeconds() * TICKS_PER_SECOND;
     if (warmingTicks > 0
-        && !membership.hasUnconfirmedMembers()
-        && (membership.isWarm(target, isStarting) || warmingTicks >= timeoutTicks)) {
+        && (target.getId() == serving.getId()
+            || !membership.hasWarmMajority(serving)
+            || membership.isWarm(target)
+            || warmingTicks >= WARM_TIMEOUT_TICKS)) {
       serving = target;
     }
     assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
+  }
+
+  /** A restarted reader takes its predecessor's slots at once: there is no holder to wait for. */
+  private Topology replaceRestarted(Topology topology, List<Member> staying) {
+    Map<String, Member> successors = new HashMap<>();
+    for (Member member : staying) {
+      int index = topology.findMemberIndex(member.id());
+      if (index != Topology.NO_MEMBER
+          && !membership.isAlive(topology.getMember(index))
+          && membership.isAlive(member)
+          && member.zone().equals(topology.getMember(index).zone())) {
+        successors.put(member.id(), member);
+      }
+    }
+    return successors.isEmpty()
+        ? topology
+        : topology.withProcesses(member -> successors.getOrDefault(member.id(), member));
   }
 
   /** Returns the rates of the hot segments whose target rule has changed. */
