@@ -74,9 +74,13 @@ public final class FleetDriver {
     return assignment;
   }
 
-  /** Returns whether callers that can choose another reader may send queries to this one. */
+  /**
+   * Returns whether the reader takes new queries from peers and Java clients. After it has left,
+   * those of a fleet that is shutting down would keep it from ever finishing its work.
+   */
   public boolean acceptsQueries() {
-    return !getMembers().isEmpty();
+    Runner<MemberStateMachine> runner = member;
+    return runner != null && !runner.stopped.isDone() && !getMembers().isEmpty();
   }
 
   /** Returns the readers that callers use. */

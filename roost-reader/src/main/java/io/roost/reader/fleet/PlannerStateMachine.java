@@ -207,7 +207,8 @@ public final class PlannerStateMachine implements StateMachine {
       savedAssignment = Assignment.EMPTY;
       List<SegmentRate> rates =
           planner.startSave(catalog.isFresh() ? catalog.streamSegmentNames() : Stream.empty());
-      actions.add(new Action.SaveAssignment(SavedAssignment.of(planner.getAssignment(), rates)));
+      actions.add(
+          new Action.SaveAssignment(SavedAssignment.of(planner.getAssignmentToSave(), rates)));
     }
   }
 

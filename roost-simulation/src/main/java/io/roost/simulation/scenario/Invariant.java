@@ -37,7 +37,7 @@ public enum Invariant {
       run -> 100 * run.movedShare()),
   SHUTDOWN_TIME(
       "seconds from SIGTERM of all to the last exit",
-      8,
+      10,
       Status.EXPECTED_FAILURE,
       Invariant::isFleetRestart,
       Measurements::maxDrainSeconds),

@@ -131,6 +131,10 @@ final class Membership {
     return warmCount > 0 && 2 * warmCount >= serving.getMemberCount();
   }
 
+  boolean hasDrainingMembers() {
+    return entries.values().stream().anyMatch(entry -> entry.isDraining);
+  }
+
   boolean isAlive(Member member) {
     Entry entry = entries.get(member.incarnation());
     return entry != null && !entry.isSuspect();

@@ -42,6 +42,10 @@ public final class Planner {
   private final double copyShare;
 
   private Assignment assignment;
+
+  /** The last target while no member was draining. */
+  private Topology stableTarget;
+
   private int tickCount;
   private int warmingTicks;
   private long intervalStartNanos;
@@ -61,6 +65,7 @@ public final class Planner {
       double copyShare,
       long heapBytes) {
     this.assignment = assignment;
+    stableTarget = assignment.target().topology();
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
@@ -96,6 +101,15 @@ public final class Planner {
     return assignment;
   }
 
+  /**
+   * Returns what a later planner starts from. Its target ignores the drains in progress, which may
+   * be the start of a shutdown, so that a restart finds all members and their slots.
+   */
+  public Assignment getAssignmentToSave() {
+    return AssignmentPlanner.planTopologies(
+        assignment, assignment.serving().topology(), stableTarget);
+  }
+
   public void restoreRate(SegmentRate rate) {
     rates.restoreRate(rate);
   }
@@ -121,7 +135,8 @@ public final class Planner {
    * reader that takes the lease knows them only from the store.
    */
   public boolean isSaveDue(Assignment saved, int ticksSinceSave) {
-    return !AssignmentCodec.getTopologyIds(assignment).equals(AssignmentCodec.getTopologyIds(saved))
+    return !AssignmentCodec.getTopologyIds(getAssignmentToSave())
+            .equals(AssignmentCodec.getTopologyIds(saved))
         || (ticksSinceSave >= getRateIntervalTicks()
             && (hasUnsavedRates() || assignment.epoch() != saved.epoch()));
   }
@@ -172,6 +187,9 @@ public final class Planner {
     }
     long previousTargetId = assignment.target().topology().getId();
     updateTopologies(cacheBytes);
+    if (!membership.hasDrainingMembers()) {
+      stableTarget = assignment.target().topology();
+    }
     boolean startsHandover = assignment.target().topology().getId() != previousTargetId;
     if (tickCount % TICKS_PER_SECOND != 0 && !startsHandover) {
       return List.of();
