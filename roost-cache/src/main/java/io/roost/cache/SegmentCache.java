@@ -10,6 +10,7 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.EvictionQueue;
+import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
@@ -312,6 +313,11 @@ public final class SegmentCache {
           return controller.counter.drainLoad();
         },
         cacheThread);
+  }
+
+  /** Returns where the segments that are placed by range were probed since the last call. */
+  public CompletableFuture<KeySample> drainRangeKeys() {
+    return CompletableFuture.supplyAsync(controller.counter::drainRangeKeys, cacheThread);
   }
 
   /** Takes in fleet-wide rates, and starts to prefetch this reader's share of their segments. */

@@ -3,14 +3,17 @@ package io.roost.reader;
 import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.client.RoostClient;
 import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.RoostException;
 import io.roost.reader.fleet.SavedRates;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -108,6 +111,19 @@ final class FleetTest {
 
     reader.drain();
     assertThat(readAssignmentEtag()).isPresent();
+  }
+
+  @Test
+  void aReaderThatHasLeftRefusesNewChecksSoThatItsDrainEnds() throws InterruptedException {
+    ReaderServer reader = fleet.startReader();
+    try (var client =
+        RoostClient.builder(reader.getAddress().toString())
+            .setCheckTimeout(Duration.ofSeconds(1))
+            .connect()) {
+      assertThat(client.contains("s1", 1).getValue()).isTrue();
+      reader.drain();
+      assertThatThrownBy(() -> client.contains("s1", 1)).isInstanceOf(RoostException.class);
+    }
   }
 
   @Test

@@ -46,6 +46,12 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Number of segments. Default: 30 to 2,000.")
   private @Nullable Integer segmentCount;
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Checks before the steady period. Default: 30.")
+  private @Nullable Integer warmUpSeconds;
+
   @Option(names = "--ids", paramLabel = "SKEW", description = "uniform, recent or band.")
   private IdSkew.@Nullable Kind idSkew;
 
@@ -67,7 +73,9 @@ final class SimulateCommand implements Callable<Integer> {
     Arguments.checkRange("--seeds", requireNonNullElse(seedCount, 1), 1, 1_000_000);
     Arguments.checkRange("--readers", requireNonNullElse(readerCount, 2), 2, 10_000);
     Arguments.checkRange("--segments", requireNonNullElse(segmentCount, 1), 1, 10_000_000);
-    var overrides = new Scenario.Overrides(readerCount, segmentCount, idSkew, fault, target);
+    Arguments.checkRange("--warm-up", requireNonNullElse(warmUpSeconds, 0), 0, 3600);
+    var overrides =
+        new Scenario.Overrides(readerCount, segmentCount, warmUpSeconds, idSkew, fault, target);
     SimulatedCluster.disableLogging();
     if (seedCount != null) {
       SeedSweep sweep = SeedSweep.runSeeds(seed, seedCount, overrides);

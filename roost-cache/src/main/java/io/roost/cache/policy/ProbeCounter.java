@@ -4,6 +4,8 @@ import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.VersionHistory;
 import io.roost.cache.index.VersionIndex;
+import io.roost.protocol.placement.KeySample;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.SegmentLoad;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ public final class ProbeCounter {
   private final Popularity popularity;
   private final ReadAhead readAhead;
   private final SequencedSet<CachedVersion> outdatedVersions = new LinkedHashSet<>();
+  private final KeySample.Sampler rangeKeys = new KeySample.Sampler();
   private Map<String, Load> loads = new HashMap<>();
 
   public ProbeCounter(
@@ -79,6 +82,7 @@ public final class ProbeCounter {
   /** Counts probes of the page that holds {@code key}. */
   public void countProbes(CachedVersion version, int key, int probeCount, int distinctCount) {
     reportLoad(version, probeCount, addHits(version, key, probeCount, distinctCount));
+    sampleKeys(version, key, probeCount);
     // Checks move to the newest version within seconds, even if others are published meanwhile.
     CachedVersion newest =
         version.isReplaced && !version.isRetired
@@ -108,6 +112,21 @@ public final class ProbeCounter {
                 (int) Math.rint(load.spreadCount))));
     loads = HashMap.newHashMap(result.size());
     return result;
+  }
+
+  /** Returns where the segments that are placed by range were probed since the last call. */
+  public KeySample drainRangeKeys() {
+    return rangeKeys.drainSample();
+  }
+
+  private void sampleKeys(CachedVersion version, int key, int probeCount) {
+    LocalAssignment assignment = index.getAssignment();
+    if (assignment != null
+        && assignment.getAssignment().target().getRule(version.version.segment()).isByRange()) {
+      int entry = version.table.findEntry(key);
+      int lastKey = version.table.isPage(entry) ? version.table.getLastKey(entry) : key;
+      rangeKeys.addProbes(Math.min(key, version.table.getFirstKey(entry)), lastKey, probeCount);
+    }
   }
 
   /** Adds probes to the load report alone. */

@@ -8,9 +8,15 @@ import java.util.Map;
  * One reader's traffic since its last report.
  *
  * @param forwardedCounts the checks of several segments that needed a peer, by their segments
+ * @param rangeKeys where the segments that are placed by range were probed
  */
-public record LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts) {
+public record LoadReport(
+    List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts, KeySample rangeKeys) {
   public static final LoadReport EMPTY = new LoadReport(List.of(), Map.of());
+
+  public LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts) {
+    this(segments, forwardedCounts, KeySample.EMPTY);
+  }
 
   /** Returns this report with only the {@code maxCount} segments that have the most probes. */
   public LoadReport limitSegments(int maxCount) {
@@ -21,6 +27,7 @@ public record LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> 
                 .sorted(Comparator.comparingInt(SegmentLoad::probeCount).reversed())
                 .limit(maxCount)
                 .toList(),
-            forwardedCounts);
+            forwardedCounts,
+            rangeKeys);
   }
 }

@@ -58,6 +58,23 @@ public record PartitionScheme(int sizeShift, int rangeShift, int rangeCount) {
     return Integer.SIZE - floorLog2((idCount << MEBIBYTE_SHIFT) / objectLength);
   }
 
+  /** Returns this scheme with range slots of 2^keyShift chunks, for hot ids in {@code keyCount}. */
+  public PartitionScheme withSlotWidth(int keyShift, int keyCount) {
+    return new PartitionScheme(
+        sizeShift,
+        KEY_SHIFT + keyShift,
+        Math.min(MAX_RANGE_COUNT, ((keyCount - 1) >> keyShift) + 1));
+  }
+
+  /** Returns the base-2 logarithm of the chunks in a range slot. */
+  public int getKeyShift() {
+    return rangeShift - KEY_SHIFT;
+  }
+
+  int getRangeIndex(int id) {
+    return (int) (Integer.toUnsignedLong(id) >>> rangeShift) % rangeCount;
+  }
+
   /** Returns the base-2 logarithm of a segment's partition width in ids. */
   int getShift(SegmentRule rule, int layout) {
     return rule.isByRange()

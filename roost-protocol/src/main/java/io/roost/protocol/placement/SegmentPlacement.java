@@ -76,7 +76,7 @@ public final class SegmentPlacement {
   private int getSlot(int id) {
     long partition = Integer.toUnsignedLong(id) >>> shift;
     return rule.isByRange()
-        ? PartitionScheme.NAME_SLOT_COUNT + (int) partition % topology.getScheme().rangeCount()
+        ? PartitionScheme.NAME_SLOT_COUNT + topology.getScheme().getRangeIndex(id)
         : (int) Topology.mixBits(nameHash | (partition << shift))
             & (PartitionScheme.NAME_SLOT_COUNT - 1);
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of the fleet, and their order of choice for every slot. Immutable and thread-safe.
@@ -70,6 +71,14 @@ public final class Topology {
    * one. Of members with the same id, the last one counts.
    */
   public Topology withMembers(Collection<Member> newMembers, PartitionScheme newScheme) {
+    return withMembers(newMembers, newScheme, null);
+  }
+
+  /**
+   * As the other {@code withMembers}, and keeps the slots balanced by {@code load} if it is known.
+   */
+  public Topology withMembers(
+      Collection<Member> newMembers, PartitionScheme newScheme, @Nullable KeyLoad load) {
     if (hasMembers(newMembers, newScheme)) {
       return this;
     }
@@ -77,8 +86,23 @@ public final class Topology {
     if (newScheme.equals(scheme) && listIdsAndZones(sorted).equals(listIdsAndZones(members))) {
       return new Topology(sorted, scheme, rangeTable);
     }
+    return createBalanced(sorted, newScheme, load);
+  }
+
+  /** Returns the topology of the same members whose range slots are balanced by {@code load}. */
+  public Topology withLoad(PartitionScheme newScheme, KeyLoad load) {
+    return createBalanced(members, newScheme, load);
+  }
+
+  private Topology createBalanced(
+      List<Member> sorted, PartitionScheme newScheme, @Nullable KeyLoad load) {
     var withoutTable = new Topology(sorted, newScheme, new char[newScheme.rangeCount()][0]);
-    return new Topology(sorted, newScheme, new RangeBalancer(this, withoutTable).createTable());
+    double[] shares =
+        load == null ? new double[newScheme.rangeCount()] : load.getSlotShares(newScheme);
+    // A row of another width covers other ids, so its members have nothing to keep.
+    Topology previous = newScheme.rangeShift() == scheme.rangeShift() ? this : EMPTY;
+    return new Topology(
+        sorted, newScheme, new RangeBalancer(previous, withoutTable, shares).createTable());
   }
 
   /** Returns this topology with other processes under the same ids. No slot moves. */

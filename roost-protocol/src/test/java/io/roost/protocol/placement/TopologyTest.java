@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,64 @@ final class TopologyTest {
           .as("shrinking from %d", count)
           .isLessThanOrEqualTo(2.0 / count);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 8})
+  void singleJoinsLeaveEveryMemberSlotsAmongTheHighestIds(int memberCount) {
+    Topology topology = Topology.EMPTY;
+    for (int count = 1; count <= memberCount; count++) {
+      topology = topology.withMembers(createMembers(count, 1), SCHEME);
+    }
+    assertThat(createRecentLoad(3000).computeImbalance(topology, 1)).isLessThan(1.5);
+  }
+
+  @Test
+  void balancesATableOfContiguousBlocksInEveryTierOfLoad() {
+    // Release 0cd6bf2 left such a table after a join.
+    char[][] table = new char[SCHEME.rangeCount()][];
+    Arrays.setAll(table, row -> row < table.length / 2 ? new char[] {1, 0} : new char[] {0, 1});
+    var saved = new Topology(createMembers(2, 1), SCHEME, table);
+    KeyLoad load = createRecentLoad(1200);
+    assertThat(load.computeImbalance(saved, 1)).isGreaterThan(1.9);
+
+    Topology balanced = saved.withLoad(SCHEME, load);
+    assertThat(load.computeImbalance(balanced, 1)).isLessThan(1.15);
+    for (int hotRowCount : new int[] {10, 20, 40}) {
+      long ownedCount =
+          IntStream.range(table.length - hotRowCount, table.length)
+              .filter(row -> balanced.getRangeRow(row)[0] == 0)
+              .count();
+      assertThat(ownedCount).isBetween(hotRowCount / 2L - 3, hotRowCount / 2L + 3);
+    }
+  }
+
+  @Test
+  void aSampleStandsForAllProbes() {
+    var sampler = new KeySample.Sampler();
+    for (int i = 0; i < 1000; i++) {
+      sampler.addProbes(0, 3, 300);
+      sampler.addProbes(100, 100, 100);
+    }
+    KeySample sample = sampler.drainSample();
+    assertThat(sample.keys()).hasSizeBetween(128, 256).containsOnly(0, 1, 2, 3, 100);
+    assertThat(sample.keys().size() * sample.probesPerKey()).isBetween(390_000, 400_000);
+    assertThat(Collections.frequency(sample.keys(), 100) * sample.probesPerKey())
+        .isBetween(60_000, 140_000);
+  }
+
+  private static KeyLoad createRecentLoad(int meanDistance) {
+    var load = new KeyLoad();
+    var random = new SplittableRandom(1);
+    load.addSample(
+        new KeySample(
+            IntStream.generate(
+                    () -> Math.max(0, 39_999 - (int) (random.nextExponential() * meanDistance)))
+                .limit(100_000)
+                .boxed()
+                .toList(),
+            1));
+    return load;
   }
 
   @Test

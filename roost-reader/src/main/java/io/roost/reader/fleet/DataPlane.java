@@ -40,12 +40,13 @@ public interface DataPlane {
         return cache
             .drainLoad()
             .thenCombine(
+                cache.drainRangeKeys(),
+                (segments, keys) -> new LoadReport(segments, drainForwardedCounts.get(), keys))
+            .thenCombine(
                 isLoading
                     ? cache.measureProgress()
                     : CompletableFuture.completedFuture(LoadProgress.UNKNOWN),
-                (segments, progress) ->
-                    new ReaderSample(
-                        new LoadReport(segments, drainForwardedCounts.get()), progress));
+                ReaderSample::new);
       }
     };
   }

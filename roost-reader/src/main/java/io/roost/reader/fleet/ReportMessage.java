@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toMap;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.reader.fleet.planner.MemberStatus;
@@ -34,25 +35,41 @@ public record ReportMessage(
       writeList(output, status.unreachableIncarnations(), output::writeLongLE);
       writeLoad(output);
       writeList(output, topologyIds, output::writeLongLE);
-      output.writeLongLE(changeId);
+      output.writeLongLE(changeId).writeIntLE(load.rangeKeys().probesPerKey());
+      writeList(output, load.rangeKeys().keys(), output::writeShortLE);
     });
   }
 
   public static ReportMessage decode(byte[] bytes) {
     return Fields.decode(
         bytes,
-        input ->
-            new ReportMessage(
-                new MemberStatus(
-                    AssignmentCodec.readMember(input.skipBytes(1)),
-                    input.readBoolean(),
-                    input.readBoolean(),
-                    input.readLongLE(),
-                    input.readLongLE(),
-                    readList(input, input::readLongLE)),
-                readLoad(input),
-                readList(input, input::readLongLE),
-                input.readLongLE()));
+        input -> {
+          var status =
+              new MemberStatus(
+                  AssignmentCodec.readMember(input.skipBytes(1)),
+                  input.readBoolean(),
+                  input.readBoolean(),
+                  input.readLongLE(),
+                  input.readLongLE(),
+                  readList(input, input::readLongLE));
+          LoadReport load = readLoad(input);
+          List<Long> topologyIds = readList(input, input::readLongLE);
+          long changeId = input.readLongLE();
+          return new ReportMessage(
+              status,
+              new LoadReport(load.segments(), load.forwardedCounts(), readKeySample(input)),
+              topologyIds,
+              changeId);
+        });
+  }
+
+  /** A report of release 0cd6bf2 ends before the sample, and its planner ignores it. */
+  private static KeySample readKeySample(ByteBuf input) {
+    if (!input.isReadable()) {
+      return KeySample.UNAVAILABLE;
+    }
+    int probesPerKey = Math.max(0, input.readIntLE());
+    return new KeySample(readList(input, input::readUnsignedShortLE), probesPerKey);
   }
 
   private void writeLoad(ByteBuf output) {

@@ -9,6 +9,7 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
@@ -16,11 +17,14 @@ import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.WriteCondition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** This reader's clock is an hour ahead, and the planner answers no request for a renewal. */
 final class MemberStateMachineTest {
@@ -62,6 +66,7 @@ final class MemberStateMachineTest {
   private LocalAssignment localAssignment;
   private ReaderSample sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(0, 0));
   private int plannerStartCount;
+  private ReportMessage lastReport;
 
   @Test
   void leavesTheLeaseWithAStartingPlannerForTenSeconds() {
@@ -91,6 +96,56 @@ final class MemberStateMachineTest {
 
     runTicks(1000);
     assertThat(localAssignment.getMovedSegments()).isEmpty();
+  }
+
+  @Test
+  void hasNoMembersBeforeItsFirstPlanAndServesAloneAfterTheJoinTimeout() {
+    reportError = ErrorCode.CONFLICT;
+    runTicks(25_000);
+    assertThat(localAssignment).isNull();
+    assertThat(machine.getState()).isEqualTo(MemberState.JOINING);
+
+    runTicks(200);
+    assertThat(localAssignment.getAssignment().serving().topology().getMembers())
+        .containsExactly(SELF);
+    assertThat(machine.getState()).isEqualTo(MemberState.ACTIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1000, 7, true",
+    "true, 1000, 8, false",
+    "true, 100000, 100, true",
+    "false, 1000, 1, true",
+    "false, 1000, 2, false"
+  })
+  void isWarmByTheMissesThatItsUnloadedPagesWouldCause(
+      boolean isServing, int shareHitRate, int missingHitRate, boolean isWarm) {
+    Placement serving =
+        isServing
+            ? assignment.serving()
+            : Assignment.createDefault(List.of(PEER), 1 << 30).serving();
+    assignment = new Assignment(1, serving, assignment.target(), 0);
+    sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(missingHitRate, shareHitRate));
+    runTicks(5000);
+
+    assertThat(lastReport.status().warmTopologyId()).isEqualTo(isWarm ? TOPOLOGY.getId() : 0);
+    assertThat(machine.getState())
+        .isEqualTo(isWarm && isServing ? MemberState.ACTIVE : MemberState.JOINING);
+  }
+
+  @Test
+  void aReportOfAnEarlierReleaseHasNoKeySample() {
+    sample =
+        new ReaderSample(
+            new LoadReport(List.of(), Map.of(), new KeySample(List.of(0, 65_535), 8)),
+            LoadProgress.UNKNOWN);
+    runTicks(100);
+    byte[] bytes = lastReport.encode();
+
+    assertThat(ReportMessage.decode(bytes)).isEqualTo(lastReport);
+    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 12)).load().rangeKeys())
+        .isEqualTo(KeySample.UNAVAILABLE);
   }
 
   private void assertTakesLeaseAfter(long minMillis) {
@@ -123,6 +178,7 @@ final class MemberStateMachineTest {
     switch (action) {
       case Action.WriteLease write -> lease = write.lease();
       case Action.SetAssignment set -> localAssignment = set.assignment();
+      case Action.SendReport send -> lastReport = send.report();
       case Action.StartPlanner _ -> plannerStartCount++;
       default -> {}
     }

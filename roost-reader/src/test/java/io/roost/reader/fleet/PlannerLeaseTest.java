@@ -85,6 +85,14 @@ final class PlannerLeaseTest {
     assertThat(first.findPlanner(true, null)).contains(FIRST);
     first.release();
 
-    assertThat(second.findPlanner(true, FIRST)).contains(SECOND);
+    assertThat(second.findPlanner(true, null)).contains(SECOND);
+  }
+
+  @Test
+  void passesAtOnceToALaterProcessAtTheSameAddress() {
+    assertThat(first.findPlanner(true, null)).contains(FIRST);
+    var restarted = new Registration(FIRST.address(), 3);
+    assertThat(new Contender(restarted, () -> 1_000_000).findPlanner(true, null))
+        .contains(restarted);
   }
 }

@@ -1,8 +1,11 @@
 package io.roost.simulation.cluster;
 
 import io.roost.cache.LoadProgress;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.reader.fleet.DataPlane;
@@ -26,7 +29,8 @@ final class ModelledCache implements DataPlane {
   private final long cacheBytes;
   private final Supplier<Map<List<String>, Integer>> drainForwardedCounts;
   private final Map<String, Integer> probeCounts = new HashMap<>();
-  private int memberCount;
+  private final KeySample.Sampler rangeKeys = new KeySample.Sampler();
+  private Placement target = Assignment.EMPTY.target();
   private long loadedNanos;
 
   ModelledCache(
@@ -40,14 +44,19 @@ final class ModelledCache implements DataPlane {
 
   void recordProbe(SegmentVersion version, int id) {
     probeCounts.merge(version.segment(), 1, Integer::sum);
+    if (target.getRule(version.segment()).isByRange()) {
+      rangeKeys.addProbes(id >>> 16, id >>> 16, 1);
+    }
   }
 
   /** The share grows by what the members that leave the target held. */
   @Override
   public void setAssignment(LocalAssignment assignment) {
-    int newCount = assignment.getAssignment().target().topology().getMemberCount();
+    int memberCount = target.topology().getMemberCount();
+    target = assignment.getAssignment().target();
+    int newCount = target.topology().getMemberCount();
     double newShare = memberCount == 0 ? 1 : Math.max(0, 1 - (double) newCount / memberCount);
-    memberCount = newCount;
+
     loadedNanos =
         Math.max(loadedNanos, process.getTime().nanos())
             + (long) (1e9 * newShare * cacheBytes / LOAD_BYTES_PER_SECOND);
@@ -65,7 +74,7 @@ final class ModelledCache implements DataPlane {
     probeCounts.clear();
     return CompletableFuture.completedFuture(
         new ReaderSample(
-            new LoadReport(segments, drainForwardedCounts.get()),
+            new LoadReport(segments, drainForwardedCounts.get(), rangeKeys.drainSample()),
             process.getTime().nanos() < loadedNanos
                 ? LoadProgress.UNKNOWN
                 : new LoadProgress(0, 0)));

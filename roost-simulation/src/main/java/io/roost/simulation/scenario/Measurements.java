@@ -14,8 +14,7 @@ import io.roost.simulation.cluster.ClusterCounters;
  * @param fleetOfOneSeconds for how long after the steady period a reader listed only itself
  * @param maxDrainSeconds the longest time from a SIGTERM to its exit
  * @param savedMemberShare the least share of the fleet in the saved placement while none ran
- * @param movedShare the share of the range replicas that differ between the steady period and the
- *     end
+ * @param movedShare the share of the range replicas that have moved when all are ready again
  * @param isSettled whether the run ends with one planner, one placement and no pending handover
  */
 public record Measurements(

@@ -27,10 +27,13 @@ public record Scenario(
     ClusterSettings cluster,
     Workload workload,
     int joinGroupSize,
+    int warmUpSeconds,
     List<Fault> faults,
     double lowestMissRatio) {
   /** Bounds the joins of a large fleet. */
   private static final int MAX_JOIN_GROUP_COUNT = 24;
+
+  private static final int DEFAULT_WARM_UP_SECONDS = 30;
 
   private static final long MIN_CACHE_BYTES = 16 << 20;
   private static final long MAX_CACHE_BYTES = 3450L << 20;
@@ -39,10 +42,11 @@ public record Scenario(
   public record Overrides(
       @Nullable Integer readerCount,
       @Nullable Integer segmentCount,
+      @Nullable Integer warmUpSeconds,
       IdSkew.@Nullable Kind idSkew,
       Fault.@Nullable Kind fault,
       Fault.@Nullable Target target) {
-    public static final Overrides NONE = new Overrides(null, null, null, null, null);
+    public static final Overrides NONE = new Overrides(null, null, null, null, null, null);
   }
 
   public static Scenario generate(long seed, Overrides overrides) {
@@ -86,6 +90,7 @@ public record Scenario(
         cluster,
         workload,
         joinGroupSize,
+        requireNonNullElse(overrides.warmUpSeconds(), DEFAULT_WARM_UP_SECONDS),
         faults,
         idealCache.computeMissRate(cacheBytes * readerCount));
   }

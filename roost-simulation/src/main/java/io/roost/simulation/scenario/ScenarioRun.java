@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScenarioRun {
   private static final int STEPS_PER_SECOND = 10;
   private static final long STEP_NANOS = 1_000_000_000 / STEPS_PER_SECOND;
-  private static final int WARM_UP_SECONDS = 30;
+
   private static final int MEASURED_SECONDS = 10;
   private static final int RECOVERY_SECONDS = 30;
 
@@ -78,7 +78,7 @@ public final class ScenarioRun {
   private Measurements runPhases() {
     startReaders();
     sendsChecks = true;
-    runSeconds(WARM_UP_SECONDS + MEASURED_SECONDS);
+    runSeconds(scenario.warmUpSeconds() + MEASURED_SECONDS);
     int faultStep = steps.size();
     fleetOfOneStepCount = 0;
     Topology steadyTopology = getServingTopology();
@@ -88,7 +88,16 @@ public final class ScenarioRun {
     // Throws if the injector has failed.
     faults.getNow(null);
     int recoveryStep = steps.size();
-    runSeconds(RECOVERY_SECONDS + MEASURED_SECONDS);
+    runUntil(
+        () ->
+            Math.max(lastUnroutedStep, lastUnreadyStep) < steps.size()
+                && steps.size() > recoveryStep,
+        RECOVERY_SECONDS);
+    double movedShare = computeMovedShare(steadyTopology, getServingTopology());
+    runUntil(
+        () ->
+            steps.size() == recoveryStep + (RECOVERY_SECONDS + MEASURED_SECONDS) * STEPS_PER_SECOND,
+        MAX_WAIT_SECONDS);
     int endStep = steps.size();
     runUntil(this::isSettled, MAX_WAIT_SECONDS);
 
@@ -102,7 +111,7 @@ public final class ScenarioRun {
         (double) fleetOfOneStepCount / STEPS_PER_SECOND,
         injector.getMaxDrainSeconds(),
         savedMemberShare,
-        computeMovedShare(steadyTopology, getServingTopology()),
+        movedShare,
         isSettled());
   }
 

@@ -14,7 +14,8 @@ final class FleetSimulationTest {
   @EnumSource(Fault.Kind.class)
   void requiredInvariantsHold(Fault.Kind fault) {
     SeedSweep sweep =
-        SeedSweep.runSeeds(1, 1, new Scenario.Overrides(6, 100, null, fault, Fault.Target.ALL));
+        SeedSweep.runSeeds(
+            1, 1, new Scenario.Overrides(6, 100, null, null, fault, Fault.Target.ALL));
     assertThat(sweep.hasPassed()).as(sweep.formatTable()).isTrue();
   }
 
@@ -22,7 +23,7 @@ final class FleetSimulationTest {
   @ValueSource(ints = {6, 30})
   void aSeedReplaysTheSameRun(int readerCount) {
     var overrides =
-        new Scenario.Overrides(readerCount, 100, null, Fault.Kind.KILL, Fault.Target.ZONE);
+        new Scenario.Overrides(readerCount, 100, null, null, Fault.Kind.KILL, Fault.Target.ZONE);
     assertThat(recordTimeline(7, overrides))
         .hasSizeGreaterThan(80)
         .isEqualTo(recordTimeline(7, overrides));

@@ -1,7 +1,6 @@
 package io.roost.reader.fleet.planner;
 
 import io.roost.protocol.placement.Assignment;
-import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
@@ -91,11 +90,16 @@ public final class AssignmentPlanner {
     planner.replicateByName(isRedundant);
     planner.rules.values().removeIf(SegmentRule.DEFAULT::equals);
 
-    Topology target = planner.fitRangeSlots(cacheBytes);
     Topology serving = previous.serving().topology();
-    if (serving.equals(planner.topology)
+    Topology target = planner.topology;
+    List<HotSegment> byRange = planner.listByRange();
+    if (!byRange.isEmpty()
         && previous.target().rules().values().stream().noneMatch(SegmentRule::isByRange)) {
-      serving = target;
+      // No slot holds data yet, so they change without a handover.
+      target =
+          target.withMembers(
+              target.getMembers(), RangePlanner.fitScheme(target.getScheme(), byRange));
+      serving = serving.equals(planner.topology) ? target : serving;
     }
     double standbyBytes = planner.budgetBytes - planner.byNameBytes - planner.byRangeBytes;
     return createSuccessor(
@@ -255,22 +259,6 @@ public final class AssignmentPlanner {
     }
     byNameBytes = totalBytes;
     return true;
-  }
-
-  /** Returns the topology whose range slots span the ids of the hottest segments by range. */
-  private Topology fitRangeSlots(long cacheBytes) {
-    List<HotSegment> segments = listByRange();
-    int keyCount =
-        segments.stream()
-            .filter(segment -> segment.rate() >= segments.getFirst().rate() / 4)
-            .mapToInt(segment -> segment.lastKey() + 1)
-            .max()
-            .orElse(0);
-    PartitionScheme scheme = topology.getScheme();
-    int spannedCount = scheme.rangeCount() << (scheme.rangeShift() - 16);
-    return keyCount == 0 || Math.abs(keyCount - spannedCount) <= spannedCount / 10
-        ? topology
-        : topology.withMembers(topology.getMembers(), PartitionScheme.create(cacheBytes, keyCount));
   }
 
   private List<HotSegment> listByRange() {

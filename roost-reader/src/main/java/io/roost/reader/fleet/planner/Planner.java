@@ -5,6 +5,7 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
@@ -29,6 +30,9 @@ public final class Planner {
 
   static final long WARM_TIMEOUT_TICKS = WARM_TIMEOUT.toSeconds() * TICKS_PER_SECOND;
 
+  /** A planner receives no reports while it is paused, so that time must not lower the rates. */
+  private static final float MAX_INTERVAL_SECONDS = 2;
+
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
   /** Half of the rate changes that one reply can carry. */
@@ -37,6 +41,7 @@ public final class Planner {
   private final Membership membership = new Membership();
   private final AbsentMembers absentMembers = new AbsentMembers();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
+  private final RangePlanner ranges = new RangePlanner();
   private final RateEstimator rates;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final double copyShare;
@@ -44,7 +49,7 @@ public final class Planner {
   private Assignment assignment;
 
   /** The last target while no member was draining. */
-  private Topology stableTarget;
+  private Placement stableTarget;
 
   private int tickCount;
   private int warmingTicks;
@@ -65,7 +70,7 @@ public final class Planner {
       double copyShare,
       long heapBytes) {
     this.assignment = assignment;
-    stableTarget = assignment.target().topology();
+    stableTarget = assignment.target();
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
@@ -91,10 +96,13 @@ public final class Planner {
     List<Member> survivors = serving.getMembers().stream().filter(membership::isAlive).toList();
     survivors.forEach(membership::addMember);
     if (2 * survivors.size() <= serving.getMemberCount()) {
-      serving = target;
+      var placement = new Placement(target, assignment.target().rules());
+      assignment =
+          new Assignment(assignment.epoch(), placement, placement, assignment.standbyShare());
       absentMembers.addMembers(target);
+    } else {
+      assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
     }
-    assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
   }
 
   public Assignment getAssignment() {
@@ -103,11 +111,11 @@ public final class Planner {
 
   /**
    * Returns what a later planner starts from. Its target ignores the drains in progress, which may
-   * be the start of a shutdown, so that a restart finds all members and their slots.
+   * be the start of a shutdown, so that a restart finds all members, slots and rules.
    */
   public Assignment getAssignmentToSave() {
-    return AssignmentPlanner.planTopologies(
-        assignment, assignment.serving().topology(), stableTarget);
+    return new Assignment(
+        assignment.epoch(), assignment.serving(), stableTarget, assignment.standbyShare());
   }
 
   public void restoreRate(SegmentRate rate) {
@@ -149,6 +157,7 @@ public final class Planner {
   public void recordReport(MemberStatus status, LoadReport load) {
     membership.recordStatus(status);
     load.segments().forEach(rates::addLoad);
+    ranges.addSample(load.rangeKeys());
     load.forwardedCounts()
         .forEach((segments, count) -> {
           if (forwardedCounts.size() < MAX_OPERAND_GROUP_COUNT) {
@@ -181,6 +190,7 @@ public final class Planner {
       intervalStartNanos = nowNanos;
     }
     membership.runTick();
+    ranges.runTick();
     long cacheBytes = membership.getMinCacheBytes();
     if (cacheBytes == 0) {
       return List.of();
@@ -188,13 +198,14 @@ public final class Planner {
     long previousTargetId = assignment.target().topology().getId();
     updateTopologies(cacheBytes);
     if (!membership.hasDrainingMembers()) {
-      stableTarget = assignment.target().topology();
+      stableTarget = assignment.target();
     }
     boolean startsHandover = assignment.target().topology().getId() != previousTargetId;
     if (tickCount % TICKS_PER_SECOND != 0 && !startsHandover) {
       return List.of();
     }
-    List<SegmentRate> changes = rates.endInterval((nowNanos - intervalStartNanos) / 1e9f);
+    List<SegmentRate> changes =
+        rates.endInterval(Math.min(MAX_INTERVAL_SECONDS, (nowNanos - intervalStartNanos) / 1e9f));
     intervalStartNanos = nowNanos;
     changes.addAll(updateRules(cacheBytes));
     if (startsHandover) {
@@ -214,7 +225,7 @@ public final class Planner {
     if (staying.isEmpty()) {
       target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
-      target = serving.withMembers(members, scheme);
+      target = serving.withMembers(members, scheme, ranges.getBalancedLoad());
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
     if (warmingTicks > 0
@@ -244,6 +255,24 @@ public final class Planner {
         : topology.withProcesses(member -> successors.getOrDefault(member.id(), member));
   }
 
+  /** Starts a handover to a better table of range slots, if the fleet is otherwise at rest. */
+  private void balanceRangeSlots(List<HotSegment> hotSegments) {
+    Placement serving = assignment.serving();
+    Topology topology = serving.topology();
+    List<HotSegment> segments =
+        hotSegments.stream()
+            .filter(segment -> serving.getRule(segment.name()).isByRange())
+            .toList();
+    if (!segments.isEmpty()
+        && topology.equals(assignment.target().topology())
+        && topology.getMembers().stream().allMatch(membership::isAlive)) {
+      int replicaCount = serving.getRule(segments.getFirst().name()).replicaCount();
+      assignment =
+          AssignmentPlanner.planTopologies(
+              assignment, topology, ranges.balanceSlots(topology, segments, replicaCount));
+    }
+  }
+
   /** Returns the rates of the hot segments whose target rule has changed. */
   private List<SegmentRate> updateRules(long cacheBytes) {
     Assignment previous = assignment;
@@ -268,6 +297,7 @@ public final class Planner {
         AssignmentPlanner.planRules(
             previous, new FleetLoad(readerRate, segments, forwardedCounts), cacheBytes, copyShare);
     forwardedCounts.clear();
+    balanceRangeSlots(segments);
     return hotRates.stream()
         .filter(rate ->
             !assignment

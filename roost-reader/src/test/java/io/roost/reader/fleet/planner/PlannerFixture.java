@@ -1,17 +1,23 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.protocol.placement.Topology.NO_MEMBER;
+
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A planner whose readers, in three zones, report in virtual time. */
@@ -25,10 +31,11 @@ final class PlannerFixture {
   final List<SegmentRate> announcedRates = new ArrayList<>();
   boolean confirmsSuspects = true;
   boolean isWarm = true;
+  long nowNanos;
+  Supplier<KeySample> rangeKeys = () -> KeySample.EMPTY;
 
   private final Map<String, SegmentVersion> versions = new HashMap<>();
   private final long cacheBytes;
-  private long nowNanos;
 
   PlannerFixture(int memberCount, long cacheBytes) {
     this.cacheBytes = cacheBytes;
@@ -45,6 +52,15 @@ final class PlannerFixture {
   static Member createMember(int index) {
     return new Member(
         "r" + index, new HostPort("localhost", index + 1), index + 1, "z" + index % 3);
+  }
+
+  static Topology joinSingly(List<Member> members) {
+    Topology topology = Topology.EMPTY;
+    for (int count = 1; count <= members.size(); count++) {
+      topology =
+          topology.withMembers(members.subList(0, count), PartitionScheme.create(1 << 30, 1 << 16));
+    }
+    return topology;
   }
 
   void addSegment(String name, int length, int probeRate) {
@@ -64,7 +80,7 @@ final class PlannerFixture {
                 drainingMembers.contains(member),
                 staleMembers.contains(member),
                 cacheBytes,
-                isWarm ? getAssignment().target().topology().getId() : 0,
+                getWarmTopologyId(member),
                 confirmsSuspects ? suspects : List.of()),
             load);
         load = LoadReport.EMPTY;
@@ -82,9 +98,17 @@ final class PlannerFixture {
     return getAssignment().serving().topology().getMembers();
   }
 
+  /** A member that is not warm for the target has still loaded what it serves. */
+  private long getWarmTopologyId(Member member) {
+    Topology serving = getAssignment().serving().topology();
+    return isWarm
+        ? getAssignment().target().topology().getId()
+        : serving.findMemberIndex(member) == NO_MEMBER ? 0 : serving.getId();
+  }
+
   private LoadReport createLoad() {
     List<SegmentLoad> segments = new ArrayList<>();
     probeRates.forEach((segment, rate) -> segments.add(new SegmentLoad(segment, rate, rate)));
-    return new LoadReport(segments, forwardedRates);
+    return new LoadReport(segments, forwardedRates, rangeKeys.get());
   }
 }

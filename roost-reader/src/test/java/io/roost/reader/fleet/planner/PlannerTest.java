@@ -1,5 +1,6 @@
 package io.roost.reader.fleet.planner;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.Member;
@@ -8,6 +9,8 @@ import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,9 +23,8 @@ final class PlannerTest {
   @Test
   void runningSavedMembersServeUntilAJoiningPlannerIsWarm() {
     Assignment saved = createAssignment(0, 2);
-    Planner planner = restorePlanner(saved);
-
-    runTicks(planner, 1, createMembers(0, 3), false, 0);
+    Planner planner = restorePlanner(saved, createMembers(0, 2));
+    runTicks(planner, 1, createMembers(0, 3), 2);
 
     assertThat(planner.getAssignment().serving().topology()).isEqualTo(saved.target().topology());
     assertThat(planner.getAssignment().target().topology().getMemberCount()).isEqualTo(3);
@@ -32,9 +34,9 @@ final class PlannerTest {
   void aJoiningPlannerContinuesASavedHandover() {
     Placement serving = createAssignment(0, 2).serving();
     Planner planner =
-        restorePlanner(new Assignment(1, serving, createAssignment(0, 3).target(), 0));
-
-    runTicks(planner, 1, createMembers(0, 3), false, 0);
+        restorePlanner(
+            new Assignment(1, serving, createAssignment(0, 3).target(), 0), createMembers(0, 3));
+    runTicks(planner, 1, createMembers(0, 3), 2);
 
     assertThat(planner.getAssignment().serving()).isEqualTo(serving);
   }
@@ -51,25 +53,69 @@ final class PlannerTest {
   }
 
   @Test
-  void aRestartedFleetServesOnceItIsWarm() {
-    Planner planner = restorePlanner(createAssignment(0, 3));
-    List<Member> restarted = createMembers(3, 6);
+  void aRestartedFleetServesItsSavedSlotsAtOnceAndNamesNoSavedProcess() {
+    Topology saved = PlannerFixture.joinSingly(createMembers(0, 5));
+    Planner planner = restorePlanner(Assignment.of(1, new Placement(saved, Map.of())), List.of());
+    List<Member> restarted = new ArrayList<>();
+    for (Member member : saved.getMembers()) {
+      restarted.add(
+          new Member(member.id(), member.address(), member.incarnation() + 100, member.zone()));
+      runTicks(planner, 10 * Planner.TICKS_PER_SECOND, restarted, 0);
 
-    runTicks(planner, 200, restarted, false, 0);
-    runTicks(planner, 100, restarted, true, 0);
-    assertThat(planner.getAssignment().serving().topology().getMembers()).isEmpty();
+      Topology serving = planner.getAssignment().serving().topology();
+      assertThat(serving.getMembers())
+          .containsAll(restarted)
+          .doesNotContainAnyElementsOf(saved.getMembers());
+      assertThat(
+              serving
+                  .withProcesses(process -> saved.getMember(saved.findMemberIndex(process.id())))
+                  .getId())
+          .isEqualTo(saved.getId());
+    }
+  }
 
-    runTicks(planner, 1, restarted, false, planner.getAssignment().target().topology().getId());
+  @Test
+  void removesTheSavedMembersThatDoNotStartAgain() {
+    Planner planner = restorePlanner(createAssignment(0, 3), List.of());
+    Member first = PlannerFixture.createMember(0);
+    var restarted = List.of(new Member(first.id(), first.address(), 100, first.zone()));
+    runTicks(planner, Planner.WARM_TIMEOUT_TICKS + 1, restarted, 0);
+
     assertThat(planner.getAssignment().serving().topology().getMembers()).isEqualTo(restarted);
   }
 
   @Test
-  void aRestartedFleetThatNeverGetsWarmServesAfterATimeout() {
-    Planner planner = restorePlanner(createAssignment(0, 3));
+  void aFleetThatRestartsWithNewIdsWaitsForNobody() {
+    Planner planner = restorePlanner(createAssignment(0, 3), List.of());
+    for (int endIndex = 4; endIndex <= 6; endIndex++) {
+      runTicks(planner, 1, createMembers(3, endIndex), 0);
+      assertThat(planner.getAssignment().serving().topology().getMembers())
+          .isEqualTo(createMembers(3, endIndex));
+    }
+  }
 
-    runTicks(planner, 45 * Planner.TICKS_PER_SECOND, createMembers(3, 6), false, 0);
+  @Test
+  void savesThePlacementFromBeforeTheDrainsInProgress() {
+    fleet.addSegment("hot", 1000, 1000);
+    fleet.runSeconds(10);
+    Placement stable = fleet.getAssignment().target();
+    assertThat(stable.rules()).isNotEmpty();
+    for (Member member : fleet.reportingMembers) {
+      fleet.drainingMembers.add(member);
+      fleet.runSeconds(2);
+      assertThat(fleet.planner.getAssignmentToSave().target()).isEqualTo(stable);
+    }
+    assertThat(fleet.getServingMembers()).hasSize(1);
+  }
 
-    assertThat(planner.getAssignment().serving().topology().getMemberCount()).isEqualTo(3);
+  @Test
+  void aPauseOfThePlannerLowersNoRate() {
+    fleet.addSegment("hot", 1000, 1000);
+    fleet.runSeconds(20);
+    fleet.nowNanos += SECONDS.toNanos(60);
+    fleet.runSeconds(1);
+
+    assertThat(fleet.planner.startSave(Stream.empty()).getFirst().probeRate()).isGreaterThan(700);
   }
 
   @Test
@@ -124,16 +170,21 @@ final class PlannerTest {
     return Assignment.createDefault(createMembers(startIndex, endIndex), 1 << 30);
   }
 
-  private static Planner restorePlanner(Assignment saved) {
-    return new Planner(saved, true, _ -> null, 0.1, 1 << 20);
+  private static Planner restorePlanner(Assignment saved, List<Member> answeringMembers) {
+    var planner = new Planner(saved, true, _ -> null, 0.1, 1 << 20);
+    answeringMembers.forEach(member -> planner.recordProbeReply(member, false));
+    planner.finishRestore();
+    return planner;
   }
 
+  /** The members before the index {@code warmCount} have an earlier share. */
   private static void runTicks(
-      Planner planner, int tickCount, List<Member> members, boolean isStale, long warmTopologyId) {
+      Planner planner, long tickCount, List<Member> members, int warmCount) {
     for (int tick = 0; tick < tickCount; tick++) {
-      for (Member member : members) {
+      for (int i = 0; i < members.size(); i++) {
+        long warmTopologyId = i < warmCount ? 1 : 0;
         planner.recordReport(
-            new MemberStatus(member, false, isStale, 1 << 30, warmTopologyId, List.of()),
+            new MemberStatus(members.get(i), false, false, 1 << 30, warmTopologyId, List.of()),
             LoadReport.EMPTY);
       }
       planner.runTick(0);

@@ -1,0 +1,78 @@
+package io.roost.reader.fleet.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.protocol.placement.KeyLoad;
+import io.roost.protocol.placement.KeySample;
+import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RangePlannerTest {
+  private static final int KEY_COUNT = 40_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 200})
+  void spreadsANarrowHotRangeOverAllReadersAndThenMovesNothing(int memberCount) {
+    PlannerFixture fleet = createFleet(memberCount, () -> 20_000 + random.nextInt(KEY_COUNT / 50));
+    assertThat(measureImbalance(fleet)).isGreaterThan(3);
+
+    fleet.runSeconds(60);
+    assertThat(measureImbalance(fleet)).isLessThan(1.5);
+
+    int epoch = fleet.getAssignment().epoch();
+    fleet.runSeconds(120);
+    assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void movesNothingForACampaignInIdOrder() {
+    var probeCount = new AtomicInteger();
+    // It passes 333 keys a second, and all of them in two minutes.
+    PlannerFixture fleet = createFleet(24, () -> probeCount.getAndIncrement() / 30);
+    int epoch = fleet.getAssignment().epoch();
+    fleet.runSeconds(114);
+    assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void movesNothingWhileAReaderOfAnEarlierReleaseSendsNoSample() {
+    PlannerFixture fleet = createFleet(24, () -> random.nextInt(KEY_COUNT / 50));
+    int epoch = fleet.getAssignment().epoch();
+    var status =
+        new MemberStatus(
+            fleet.reportingMembers.getFirst(), false, false, 3000L << 20, 1, List.of());
+    for (int second = 0; second < 60; second++) {
+      fleet.planner.recordReport(
+          status, new LoadReport(List.of(), Map.of(), KeySample.UNAVAILABLE));
+      fleet.runSeconds(1);
+    }
+    assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+  }
+
+  private static PlannerFixture createFleet(int memberCount, IntSupplier keys) {
+    var fleet = new PlannerFixture(memberCount, 3000L << 20);
+    fleet.addSegment("global", 300 << 20, 100_000);
+    fleet.rangeKeys =
+        () -> new KeySample(IntStream.generate(keys).limit(10_000).boxed().toList(), 10);
+    fleet.runSeconds(6);
+    return fleet;
+  }
+
+  private static double measureImbalance(PlannerFixture fleet) {
+    var load = new KeyLoad();
+    IntStream.range(0, 20).forEach(_ -> load.addSample(fleet.rangeKeys.get()));
+    Placement serving = fleet.getAssignment().serving();
+    return load.computeImbalance(serving.topology(), serving.getRule("global").replicaCount());
+  }
+}
