@@ -146,7 +146,8 @@ final class NativeSession implements Session {
     if (wasStoreIdPending) {
       throw StoreIdentity.createPendingError();
     }
-    if (!services.fleet().acceptsQueries()) {
+    // A reader without a catalog has no assignment either, and the resolver names that cause.
+    if (!services.fleet().acceptsQueries() && services.resolver().isReady()) {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet");
     }
