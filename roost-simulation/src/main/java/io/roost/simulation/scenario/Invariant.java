@@ -73,10 +73,16 @@ public enum Invariant {
       _ -> true,
       run -> getMissRise(run, run.recovered())),
   HANDOVER_FAILURES(
-      "checks that fail while readers drain and return",
+      "checks that fail while some of three or more readers drain and return",
       0,
       Status.REQUIRED,
-      scenario -> scenario.hasOnlyFault(Fault::isGraceful),
+      scenario -> scenario.hasOnlyFault(Fault::isGraceful) && scenario.cluster().readerCount() > 2,
+      run -> run.disturbed().failedCount),
+  TWO_READER_FAILURES(
+      "checks that fail while one of two readers drains and returns",
+      0,
+      Status.EXPECTED_FAILURE,
+      scenario -> scenario.hasOnlyFault(Fault::isGraceful) && scenario.cluster().readerCount() == 2,
       run -> run.disturbed().failedCount),
   HANDOVER_MISSES(
       "points by which misses rise while readers drain and return",

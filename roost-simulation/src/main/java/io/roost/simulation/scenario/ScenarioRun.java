@@ -81,7 +81,8 @@ public final class ScenarioRun {
     runSeconds(scenario.warmUpSeconds() + MEASURED_SECONDS);
     int faultStep = steps.size();
     fleetOfOneStepCount = 0;
-    Topology steadyTopology = getServingTopology();
+    // A handover that is already in progress does not count as movement.
+    Topology steadyTopology = getAssignment(cluster.listReaders().getFirst()).target().topology();
 
     CompletableFuture<?> faults = scheduleFaults();
     runUntil(faults::isDone, MAX_WAIT_SECONDS * (1 + scenario.cluster().readerCount()));

@@ -58,7 +58,7 @@ public final class SeedSweep {
   public String formatTable() {
     var table =
         new StringBuilder(
-            "%-18s %6s %7s %7s %7s %9s  %s%n"
+            "%-19s %6s %7s %7s %7s %9s  %s%n"
                 .formatted(
                     "Invariant", "Limit", "Median", "p90", "Worst", "Violated", "Worst seeds"));
     results.forEach((invariant, list) -> {
@@ -66,7 +66,7 @@ public final class SeedSweep {
       List<Result> violations = listViolations(invariant);
       if (values.length > 0) {
         table.append(
-            "%-18s %6.1f %7.2f %7.2f %7.2f %4d/%-4d  %s%s%n"
+            "%-19s %6.1f %7.2f %7.2f %7.2f %4d/%-4d  %s%s%n"
                 .formatted(
                     invariant,
                     invariant.limit,

@@ -225,7 +225,9 @@ public final class Planner {
     if (staying.isEmpty()) {
       target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
-      target = serving.withMembers(members, scheme, ranges.getBalancedLoad());
+      // Slots of a new width have nothing in common with the serving ones.
+      Topology base = scheme.rangeShift() == serving.getScheme().rangeShift() ? serving : target;
+      target = base.withMembers(members, scheme, ranges.getBalancedLoad());
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
     if (warmingTicks > 0
