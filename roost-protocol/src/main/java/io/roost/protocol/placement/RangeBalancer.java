@@ -99,7 +99,8 @@ final class RangeBalancer {
         vacantRows.add(row);
       }
     }
-    vacantRows.forEach(row -> assignSlot(row, column, chooseMember(row, column)));
+    // In ascending order, the members of a new table take turns within any range of ids.
+    vacantRows.stream().sorted().forEach(row -> assignSlot(row, column, chooseMember(row, column)));
   }
 
   /** Moves one slot from each member that has {@code count}, where that evens the counts. */

@@ -74,6 +74,14 @@ final class TopologyTest {
   }
 
   @Test
+  void theMembersOfANewTableTakeTurns() {
+    Topology topology = createTopology(2, 1);
+    for (int row = 0; row + 1 < SCHEME.rangeCount(); row += 2) {
+      assertThat(topology.getRangeRow(row)[0]).isNotEqualTo(topology.getRangeRow(row + 1)[0]);
+    }
+  }
+
+  @Test
   void balancesATableOfContiguousBlocksInEveryTierOfLoad() {
     // Release 0cd6bf2 left such a table after a join.
     char[][] table = new char[SCHEME.rangeCount()][];
