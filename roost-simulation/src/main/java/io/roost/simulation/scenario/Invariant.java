@@ -41,6 +41,7 @@ public enum Invariant {
       Status.REQUIRED,
       Invariant::isFleetRestart,
       Measurements::maxDrainSeconds),
+  SHUTDOWN_TARGET(SHUTDOWN_TIME, 8),
   SHUTDOWN_SAVE(
       "percent of the members that the placement saved by a stopped fleet lacks",
       0,
@@ -54,6 +55,7 @@ public enum Invariant {
       scenario ->
           scenario.hasOnlyFault(fault -> fault.target().compareTo(Fault.Target.PLANNER) <= 0),
       run -> run.movedShare() * run.scenario().cluster().readerCount()),
+  MOVEMENT_TARGET(BOUNDED_MOVEMENT, 3),
   RECOVERY_TIME(
       "seconds from the end of the faults until all are ready and routed to",
       30,
@@ -131,6 +133,11 @@ public enum Invariant {
     this.status = status;
     this.isApplicable = isApplicable;
     this.getValue = getValue;
+  }
+
+  /** Creates an expected failure that has a stricter {@code limit} than {@code required}. */
+  Invariant(Invariant required, double limit) {
+    this(required.description, limit, Status.EXPECTED_FAILURE, required.isApplicable, required.getValue);
   }
 
   /** Returns nothing if the invariant does not apply to the run's scenario. */
