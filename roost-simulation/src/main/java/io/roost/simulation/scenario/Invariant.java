@@ -137,7 +137,12 @@ public enum Invariant {
 
   /** Creates an expected failure that has a stricter {@code limit} than {@code required}. */
   Invariant(Invariant required, double limit) {
-    this(required.description, limit, Status.EXPECTED_FAILURE, required.isApplicable, required.getValue);
+    this(
+        required.description,
+        limit,
+        Status.EXPECTED_FAILURE,
+        required.isApplicable,
+        required.getValue);
   }
 
   /** Returns nothing if the invariant does not apply to the run's scenario. */
