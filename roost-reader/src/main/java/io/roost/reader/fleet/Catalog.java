@@ -1,5 +1,6 @@
 package io.roost.reader.fleet;
 
+import io.roost.protocol.RoostException;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
@@ -13,6 +14,7 @@ public interface Catalog {
 
   @Nullable SegmentVersion findLatestVersion(String segment);
 
+  /** Ends early while the catalog is stale, as it is for a reader that serves by pointer reads. */
   Stream<String> streamSegmentNames();
 
   static Catalog of(VersionResolver resolver) {
@@ -30,11 +32,19 @@ public interface Catalog {
       @Override
       public Stream<String> streamSegmentNames() {
         return Stream.iterate(
-                resolver.listLatestVersions(""),
+                listVersions(""),
                 versions -> !versions.isEmpty(),
-                versions -> resolver.listLatestVersions(versions.getLast().segment()))
+                versions -> listVersions(versions.getLast().segment()))
             .flatMap(List::stream)
             .map(SegmentVersion::segment);
+      }
+
+      private List<SegmentVersion> listVersions(String startAfter) {
+        try {
+          return resolver.listLatestVersions(startAfter);
+        } catch (RoostException _) {
+          return List.of();
+        }
       }
     };
   }

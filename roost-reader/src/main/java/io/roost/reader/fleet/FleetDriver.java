@@ -11,6 +11,7 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -205,8 +206,18 @@ public final class FleetDriver {
     }
 
     List<Action> handleEvent(Event event) {
-      List<Action> actions =
-          stopped.isDone() ? List.of() : machine.handleEvent(event, scheduler.getTime());
+      List<Action> actions = new ArrayList<>();
+      try {
+        if (!stopped.isDone()) {
+          machine.handleEvent(event, scheduler.getTime(), actions);
+        }
+      } finally {
+        startActions(actions);
+      }
+      return actions;
+    }
+
+    private void startActions(List<Action> actions) {
       for (Action action : actions) {
         var _ =
             CompletableFuture.completedFuture(action)
@@ -216,7 +227,6 @@ public final class FleetDriver {
                   return true;
                 });
       }
-      return actions;
     }
 
     private Event createEvent(Action action, @Nullable Object result, @Nullable Throwable failure) {

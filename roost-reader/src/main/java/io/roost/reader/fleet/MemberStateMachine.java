@@ -16,7 +16,6 @@ import io.roost.reader.fleet.planner.MemberStatus;
 import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -121,8 +120,7 @@ public final class MemberStateMachine implements StateMachine {
   }
 
   @Override
-  public List<Action> handleEvent(Event event, Time now) {
-    List<Action> actions = new ArrayList<>();
+  public void handleEvent(Event event, Time now, List<Action> actions) {
     switch (event) {
       case Event.Tick _ -> runTick(now, actions);
       case Event.StopRequested _ -> startDrain(now, actions);
@@ -148,7 +146,6 @@ public final class MemberStateMachine implements StateMachine {
       default -> {}
     }
     rates.handleEvent(event, actions);
-    return actions;
   }
 
   private void runTick(Time now, List<Action> actions) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +75,7 @@ public final class PlannerStateMachine implements StateMachine {
   }
 
   @Override
-  public List<Action> handleEvent(Event event, Time now) {
-    List<Action> actions = new ArrayList<>();
+  public void handleEvent(Event event, Time now, List<Action> actions) {
     switch (event) {
       case Event.Tick _ when !isStopping -> runTick(now, actions);
       case Event.StopRequested _ -> {
@@ -116,7 +114,7 @@ public final class PlannerStateMachine implements StateMachine {
         if (isStopping) {
           // The lease expires without a release.
           actions.add(new Action.Stop());
-          return actions;
+          return;
         }
       }
       default -> {}
@@ -129,7 +127,6 @@ public final class PlannerStateMachine implements StateMachine {
     if (isStopping && actions.isEmpty()) {
       continueStop(actions);
     }
-    return actions;
   }
 
   private void runTick(Time now, List<Action> actions) {
@@ -205,8 +202,7 @@ public final class PlannerStateMachine implements StateMachine {
     if (pendingTypes.add(Action.SaveAssignment.class)) {
       saveTick = tickCount;
       savedAssignment = Assignment.EMPTY;
-      List<SegmentRate> rates =
-          planner.startSave(catalog.isFresh() ? catalog.streamSegmentNames() : Stream.empty());
+      List<SegmentRate> rates = planner.startSave(catalog.streamSegmentNames());
       actions.add(
           new Action.SaveAssignment(SavedAssignment.of(planner.getAssignmentToSave(), rates)));
     }

@@ -12,5 +12,9 @@ public interface StateMachine {
   /** The interval of {@link Event.Tick}. */
   Duration TICK = Duration.ofSeconds(1).dividedBy(Planner.TICKS_PER_SECOND);
 
-  List<Action> handleEvent(Event event, Time now);
+  /**
+   * Appends to {@code actions}. The machine awaits the result of each, so the caller must perform
+   * them even if this throws.
+   */
+  void handleEvent(Event event, Time now, List<Action> actions);
 }

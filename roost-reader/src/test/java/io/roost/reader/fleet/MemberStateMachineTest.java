@@ -17,6 +17,7 @@ import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.WriteCondition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +172,9 @@ final class MemberStateMachineTest {
   }
 
   private void handleEvent(Event event) {
-    machine.handleEvent(event, getTime()).forEach(action -> handleEvent(performAction(action)));
+    List<Action> actions = new ArrayList<>();
+    machine.handleEvent(event, getTime(), actions);
+    actions.forEach(action -> handleEvent(performAction(action)));
   }
 
   private Event performAction(Action action) {
