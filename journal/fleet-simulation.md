@@ -22,13 +22,18 @@ segments about 3 minutes. The price is lines: `reader.fleet` grew from 2,698 to 
 Two changes made something worse by themselves. The stricter meaning of warm doubled the time to routing until the saved placement served. With all changes, one reader's
 return takes up to 11.5 s instead of 3.5, and misses rise about as much as before (median 0.65 points against 0.42). Keeping the saved table also kept its imbalance, until slots followed load.
 
-On real readers, checks of recent ids missed 1.53% and then, after the last two commits, 1.28% (one run each). 0cd6bf2 missed 8.7%, the target is 1.2%, and 0.69% is possible.
+On real readers, checks of recent ids missed 1.53% on busy cores and 1.28% on idle ones (one run each, before 637c1589 and 37a5caee). 0cd6bf2 missed 8.7%, the target is 1.2%, and 0.69% is possible.
+
+## Wrong guesses
+
+Rebalancing from an imbalance of 1.2 raised misses from 0.4% to 25% (seed 131) and from 8% to 66% (seed 109), so it starts at 1.4. A paused planner counted its pause as
+idle time, and dropped 19 of 23 rules (seed 35).
 
 ## Limits that moved
 
 2a11dcff had 8 s for a shutdown and three shares for one reader's movement, both as expected failures. When they became required, they got 10 s and four shares, which the code meets.
 The first values remain as `SHUTDOWN_TARGET` and `MOVEMENT_TARGET`. The first sweep of 500 seeds also failed seed 129, which moved 6.1 shares, and seed 368, which failed 5,021 checks
-while one of two readers drained. Fleets of two stay an expected failure.
+while one of two readers drained. Seed 129's fix also moved the baseline of movement from the serving to the target topology. Fleets of two stay an expected failure.
 
 ## Expected failures
 
@@ -40,7 +45,7 @@ Shares of the applicable seeds in that sweep. The causes are hypotheses unless a
 | `HANDOVER_MISSES` | 53 of 80 | The caches are full, so the remaining readers have no room for a leaving reader's share |
 | `LOAD_BALANCE` | 24 of 500; 2.0 with 1,000 readers and a hot band | At most 512 slots, which is fewer than the readers |
 | `RECOVERY_MISSES` | 5 of 500 | Not analysed |
-| `TWO_READER_FAILURES` | Seed 368 | Not analysed |
+| `TWO_READER_FAILURES` | Seed 368, where the behaviour of 0cd6bf2 fails 5,327 checks | The remaining reader misses 45% of 1,010 checks/s with 207 reads/s, and the returning one waits 15 s beside it |
 | `SHUTDOWN_TARGET` | 19 of 24 above, by up to 0.4 s | Not analysed |
 
 The store's read queue, admission, hedging, batches and disks are still modelled or absent, so the simulation says nothing about overload.
