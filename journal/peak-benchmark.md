@@ -1,0 +1,56 @@
+# The benchmark of the peak target
+
+**Problem.** The target rose to a million segments of many tenants, with wide expressions, batches and constant publishes, judged by
+the worst 10 seconds. `send` has none of those: three operands, single checks and a publish every 6 s. Commits 129e3a1e and 7f765537 add
+the workload `tenants` and the scales `dense`, `peak-local` and `peak`.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What is a check in a batch? | Each id has its batch's latency. | Percentiles over calls. Batches are half of the ids but 0.18% of the calls, so they would never reach a p99. |
+| How does the oracle follow additions and removals? | Each version changes its predecessor. The changes come from a seed, on demand, into one map from id to version. | The earlier model, in which each version inverted 16 ids of version 1. No step between two such versions is a pure addition. |
+| Several drivers | Threads of one process, each with its own clients | Processes. Only the process that publishes knows the acknowledgements, so the others could not detect stale answers. |
+| The ids of `peak-local` | An eighth of the standard space, as its readers have an eighth of the memory. The median cardinality then gives 20.2 GiB. | The whole space: 20 GiB over 200,000 segments would leave nearly all of them sparse. |
+| Who publishes? | The driver, unless `--writers` is given | Two writers by default. See below. |
+| Another build's servers | Its own writer loads the data and publishes. | This build's library: an older release refuses newer metadata formats. |
+
+Loads of one segment wait for each other, because the content depends on the version number. So the benchmark does not exercise a writer's
+combining, and `opted-out` gets at most one version per publish time. That wait first counted as publish time, and made the updates' p99 21-27 s.
+
+## Loading 200,000 segments
+
+| Path, on 3 cores of a busy VM | Segments/s |
+| --- | ---: |
+| The publisher over HTTP, with no store latency and no `fsync` (8,000 segments) | 103, and 178 for the last fifth |
+| The same publisher on `ImportingObjectStore` (30,000 smaller segments, the metadata's files included) | 1,760 |
+
+I had guessed 3 ms of CPU time a segment over HTTP, and that dropping `fsync` would be enough. It was about 20 ms.
+The import keeps the real publisher, so it follows every change of format. Metadata stays in memory until the end, which also writes each pointer once
+instead of twice. The files go to 64 directories, because a file system creates those of one directory serially; I did not measure that part alone.
+
+## Writers starve the fleet after their start
+
+The first runs had two writers. At 40,000 checks/s, with under 0.15% of the checks waiting for the store, it still served 5,000-6,000 GET/s and
+throttled 320-490 a second. The disks held 2.3 of 20 GiB after two minutes, and the writers used 3.3 cores. A writer collects garbage at once, and a new
+collector verifies every pointer, 64 at a time, with no rate limit. That is a fault of the product, but it would hide every other one for the length of a run.
+`--writers 2` reproduces it.
+
+## The benchmark's own faults
+
+- **The idle echo** had a p99 of 0.2-5.7 s at 300,000 requests/s. One thread sent it at the full rate on code that was not yet compiled, with one write
+  for each request. Now each driver has its own connections, queued requests share a write, and the rate rises during the unrecorded lead. I did not measure these separately.
+- **The verdict** said `valid` when 61% of the checks had failed. It now says `FAILED CHECKS`, and always gives the numbers.
+- **A restart that never became ready** held the run for 3 minutes and then lost its window. The wait now ends with the run.
+
+## One-off benchmarks
+
+e26dfa09 replaces five commands with scenarios, which share the data, the verification and the report. Its parent has their code.
+
+| Command | Now | No longer measured |
+| --- | --- | --- |
+| `bench-scan` | `--scenario scans` | |
+| `bench-admission` | `--scenario overload=PATTERN`, where the workload is the other client | Slow readers of exports, and the time until a cancelled batch stops reading |
+| `bench-overload` | The same | 10,000 connections of raw frames. `ReaderMemoryProcessTest` checks the cap with 600. |
+| `bench-changes` | `--scenario updates`, and the updates of `tenants` | Changes of 1,000 ids, and evicted bytes |
+| `bench-catalog` | The readers' start-up time in every run | Catalogs of millions of entries without objects |
