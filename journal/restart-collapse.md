@@ -28,5 +28,16 @@ so the next token goes to a segment in proportion to its requests. Loads that ke
 
 The remaining failures were not analysed here. The readers drain into each other first, and then serve without a placement.
 
+With the store read queue too (c090211d), on seed 8412 with `--warm-up 70 --scenario restart@100 --writers 1`, alternating:
+
+| | 0cd6bf2, three runs | c090211d, two runs |
+| --- | --- | --- |
+| p99 before the restart, ms | 3.73, 3.58, 3.60 | 3.58, 3.58 |
+| Reader CPU time a check then, µs | 168, 151, 180 | 170, 163 |
+| Failed checks, in thousands | 2,052, 2,048, 2,055 | 365, 370 |
+| Last failed check, s after the last port opened | Until the end, at 50 | 19, 21 |
+| Misses and failures under 1%, s after that port opened | Not within 50 | 24, 27 |
+| Reads of each global segment | 20-26 | 23-24 |
+
 `.ci/checks/restart` does not reproduce the collapse itself, which depends on the number of cores. It delays the snapshot by 1 s and counts pointer reads:
 0cd6bf2 sent 149, and the limit is 24.
