@@ -39,5 +39,8 @@ With the store read queue too (c090211d), on seed 8412 with `--warm-up 70 --scen
 | Misses and failures under 1%, s after that port opened | Not within 50 | 24, 27 |
 | Reads of each global segment | 20-26 | 23-24 |
 
+One run of 0ac20c48, which has the [fleet's fixes](fleet-simulation.md), on another machine, seed 9177 and no writer: all readers were ready 28 s after SIGTERM. Checks failed until 7 s after the last port
+opened, misses were under 1% after 12 s, and the global segments were read 5.4-8.8 times. 380,000 checks still failed, 277,000 of them in the 10 s before that port opened.
+
 `.ci/checks/restart` does not reproduce the collapse itself, which depends on the number of cores. It delays the snapshot by 1 s and counts pointer reads:
 0cd6bf2 sent 149, and the limit is 24.
