@@ -29,6 +29,36 @@ I had guessed 3 ms of CPU time a segment over HTTP, and that dropping `fsync` wo
 The import keeps the real publisher, so it follows every change of format. Metadata stays in memory until the end, which also writes each pointer once
 instead of twice. The files go to 64 directories, because a file system creates those of one directory serially; I did not measure that part alone.
 
+On 32 cores, `peak-local` loads in 117 s, of which 102 s are the publishes. That is no faster per segment than the small segments on 3 cores.
+I did not find out whether the disk or the in-memory store's lock limits it. `--data-directory` avoids the load in later runs.
+
+## Release 0cd6bf2
+
+The product, its client and its publisher were those of 0cd6bf2, and the benchmark that of e26dfa09.
+[Benchmarks](../docs/benchmarks.md#peak-target) has the three runs at the full rate. The host was contended in the first.
+A fourth had `--seed 914 --rate 40000 --warm-up 90 --duration 150 --scenario rolling-restart:2@125 --scenario kill:zone@200+40`.
+No check failed after its warm-up, and 3.3% did in it.
+
+| Phase at 40,000 checks/s | p99 of the worst 10 s, ms | p99 of singles | Of batches | Store reads per check |
+| --- | ---: | ---: | ---: | ---: |
+| Steady | 82 | 19 | 86 | 0.02% |
+| Campaign starts | 47 | 27 | 79 | 0.03% |
+| Two readers restart in turn, which took 79 s | 108 | 53 | 101 | 0.06% |
+| A zone is lost | 301 | 210 | 230 | 0.39% |
+
+| Bottleneck | Evidence |
+| --- | --- |
+| Forwarding | At 40,000 checks/s, a call causes 2.8 requests between readers, and a check costs 246 µs of their CPU time: 11 cores. The likely cause is that a tenant's operands are placed separately, and the client routes by at most 8. |
+| A batch waits for its slowest id | 0.02% of store reads per check give batches a p99 of 86 ms. |
+| Slow disk fill | The disks held 1.5-2.2 GiB after 90 s, and 11-19 of 20 GiB after 270 s, at 800-3,800 of the store's 5,500 GET/s. |
+| Restarts read global segments again | 12 times during the restart of two readers and the next 30 s, which overlap the loss of the zone |
+
+The store used 0.6 cores at most and hardly throttled. At 40,000 checks/s the driver's scheduling lag had a p99 of 0.4 ms. At the full rate it had 4-17 ms,
+and the machine was nearly saturated: the clients' I/O threads took 3-6 cores, the driver's garbage collector 3-4 and the sending threads about 1.
+Unanswered calls probably cause that collector load. The readers' 246 µs alone would need over 40 cores at the full rate, unless batching lowers it.
+But the driver has not been shown to carry the full rate against a fleet that keeps up. The idle echo's p99 of 3.1-3.7 ms, measured while new readers
+compile and fill their disks, is a third of the target. `dense` has not been run, so the echo is untested above 95,000 requests/s.
+
 ## Writers starve the fleet after their start
 
 The first runs had two writers. At 40,000 checks/s, with under 0.15% of the checks waiting for the store, it still served 5,000-6,000 GET/s and
