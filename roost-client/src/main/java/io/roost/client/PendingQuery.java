@@ -1,11 +1,12 @@
 package io.roost.client;
 
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.client.rpc.Router;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
@@ -27,9 +28,9 @@ final class PendingQuery<V, T> extends HedgedCall<Reply<V>, QueryResult<T>> {
       Request<Reply<V>> request,
       Function<V, T> valueMapper,
       Router.Route route,
-      Deadline deadline,
+      RequestContext context,
       Deadline replyDeadline) {
-    super(dispatcher.context, request, deadline, null);
+    super(dispatcher.context, request, context, null);
     this.dispatcher = dispatcher;
     this.tracked = tracked;
     this.valueMapper = valueMapper;

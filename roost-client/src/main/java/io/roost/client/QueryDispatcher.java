@@ -1,10 +1,12 @@
 package io.roost.client;
 
 import io.roost.client.rpc.CallContext;
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.client.rpc.Router;
 import io.roost.client.rpc.Router.Route;
+import io.roost.protocol.Deadline;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
@@ -28,6 +30,8 @@ final class QueryDispatcher {
   final long checkTimeoutNanos;
   private final long batchReplyTimeoutNanos;
   private final long scanTimeoutNanos;
+  private final int clientId =
+      ThreadLocalRandom.current().nextInt(1, RequestContext.MAX_CLIENT + 1);
 
   QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;
@@ -41,7 +45,7 @@ final class QueryDispatcher {
   <V, T> CompletableFuture<QueryResult<T>> sendCheck(
       TrackedExpression tracked, int id, Request<Reply<V>> request, Function<V, T> valueMapper) {
     var route = new Route(tracked::locateOperands, id);
-    return startQuery(tracked, route, request, valueMapper, checkTimeoutNanos);
+    return startQuery(tracked, route, request, valueMapper, RequestClass.CHECK, checkTimeoutNanos);
   }
 
   /** As {@link #sendCheck}, but does not abandon a large batch on which a reader is working. */
@@ -55,6 +59,7 @@ final class QueryDispatcher {
         route,
         request,
         Function.identity(),
+        ids.length == 1 ? RequestClass.CHECK : RequestClass.BATCH,
         checkTimeoutNanos,
         isLarge ? batchReplyTimeoutNanos : checkTimeoutNanos);
   }
@@ -64,14 +69,15 @@ final class QueryDispatcher {
       TrackedExpression tracked, Request<Reply<V>> request, Function<V, T> valueMapper) {
     String text = tracked.expression.getText();
     Route route = createRoute(SegmentRule.DEFAULT, text, text.hashCode());
-    return startQuery(tracked, route, request, valueMapper, scanTimeoutNanos);
+    return startQuery(tracked, route, request, valueMapper, RequestClass.SCAN, scanTimeoutNanos);
   }
 
   /** Sends {@code request} to a random reader, preferably in the client's zone. */
   <V> CompletableFuture<QueryResult<V>> sendToAnyReader(
       TrackedExpression tracked, Request<Reply<V>> request) {
     Route route = createRoute(SegmentRule.ALL_READERS, "", ThreadLocalRandom.current().nextInt());
-    return startQuery(tracked, route, request, Function.identity(), scanTimeoutNanos);
+    return startQuery(
+        tracked, route, request, Function.identity(), RequestClass.SCAN, scanTimeoutNanos);
   }
 
   private static Route createRoute(SegmentRule rule, String name, int id) {
@@ -89,8 +95,10 @@ final class QueryDispatcher {
       Route route,
       Request<Reply<V>> request,
       Function<V, T> valueMapper,
+      RequestClass requestClass,
       long timeoutNanos) {
-    return startQuery(tracked, route, request, valueMapper, timeoutNanos, timeoutNanos);
+    return startQuery(
+        tracked, route, request, valueMapper, requestClass, timeoutNanos, timeoutNanos);
   }
 
   private <V, T> CompletableFuture<QueryResult<T>> startQuery(
@@ -98,16 +106,19 @@ final class QueryDispatcher {
       Route route,
       Request<Reply<V>> request,
       Function<V, T> valueMapper,
+      RequestClass requestClass,
       long timeoutNanos,
       long replyTimeoutNanos) {
     if (context.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
     long nowNanos = context.getNowNanos();
-    var deadline = new Deadline(nowNanos + timeoutNanos);
+    var requestContext =
+        new RequestContext(new Deadline(nowNanos + timeoutNanos), requestClass, clientId);
     var replyDeadline = new Deadline(nowNanos + replyTimeoutNanos);
     var query =
-        new PendingQuery<>(this, tracked, request, valueMapper, route, deadline, replyDeadline);
+        new PendingQuery<>(
+            this, tracked, request, valueMapper, route, requestContext, replyDeadline);
     query.start(Objects.requireNonNull(router.findEndpoint(route, Scope.ALL, List.of(), nowNanos)));
     return query;
   }

@@ -2,15 +2,15 @@ package io.roost.client.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.roost.client.rpc.CallListener;
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.wire.Request;
 
 /** One request on one connection. */
 final class Call<T> implements Endpoint.Cancellable {
   final ReaderConnection connection;
   final Request<T> request;
-  final Deadline deadline;
+  final RequestContext context;
   final CallListener<T> listener;
 
   // Only the connection's event loop uses these.
@@ -23,11 +23,11 @@ final class Call<T> implements Endpoint.Cancellable {
   Call(
       ReaderConnection connection,
       Request<T> request,
-      Deadline deadline,
+      RequestContext context,
       CallListener<T> listener) {
     this.connection = connection;
     this.request = request;
-    this.deadline = deadline;
+    this.context = context;
     this.listener = listener;
   }
 

@@ -110,7 +110,7 @@ final class ConnectionScheduler {
     long nowNanos = System.nanoTime();
     Call<?> call;
     for (int i = 0; i < MAX_BATCH_SIZE && (call = submittedCalls.poll()) != null; i++) {
-      if (!call.deadline.isExpired(nowNanos) || call.isCancelled) {
+      if (!call.context.deadline().isExpired(nowNanos) || call.isCancelled) {
         call.connection.send(call, nowNanos);
       } else {
         call.listener.onFailure(

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
 import java.net.InetAddress;
@@ -87,11 +88,15 @@ final class FrameSocket extends ByteToMessageDecoder {
         + (channel != null && channel.isActive() ? channel.bytesBeforeWritable() : 0);
   }
 
-  void write(int requestId, Request<?> request) {
+  void write(int requestId, Request<?> request, @Nullable RequestContext context) {
     if (output == null) {
       output = ByteBufAllocator.DEFAULT.ioBuffer();
     }
-    Frames.writeRequest(output, requestId, request);
+    if (context == null) {
+      Frames.writeRequest(output, requestId, request);
+    } else {
+      Frames.writeRequest(output, requestId, request, context, System.nanoTime());
+    }
   }
 
   void flush() {

@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
@@ -110,15 +111,15 @@ final class ReaderConnection {
     } else if (!socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
-    write(call.requestId, call.request);
+    write(call.requestId, call.request, call.context);
   }
 
   private void registerCall(Call<?> call, long nowNanos) {
     if (pendingCalls.isEmpty()) {
       idleStartNanos = nowNanos;
     }
-    if (pendingCalls.isEmpty() || call.deadline.isExpired(nextDeadlineNanos)) {
-      nextDeadlineNanos = call.deadline.nanos();
+    if (pendingCalls.isEmpty() || call.context.deadline().isExpired(nextDeadlineNanos)) {
+      nextDeadlineNanos = call.context.deadline().nanos();
     }
     do {
       lastRequestId += REQUEST_ID_STEP;
@@ -138,10 +139,10 @@ final class ReaderConnection {
     scheduler.armTimer(nowNanos, getTimerDelayNanos(nowNanos));
   }
 
-  private void write(int requestId, Request<?> request) {
+  private void write(int requestId, Request<?> request, @Nullable RequestContext context) {
     if (socket != null) {
       try {
-        socket.write(requestId, request);
+        socket.write(requestId, request, context);
       } catch (RuntimeException | OutOfMemoryError failure) {
         // The output may end in a partial frame.
         socket.reportFailure(failure);
@@ -152,7 +153,7 @@ final class ReaderConnection {
   private void sendControlRequest(Request<?> request) {
     isControlReplyPending = true;
     controlSentNanos = System.nanoTime();
-    write(CONTROL_REQUEST_ID, request);
+    write(CONTROL_REQUEST_ID, request, null);
     flush();
   }
 
@@ -177,7 +178,7 @@ final class ReaderConnection {
     if (socket != null && !socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
-    write(call.requestId, Requests.CANCEL);
+    write(call.requestId, Requests.CANCEL, null);
   }
 
   void recordInput() {
@@ -337,7 +338,7 @@ final class ReaderConnection {
   private void expireCalls(long nowNanos) {
     long shortestRemainingNanos = Long.MAX_VALUE / 2;
     for (Call<?> call : copyPendingCalls()) {
-      long remainingNanos = call.deadline.getRemainingNanos(nowNanos);
+      long remainingNanos = call.context.deadline().getRemainingNanos(nowNanos);
       if (remainingNanos > 0) {
         shortestRemainingNanos = Math.min(shortestRemainingNanos, remainingNanos);
       } else if (cancel(call)) {

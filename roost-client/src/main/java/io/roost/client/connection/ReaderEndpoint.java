@@ -1,10 +1,12 @@
 package io.roost.client.connection;
 
 import io.roost.client.rpc.CallListener;
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.FailureDetector;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
@@ -76,8 +78,8 @@ public final class ReaderEndpoint implements Endpoint {
 
   @Override
   public <R> Cancellable startCall(
-      Request<R> request, Deadline deadline, CallListener<R> listener) {
-    var call = new Call<>(getConnection(), request, deadline, listener);
+      Request<R> request, RequestContext context, CallListener<R> listener) {
+    var call = new Call<>(getConnection(), request, context, listener);
     call.connection.scheduler.submit(call);
     return call;
   }
@@ -97,12 +99,21 @@ public final class ReaderEndpoint implements Endpoint {
 
   /** As {@link #send(Request)}, but also fails after {@code timeout}. */
   public <T> CompletableFuture<T> sendWhileResponsive(Request<T> request, Duration timeout) {
-    return new ReplyFuture<T>(true).start(request, timeout);
+    return sendWhileResponsive(request, createControlContext(timeout));
+  }
+
+  /** As {@link #send(Request)}, on behalf of the request of {@code context}. */
+  public <T> CompletableFuture<T> sendWhileResponsive(Request<T> request, RequestContext context) {
+    return new ReplyFuture<T>(true).start(request, context);
+  }
+
+  private static RequestContext createControlContext(Duration timeout) {
+    return RequestContext.of(Deadline.after(timeout), RequestClass.CONTROL);
   }
 
   /** As {@link #send(Request)}, but waits for an unresponsive reader until {@code timeout}. */
   public <T> CompletableFuture<T> send(Request<T> request, Duration timeout) {
-    return new ReplyFuture<T>(false).start(request, timeout);
+    return new ReplyFuture<T>(false).start(request, createControlContext(timeout));
   }
 
   ReaderConnection getConnection() {
@@ -164,8 +175,8 @@ public final class ReaderEndpoint implements Endpoint {
       this.failsIfUnresponsive = failsIfUnresponsive;
     }
 
-    CompletableFuture<T> start(Request<T> request, Duration timeout) {
-      call = startCall(request, Deadline.after(timeout), this);
+    CompletableFuture<T> start(Request<T> request, RequestContext context) {
+      call = startCall(request, context, this);
       return this;
     }
 

@@ -1,6 +1,7 @@
 package io.roost.client.rpc;
 
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.wire.Request;
 
 /** One reader as its callers see it. Thread-safe; no method blocks. */
@@ -18,5 +19,5 @@ public interface Endpoint {
   /** Returns an estimate of this process's requests in flight to the reader. */
   int getPendingCount();
 
-  <R> Cancellable startCall(Request<R> request, Deadline deadline, CallListener<R> listener);
+  <R> Cancellable startCall(Request<R> request, RequestContext context, CallListener<R> listener);
 }

@@ -3,7 +3,9 @@ package io.roost.client.rpc;
 import io.roost.client.AttemptListener.Kind;
 import io.roost.client.connection.Failures;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   private final CallContext context;
   private final Request<R> request;
+  private final RequestContext requestContext;
   private final Deadline deadline;
   private final @Nullable Fallback<T> fallback;
 
@@ -74,10 +77,14 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private long outageNanos;
 
   protected HedgedCall(
-      CallContext context, Request<R> request, Deadline deadline, @Nullable Fallback<T> fallback) {
+      CallContext context,
+      Request<R> request,
+      RequestContext requestContext,
+      @Nullable Fallback<T> fallback) {
     this.context = context;
     this.request = request;
-    this.deadline = deadline;
+    this.requestContext = requestContext;
+    this.deadline = requestContext.deadline();
     this.fallback = fallback;
   }
 
@@ -143,7 +150,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private void startAttempt(Endpoint endpoint, Kind kind) {
     Attempt attempt = addAttempt(endpoint);
     context.attemptListener.onAttempt(endpoint.getAddress(), kind);
-    attempt.setCall(endpoint.startCall(request, getReplyDeadline(), attempt));
+    attempt.setCall(
+        endpoint.startCall(request, requestContext.withDeadline(getReplyDeadline()), attempt));
   }
 
   private void startFallback(List<Endpoint> tried) {

@@ -3,8 +3,11 @@ package io.roost.client.rpc;
 import io.roost.client.connection.Failures;
 import io.roost.client.connection.UnreachableException;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
@@ -148,7 +151,8 @@ public final class Router {
           }
         };
     var request = Requests.createAssignment(previous.assignment());
-    sources.forEach(source -> source.startCall(request, Deadline.after(timeout), listener));
+    var context = RequestContext.of(Deadline.after(timeout), RequestClass.CONTROL);
+    sources.forEach(source -> source.startCall(request, context, listener));
     return firstReply;
   }
 

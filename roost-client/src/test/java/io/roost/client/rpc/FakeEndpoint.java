@@ -1,8 +1,10 @@
 package io.roost.client.rpc;
 
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
 
@@ -58,9 +60,9 @@ final class FakeEndpoint implements Endpoint {
 
   @Override
   public <R> Cancellable startCall(
-      Request<R> request, Deadline deadline, CallListener<R> listener) {
+      Request<R> request, RequestContext context, CallListener<R> listener) {
     lastCall = listener;
-    lastDeadline = deadline;
+    lastDeadline = context.deadline();
     callCount++;
     return () -> cancellationCount++;
   }

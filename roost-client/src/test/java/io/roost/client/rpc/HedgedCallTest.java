@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.client.AttemptListener.Kind;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Requests;
 import java.util.ArrayDeque;
@@ -384,7 +387,8 @@ class HedgedCallTest {
 
   private HedgedCall<Boolean, String> startCall(HedgedCall.Fallback<String> fallback) {
     var call =
-        new HedgedCall<>(context, Requests.PING, DEADLINE, fallback) {
+        new HedgedCall<>(
+            context, Requests.PING, RequestContext.of(DEADLINE, RequestClass.CHECK), fallback) {
           @Override
           protected Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             List<Endpoint> choices =

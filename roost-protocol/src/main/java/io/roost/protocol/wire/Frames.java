@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RequestContext;
 
 /** The frame header, and the field encodings that requests and replies share. */
 public final class Frames {
@@ -30,6 +31,14 @@ public final class Frames {
   /** The second half of the request's versions are the tags of the first. */
   static final int REQUEST_TAGS_FLAG = 16;
 
+  /** The flags from this bit on hold the request's class, or 0 for the default of its type. */
+  static final int CLASS_SHIFT = 8;
+
+  static final int CLASS_MASK = 7;
+
+  /** A longer remaining time is sent as 0, and the caller's CANCEL ends the request. */
+  private static final int MAX_TIMEOUT_MILLIS = 0xFFFF;
+
   /** Added to a reply's segment count if its versions include tags. */
   static final int TAGS_BIT = 0x8000;
 
@@ -42,6 +51,8 @@ public final class Frames {
   private static final int FLAGS_OFFSET = 2;
   private static final int REQUEST_ID_OFFSET = 4;
   private static final int EPOCH_OFFSET = 8;
+  private static final int TIMEOUT_OFFSET = 8;
+  private static final int CLIENT_OFFSET = 10;
   private static final int PAYLOAD_LENGTH_OFFSET = 12;
   private static final int MAX_STRING_LENGTH = 4096;
   private static final FrameType[] TYPES = FrameType.values();
@@ -98,7 +109,32 @@ public final class Frames {
     return input.getUnsignedShortLE(frameOffset + FLAGS_OFFSET);
   }
 
-  /** Appends {@code request} as one frame. */
+  static int getTimeoutMillis(ByteBuf input, int frameOffset) {
+    return input.getUnsignedShortLE(frameOffset + TIMEOUT_OFFSET);
+  }
+
+  static int getClient(ByteBuf input, int frameOffset) {
+    return input.getUnsignedShortLE(frameOffset + CLIENT_OFFSET);
+  }
+
+  /** Appends {@code request} as one frame, with the time that remains of {@code context}. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
+  public static void writeRequest(
+      ByteBuf output, int requestId, Request<?> request, RequestContext context, long nowNanos) {
+    int frameOffset = output.writerIndex();
+    writeRequest(output, requestId, request);
+    int encodedClass = context.requestClass().ordinal() + 1;
+    output.setShortLE(
+        frameOffset + FLAGS_OFFSET, request.getFlags() | (encodedClass << CLASS_SHIFT));
+    long millis =
+        Math.max(1, (context.deadline().getRemainingNanos(nowNanos) + 999_999) / 1_000_000);
+    output.setShortLE(frameOffset + TIMEOUT_OFFSET, millis > MAX_TIMEOUT_MILLIS ? 0 : (int) millis);
+    if (Integer.compareUnsigned(context.client(), RequestContext.MAX_CLIENT) <= 0) {
+      output.setShortLE(frameOffset + CLIENT_OFFSET, context.client());
+    }
+  }
+
+  /** Appends {@code request} as one frame without a deadline, a class or a client. */
   public static void writeRequest(ByteBuf output, int requestId, Request<?> request) {
     int frameOffset = beginFrame(output, request.getType(), request.getFlags(), requestId, 0);
     request.writePayload(output);

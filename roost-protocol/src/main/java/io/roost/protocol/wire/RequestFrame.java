@@ -6,11 +6,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
 import java.util.ArrayList;
@@ -29,6 +32,8 @@ import java.util.List;
  * }</pre>
  */
 public final class RequestFrame {
+  private static final RequestClass[] CLASSES = RequestClass.values();
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private FrameType type = FrameType.PING;
   private int frameOffset;
@@ -134,6 +139,38 @@ public final class RequestFrame {
 
   public int getRequestId() {
     return Frames.getRequestId(buffer, frameOffset);
+  }
+
+  /**
+   * Returns the request's context. Call it after {@link #validatePayload}.
+   *
+   * @param arrivalNanos the instant from which the request's remaining time counts
+   * @param defaultClient stands for a caller that names no client
+   */
+  public RequestContext readContext(long arrivalNanos, int defaultClient) {
+    int timeoutMillis = Frames.getTimeoutMillis(buffer, frameOffset);
+    int client = Frames.getClient(buffer, frameOffset);
+    return new RequestContext(
+        timeoutMillis == 0
+            ? Deadline.createUnlimited(arrivalNanos)
+            : new Deadline(arrivalNanos + timeoutMillis * 1_000_000L),
+        getRequestClass(),
+        client == RequestContext.NO_CLIENT ? defaultClient : client);
+  }
+
+  /** Returns the class that the frame names, or else the default of its type. */
+  public RequestClass getRequestClass() {
+    int encodedClass =
+        (Frames.getFlags(buffer, frameOffset) >> Frames.CLASS_SHIFT) & Frames.CLASS_MASK;
+    if (encodedClass > 0 && encodedClass <= CLASSES.length) {
+      return CLASSES[encodedClass - 1];
+    }
+    return switch (type) {
+      case CONTAINS, EXPLAIN -> getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
+      case COUNT, PAGE, SPLIT -> RequestClass.SCAN;
+      case FILL -> RequestClass.BACKGROUND;
+      default -> RequestClass.CONTROL;
+    };
   }
 
   /** Returns whether the versions are exact. Otherwise they are last-seen versions. */

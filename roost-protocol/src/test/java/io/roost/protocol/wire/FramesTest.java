@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import java.nio.ByteBuffer;
@@ -34,6 +37,37 @@ class FramesTest {
             b7 07 0000 01000000 00000000 0b000000  0300 766970 0000 2a000000
             b7 00 0000 01000000 09000000 0c000000  0100 0c00000000000000 20 01
             """);
+  }
+
+  @Test
+  void carriesTheRemainingTimeToAnotherClock() {
+    var sent = new RequestContext(new Deadline(7_000_000_000L), RequestClass.BATCH, 0xFFFF);
+    assertThat(transferContext(sent, 6_750_000_001L))
+        .isEqualTo(sent.withDeadline(new Deadline(250_000_000)));
+    assertThat(transferContext(sent, 8_000_000_000L).deadline().nanos()).isEqualTo(1_000_000);
+    assertThat(transferContext(sent, -60_000_000_000L).deadline())
+        .isEqualTo(Deadline.createUnlimited(0));
+  }
+
+  @Test
+  void doesNotSendAReadersLocalClientNumber() {
+    var sent = new RequestContext(new Deadline(1), RequestClass.CHECK, -5);
+    assertThat(transferContext(sent, 0).client()).isEqualTo(-1);
+  }
+
+  @Test
+  void derivesTheContextOfAFrameWithoutOne() {
+    transferRequest(Requests.createContains(QUERY, 1, 2));
+    assertThat(frame.readContext(0, -1))
+        .isEqualTo(new RequestContext(Deadline.createUnlimited(0), RequestClass.BATCH, -1));
+  }
+
+  private RequestContext transferContext(RequestContext context, long nowNanos) {
+    Frames.writeRequest(buffer, 1, Requests.createContains(QUERY, 1), context, nowNanos);
+    assertThat(frame.readFrom(buffer)).isTrue();
+    frame.validatePayload();
+    assertThat(frame.hasExactVersions()).isTrue();
+    return frame.readContext(0, -1);
   }
 
   @Test

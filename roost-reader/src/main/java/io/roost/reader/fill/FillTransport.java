@@ -8,7 +8,10 @@ import io.roost.cache.peer.PeerTransport;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Request;
@@ -84,7 +87,8 @@ final class FillTransport implements PeerTransport, AutoCloseable {
           CompletableFuture<Integer> reply =
               (priority == Priority.CHECK ? urgentConnections : bulkConnections)
                   .getEndpoint(source.member())
-                  .sendWhileResponsive(call, timeout);
+                  .sendWhileResponsive(
+                      call, RequestContext.of(Deadline.after(timeout), RequestClass.BACKGROUND));
           if (source.mayLoad() && priority != Priority.SCAN) {
             slowPeers.trackFill(source.member(), request.version(), priority, reply);
           }

@@ -1,8 +1,11 @@
 package io.roost.reader.peer;
 
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall;
+import io.roost.protocol.Deadline;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
+import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
 import io.roost.storage.SegmentVersion;
@@ -18,7 +21,13 @@ abstract class PeerCall<T> extends HedgedCall<Reply<T>, T> {
 
   PeerCall(
       Peers peers, List<SegmentVersion> versions, Request<Reply<T>> request, Fallback<T> fallback) {
-    super(peers.context, request, Deadline.after(TIMEOUT), fallback);
+    super(
+        peers.context,
+        request,
+        RequestContext.of(
+            Deadline.after(TIMEOUT),
+            request.getType() == FrameType.COUNT ? RequestClass.SCAN : RequestClass.CHECK),
+        fallback);
     this.versions = versions;
   }
 

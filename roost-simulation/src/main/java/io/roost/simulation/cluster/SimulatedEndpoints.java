@@ -3,13 +3,13 @@ package io.roost.simulation.cluster;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.client.rpc.CallListener;
-import io.roost.client.rpc.Deadline;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.EndpointPool;
 import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Topology;
 import io.roost.protocol.wire.Request;
@@ -115,7 +115,7 @@ final class SimulatedEndpoints implements EndpointPool {
     @Override
     @SuppressWarnings("unchecked")
     public <R> Cancellable startCall(
-        Request<R> request, Deadline deadline, CallListener<R> listener) {
+        Request<R> request, RequestContext context, CallListener<R> listener) {
       var _ =
           cluster
               .network
