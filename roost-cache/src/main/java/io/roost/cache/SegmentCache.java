@@ -7,9 +7,11 @@ import io.roost.cache.index.ProbeBuffer;
 import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.load.ReadCost;
 import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.EvictionQueue;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentLoad;
@@ -191,6 +193,20 @@ public final class SegmentCache {
     return submit(result ->
         new BatchLoad(controller, version, sortedIds, maxReadCount, Priority.BATCH, result)
             .startRequests());
+  }
+
+  public CompletableFuture<Boolean> load(SegmentVersion version, int id, RequestContext context) {
+    return load(version, id);
+  }
+
+  public CompletableFuture<boolean[]> loadAll(
+      SegmentVersion version, int[] sortedIds, RequestContext context) {
+    return loadAll(version, sortedIds, 128);
+  }
+
+  /** Estimates what a {@link #load} of {@code id} would cost now. Takes no lock. */
+  public ReadCost getReadCost(SegmentVersion version, int id) {
+    return controller.pageLoader.getReadCost(index.findVersion(version), id >>> 16);
   }
 
   /** Loads the pages of a newly published version whose predecessors were worth caching. */

@@ -100,6 +100,31 @@ public final class PageLoader {
     return Integer.highestOneBit((int) Math.min(length, RangeFetcher.MAX_LENGTH));
   }
 
+  /** Estimates the cost of a miss of {@code key}. Any thread may call this. */
+  public ReadCost getReadCost(@Nullable CachedVersion version, int key) {
+    if (version == null) {
+      return ReadCost.STORE;
+    }
+    PageTable table = version.table;
+    int entry = table.findEntry(key);
+    if (!table.isPage(entry)) {
+      return ReadCost.STORE;
+    } else if (!table.needsRead(entry)) {
+      return ReadCost.NONE;
+    }
+    var request = new PageRequest(version.version, List.of(getEntry(table, entry)), Priority.CHECK);
+    return pageSource.isOnDisk(request) ? ReadCost.DISK : ReadCost.STORE;
+  }
+
+  private static PageEntry getEntry(PageTable table, int entry) {
+    return new PageEntry(
+        table.getFirstKey(entry),
+        table.getLastKey(entry),
+        table.getOffset(entry),
+        table.getLength(entry),
+        table.getChecksum(entry));
+  }
+
   /** Passes an uncached page to {@code visitor} once it is read, or fails {@code request}. */
   public void readPage(
       CachedVersion version,
@@ -157,13 +182,7 @@ public final class PageLoader {
           table.needsRead(entry) ? HORIZON_SECONDS * ranker.getHitRate(version, entry) : 0;
       CachedPage page = table.getOrCreatePage(entry);
       pages.add(page);
-      entries.add(
-          new PageEntry(
-              page.firstKey,
-              page.lastKey,
-              table.getOffset(entry),
-              page.storedLength,
-              table.getChecksum(entry)));
+      entries.add(getEntry(table, entry));
     }
     var request = new PageRequest(version.version, entries, priority, expectedHits);
     var fetch = new Fetch(request, pages, clock.getTick(), pageSource.readPages(request));

@@ -1,5 +1,7 @@
 package io.roost.query.admission;
 
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +127,31 @@ public final class AdmissionController {
             createQueue(allScans.addChild("scan_windows", limits.scanWindowBytes()), waitingBytes));
   }
 
+  /** Returns why a batch must be refused before it is probed, or null. */
+  public @Nullable RoostException findBatchRefusal(RequestContext context, long probeCount) {
+    return isSaturated() ? batches.getBudget().recordRefusal("an event loop is saturated") : null;
+  }
+
+  /**
+   * Admits a check or a batch that must wait, or fails with {@code overloaded}. The caller closes
+   * the reservation when its last read has ended. Cancelling the future leaves the queue.
+   */
+  public CompletableFuture<Reservation> admit(RequestContext context, Price price) {
+    if (context.requestClass() != RequestClass.CHECK) {
+      return admitBatch(
+          context.client(),
+          new QueueRequest(price.heapBytes(), 0, price.probeCount(), price.isForwarded()));
+    }
+    try {
+      RoostException refusal = price.storeReadCount() > 0 ? findMissRefusal(0) : null;
+      return refusal == null
+          ? CompletableFuture.completedFuture(admitSingleCheck(context.client(), price.heapBytes()))
+          : CompletableFuture.failedFuture(refusal);
+    } catch (RoostException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
   /** Reserves heap for a single check that waits, or throws {@code overloaded}. */
   public Reservation admitSingleCheck(Object client, long byteCount) {
     return singleChecks.reserveBytes(client, byteCount);
@@ -140,7 +167,7 @@ public final class AdmissionController {
   }
 
   /** Queues a batch for its heap. The unit of its work is one probe. */
-  public CompletableFuture<Reservation> admitBatch(Object client, Price price) {
+  public CompletableFuture<Reservation> admitBatch(Object client, QueueRequest price) {
     return (price.isContinuation() ? forwardedBatches : batches)
         .requestAdmission(client, limitSmallBatchDelay(price));
   }
@@ -151,7 +178,7 @@ public final class AdmissionController {
     long runningBytes = READ_BYTES * Math.min(readCount, MAX_READS_PER_BATCH);
     // The widest batch must be able to wait too.
     long waitingBytes = Math.min(heldBytes, checks.getLimitBytes() / 4);
-    var price = new Price(runningBytes, waitingBytes, readCount, isForwarded);
+    var price = new QueueRequest(runningBytes, waitingBytes, readCount, isForwarded);
     return (isForwarded ? forwardedBatchReads : batchReads)
         .requestAdmission(client, limitSmallBatchDelay(price));
   }
@@ -160,7 +187,7 @@ public final class AdmissionController {
    * A small forwarded part may belong to a small batch, whose caller must get the refusal before
    * its timeout. The coordinator of a large batch sends a refused part again.
    */
-  private static Price limitSmallBatchDelay(Price price) {
+  private static QueueRequest limitSmallBatchDelay(QueueRequest price) {
     return price.work() <= MAX_SMALL_BATCH_PROBE_COUNT
         ? price.withMaxDelay(AdmissionQueue.MAX_DELAY)
         : price;

@@ -60,7 +60,7 @@ public final class AdmissionQueue {
   }
 
   private record Waiter(
-      Flow flow, Price price, long arrivalNanos, CompletableFuture<Reservation> result) {
+      Flow flow, QueueRequest price, long arrivalNanos, CompletableFuture<Reservation> result) {
     long getWork() {
       return Math.max(1, price.work());
     }
@@ -109,7 +109,7 @@ public final class AdmissionQueue {
    * Returns the future reservation, which fails with {@code overloaded} if the request is refused.
    * Cancelling it leaves the queue.
    */
-  public CompletableFuture<Reservation> requestAdmission(Object client, Price price) {
+  public CompletableFuture<Reservation> requestAdmission(Object client, QueueRequest price) {
     var result = new CompletableFuture<Reservation>();
     synchronized (this) {
       Reservation reservation = isDraining || isHeld(price) ? null : tryReserve(client, price);
@@ -124,7 +124,7 @@ public final class AdmissionQueue {
   }
 
   /** The blocking form of {@link #requestAdmission}. Interruption leaves the queue. */
-  public Reservation awaitAdmission(Object client, Price price) throws InterruptedException {
+  public Reservation awaitAdmission(Object client, QueueRequest price) throws InterruptedException {
     CompletableFuture<Reservation> admission = requestAdmission(client, price);
     try {
       return admission.get();
@@ -146,14 +146,14 @@ public final class AdmissionQueue {
   }
 
   /** With an empty budget, the starved waiter needs bytes that held requests have in a sibling. */
-  private boolean isHeld(Price price) {
+  private boolean isHeld(QueueRequest price) {
     return starvedWaiter != null
         && budget.getUsedBytes() > 0
         && price.work() > maxShortWork
         && price.runningBytes() < starvedWaiter.price.runningBytes();
   }
 
-  private @Nullable Reservation tryReserve(Object client, Price price) {
+  private @Nullable Reservation tryReserve(Object client, QueueRequest price) {
     return budget.tryReserveBytes(client, Math.min(price.runningBytes(), budget.getLimitBytes()));
   }
 

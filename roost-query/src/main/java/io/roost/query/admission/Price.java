@@ -1,29 +1,14 @@
 package io.roost.query.admission;
 
-import java.time.Duration;
-
 /**
- * What a request needs from an {@link AdmissionQueue}.
+ * What a check or a batch needs from this reader once it cannot be answered at once.
  *
- * @param runningBytes its reservation once admitted. More than the whole budget means all of it.
- * @param waitingBytes the heap that it retains while it waits
- * @param work its total cost in the queue's unit: probes, store reads or scanned bytes
- * @param isContinuation whether it is part of a request that this or another reader has admitted
- * @param maxDelay the queue delay after which it is refused
+ * @param heapBytes the heap that it retains until it ends
+ * @param probeCount its ids times its operands
+ * @param storeReadCount the pages that it reads from the store or a peer, and that no read in
+ *     flight covers
+ * @param diskReadCount the same for the disk tier
+ * @param isForwarded whether it is part of a request that another reader has admitted
  */
 public record Price(
-    long runningBytes, long waitingBytes, long work, boolean isContinuation, Duration maxDelay) {
-  /** Creates a price with the default {@code maxDelay} of a new request or of a continuation. */
-  public Price(long runningBytes, long waitingBytes, long work, boolean isContinuation) {
-    this(
-        runningBytes,
-        waitingBytes,
-        work,
-        isContinuation,
-        isContinuation ? AdmissionQueue.MAX_CONTINUATION_DELAY : AdmissionQueue.MAX_DELAY);
-  }
-
-  public Price withMaxDelay(Duration delay) {
-    return new Price(runningBytes, waitingBytes, work, isContinuation, delay);
-  }
-}
+    long heapBytes, long probeCount, int storeReadCount, int diskReadCount, boolean isForwarded) {}

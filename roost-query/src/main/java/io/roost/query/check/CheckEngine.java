@@ -10,7 +10,7 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
-import io.roost.query.admission.Price;
+import io.roost.query.admission.QueueRequest;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
@@ -214,7 +214,8 @@ public final class CheckEngine {
           estimateRequestBytes(request.expression(), request.ids().length)
               + (knownValues == null ? 0 : knownValues.length);
       var price =
-          new Price(byteCount, waitingBytes, request.getCellCount(), request.isContinuation());
+          new QueueRequest(
+              byteCount, waitingBytes, request.getCellCount(), request.isContinuation());
       return Cancellation.composeStages(
           admission.admitBatch(request.client(), price),
           heap -> new PendingCheck(this, request, heap, knownValues).start());

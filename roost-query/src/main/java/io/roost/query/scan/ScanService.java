@@ -15,7 +15,7 @@ import io.roost.query.admission.AdmissionController.ScanBudgets;
 import io.roost.query.admission.AdmissionQueue;
 import io.roost.query.admission.Budget;
 import io.roost.query.admission.Cancellation;
-import io.roost.query.admission.Price;
+import io.roost.query.admission.QueueRequest;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.CountPartitioner.Readers;
 import io.roost.query.scan.execution.PageCache;
@@ -314,7 +314,8 @@ public final class ScanService implements AutoCloseable {
     long maxBytes = (long) (budgets.chunkCounts().getBudget().getLimitBytes() * budgetShare);
     int batchSize = (int) Math.min(Math.min(CHUNK_BATCH_SIZE, keyCount), maxBytes / RANGE_BYTES);
     // One reservation covers all batches, so a request waits only once, before it reads anything.
-    var price = new Price(RANGE_BYTES * batchSize, 0, query.estimateReadBytes(keyCount), false);
+    var price =
+        new QueueRequest(RANGE_BYTES * batchSize, 0, query.estimateReadBytes(keyCount), false);
     try (var _ = budgets.chunkCounts().awaitAdmission(query.client(), price)) {
       for (int firstKey = span.getFirstKey();
           firstKey <= span.getLastKey();
@@ -379,7 +380,7 @@ public final class ScanService implements AutoCloseable {
     long runningBytes =
         Math.max(heapBytes, ScanExecutor.getMinimumReservation(queue, readBytes) / divisor);
     return Cancellation.composeStages(
-        queue.requestAdmission(query.client(), new Price(runningBytes, 0, readBytes, false)),
+        queue.requestAdmission(query.client(), new QueueRequest(runningBytes, 0, readBytes, false)),
         heap -> {
           CompletableFuture<T> result = startRequest(body);
           var _ = result.whenComplete((_, _) -> heap.close());

@@ -119,7 +119,7 @@ class AdmissionQueueTest {
     var resumed = requestWithoutDelayLimit();
     for (int round = 0; round < 30; round++) {
       advanceClock(AdmissionQueue.MAX_DELAY);
-      var next = queue.requestAdmission("count " + round, new Price(700, 1, work, false));
+      var next = queue.requestAdmission("count " + round, new QueueRequest(700, 1, work, false));
       previous.close();
       if (!next.isDone()) {
         break;
@@ -138,7 +138,7 @@ class AdmissionQueueTest {
 
     var longRequest = requestBytes(100);
     assertThat(longRequest).isNotDone();
-    assertThat(queue.requestAdmission("short", new Price(100, 1, MAX_SHORT_WORK, false)))
+    assertThat(queue.requestAdmission("short", new QueueRequest(100, 1, MAX_SHORT_WORK, false)))
         .isCompleted();
     starved.cancel(false);
     advanceClock(Duration.ZERO);
@@ -185,8 +185,8 @@ class AdmissionQueueTest {
     assertThat(childQueue.requestAdmission("held", createUnlimitedPrice(100, 1000))).isCompleted();
   }
 
-  private static Price createUnlimitedPrice(long runningBytes, long work) {
-    return new Price(runningBytes, 1, work, true, AdmissionQueue.UNLIMITED_DELAY);
+  private static QueueRequest createUnlimitedPrice(long runningBytes, long work) {
+    return new QueueRequest(runningBytes, 1, work, true, AdmissionQueue.UNLIMITED_DELAY);
   }
 
   private CompletableFuture<Reservation> requestWithoutDelayLimit() {
@@ -205,11 +205,11 @@ class AdmissionQueueTest {
   }
 
   private CompletableFuture<Reservation> requestLarge(String client, boolean isContinuation) {
-    return queue.requestAdmission(client, new Price(1000, 1, 1000, isContinuation));
+    return queue.requestAdmission(client, new QueueRequest(1000, 1, 1000, isContinuation));
   }
 
   private CompletableFuture<Reservation> requestBytes(long byteCount) {
-    return queue.requestAdmission(new Object(), new Price(byteCount, 1, 1000, false));
+    return queue.requestAdmission(new Object(), new QueueRequest(byteCount, 1, 1000, false));
   }
 
   private void advanceClock(Duration duration) {

@@ -1,7 +1,7 @@
 package io.roost.query.scan.execution;
 
 import io.roost.query.admission.Budget.Reservation;
-import io.roost.query.admission.Price;
+import io.roost.query.admission.QueueRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,7 +65,7 @@ final class ReadWindow implements AutoCloseable {
         reads.isEmpty()
             ? executor.windows.getBudget().reserveBytes(this, 0)
             : executor.windows.awaitAdmission(
-                this, new Price(minimumBytes, 0, minimumBytes, true, maxDelay));
+                this, new QueueRequest(minimumBytes, 0, minimumBytes, true, maxDelay));
   }
 
   /** Starts the reads that {@code key} needs. All reads that end before it must be released. */

@@ -4,7 +4,7 @@ import io.roost.bitmap.Page;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.AdmissionQueue;
 import io.roost.query.admission.Budget.Reservation;
-import io.roost.query.admission.Price;
+import io.roost.query.admission.QueueRequest;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
@@ -147,7 +147,7 @@ public final class ScanExecutor implements AutoCloseable {
     long readBytes = query.estimateReadBytes(keyCount);
     long runningBytes = Math.max(heapBytes, getMinimumReservation(runningScans, readBytes));
     return runningScans.awaitAdmission(
-        query.client(), new Price(runningBytes, 0, readBytes, true, maxDelay));
+        query.client(), new QueueRequest(runningBytes, 0, readBytes, true, maxDelay));
   }
 
   private <T> T runWithHeap(Reservation heap, LeasedTask<T> task)
