@@ -23,7 +23,7 @@ final class ProtocolSelector implements Session.Factory {
     Checker checker = services.checks().createChecker();
     nativeFrontEnd = new NativeFrontEnd(services, checker);
     respFrontEnd = new RespFrontEnd(services, checker);
-    httpFrontEnd = new HttpFrontEnd(services, httpApi);
+    httpFrontEnd = new HttpFrontEnd(services, httpApi, checker);
   }
 
   @Override

@@ -94,12 +94,13 @@ public final class HttpResponses {
   /** Adds {@link #STORE_ID_HEADER} unless {@code storeId} is null. */
   public static void addStoreId(HttpResponse response, @Nullable String storeId) {
     if (storeId != null) {
-      response
-          .headers()
-          .add(
-              StoreIds.isFingerprint(storeId) ? STORE_FINGERPRINT_HEADER : STORE_ID_HEADER,
-              storeId);
+      response.headers().add(getStoreIdHeader(storeId), storeId);
     }
+  }
+
+  /** Returns the name of the response header that holds {@code storeId}. */
+  public static String getStoreIdHeader(String storeId) {
+    return StoreIds.isFingerprint(storeId) ? STORE_FINGERPRINT_HEADER : STORE_ID_HEADER;
   }
 
   /** Writes the properties {@code versions} and {@code version_tags}. */

@@ -3,7 +3,7 @@ package io.roost.reader.http;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -41,7 +41,10 @@ record ContainsBody(String expression, int[] ids) {
         } else if (name.equals(idProperty)
             && ids == null
             && isBatch == (value == JsonToken.START_ARRAY)) {
-          ids = isBatch ? parseIds(json) : new int[] {Ids.parseId("id", json.getString())};
+          ids =
+              isBatch
+                  ? parseIds(json, Math.min(body.length / 2, Ids.MAX_BATCH_SIZE))
+                  : new int[] {Ids.parseId("id", json.getString())};
         } else {
           throw createError(
               isBatch, Arguments.quoteValue(name) + " is unknown, repeated or of the wrong type");
@@ -60,17 +63,18 @@ record ContainsBody(String expression, int[] ids) {
     }
   }
 
-  private static int[] parseIds(JsonParser json) {
-    IntStream.Builder ids = IntStream.builder();
-    for (int idCount = 1; json.nextToken() != JsonToken.END_ARRAY; idCount++) {
-      Ids.checkBatchSize(idCount);
-      boolean fitsLong = json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getStringLength() < 19;
-      ids.add(
+  private static int[] parseIds(JsonParser json, int maxIdCount) {
+    int[] ids = new int[maxIdCount];
+    int idCount = 0;
+    for (JsonToken token; (token = json.nextToken()) != JsonToken.END_ARRAY; ) {
+      Ids.checkBatchSize(idCount + 1);
+      boolean fitsLong = token == JsonToken.VALUE_NUMBER_INT && json.getStringLength() < 19;
+      ids[idCount++] =
           fitsLong
               ? Ids.checkId("an element of ids", json.getLongValue())
-              : Ids.parseId("an element of ids", json.getString()));
+              : Ids.parseId("an element of ids", json.getString());
     }
-    return ids.build().toArray();
+    return Arrays.copyOf(ids, idCount);
   }
 
   private static RoostException createError(boolean isBatch, String reason) {

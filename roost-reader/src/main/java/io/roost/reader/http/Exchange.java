@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -52,6 +53,7 @@ final class Exchange {
   private static final int REFUSAL_DELAY_MILLIS = 100;
 
   private final Connection connection;
+  private final CheckEndpoint checkEndpoint;
   private final RequestMetrics metrics;
   private final VersionResolver resolver;
   private final HttpVersion version;
@@ -63,14 +65,21 @@ final class Exchange {
   private boolean isStreaming;
   private @Nullable String storeId;
 
-  Exchange(Connection connection, ReaderServices services, HttpRequest request, Runnable onEnd) {
+  Exchange(Connection connection, HttpFrontEnd frontEnd, HttpRequest request, Runnable onEnd) {
+    ReaderServices services = frontEnd.services;
     this.connection = connection;
+    this.checkEndpoint = frontEnd.checkEndpoint;
     this.metrics = services.requestMetrics();
     this.resolver = services.resolver();
     this.version = request.protocolVersion();
     this.isKeepAlive = HttpUtil.isKeepAlive(request) && !services.monitor().isDraining();
     this.isHead = request.method().equals(HttpMethod.HEAD);
     cleanups.add(onEnd);
+  }
+
+  /** Returns the instance of this connection's event loop. */
+  CheckEndpoint getCheckEndpoint() {
+    return checkEndpoint;
   }
 
   /** Names the store in the response. Throws if {@code request} is for another store. */
@@ -99,6 +108,20 @@ final class Exchange {
         operation,
         work,
         result -> sendResponse(HttpResponses.createJson(json -> writer.accept(result, json))));
+  }
+
+  /** Responds with the body that {@code encoder} holds. */
+  void sendCheckResponse(CheckResponseEncoder encoder) {
+    operation = Operation.CHECK;
+    if (isKeepAlive && !isHead && version.equals(HttpVersion.HTTP_1_1)) {
+      metrics.recordLatency(operation, startNanos, 1);
+      encoder.writeResponse(connection.getOutput(), storeId);
+      releaseResources();
+    } else {
+      sendResponse(
+          HttpResponses.create(
+              HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, encoder.copyBody()));
+    }
   }
 
   void sendResponse(FullHttpResponse response) {

@@ -52,10 +52,15 @@ public final class HttpApi {
     this.services = services;
     var scans = new ScanEndpoints(services);
     routes.put(
-        "GET /v1/contains", new Route((query, _, exchange) -> checkId(query, exchange), "q", "id"));
+        "GET /v1/contains",
+        new Route(
+            (query, _, exchange) -> exchange.getCheckEndpoint().checkId(query, exchange),
+            "q",
+            "id"));
     routes.put(
         "POST /v1/contains",
-        new Route((_, body, exchange) -> checkIds(ContainsBody.parse(body), exchange)));
+        new Route((_, body, exchange) ->
+            exchange.getCheckEndpoint().checkIds(ContainsBody.parse(body), exchange)));
     routes.put(
         "GET /v1/explain",
         new Route(
@@ -141,33 +146,6 @@ public final class HttpApi {
     } catch (RuntimeException failure) {
       exchange.sendError(RoostException.from(failure));
     }
-  }
-
-  private void checkId(QueryParameters parameters, Exchange exchange) {
-    PreparedExpression prepared = services.checks().prepare(parameters.getRequired("q"));
-    int id = Ids.parseId("id", parameters.getRequired("id"));
-    exchange.sendJson(
-        Operation.CHECK,
-        services.checks().check(exchange, prepared, id),
-        (result, json) -> {
-          json.writeBooleanProperty("member", result.members()[0]);
-          writeVersions(json, result.versions().toMap());
-        });
-  }
-
-  private void checkIds(ContainsBody body, Exchange exchange) {
-    PreparedExpression prepared = services.checks().prepare(body.expression());
-    exchange.sendJson(
-        Operation.CHECK,
-        services.checks().check(exchange, prepared, body.ids()),
-        (result, json) -> {
-          json.writeArrayPropertyStart("members");
-          for (boolean member : result.members()) {
-            json.writeBoolean(member);
-          }
-          json.writeEndArray();
-          writeVersions(json, result.versions().toMap());
-        });
   }
 
   private void explainId(String expression, int id, Exchange exchange) {

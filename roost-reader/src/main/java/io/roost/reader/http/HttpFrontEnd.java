@@ -1,5 +1,6 @@
 package io.roost.reader.http;
 
+import io.roost.query.check.Checker;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
@@ -12,11 +13,13 @@ public final class HttpFrontEnd {
 
   final ReaderServices services;
   final HttpApi api;
+  final CheckEndpoint checkEndpoint;
   private @Nullable RequestDecoder spareDecoder;
 
-  public HttpFrontEnd(ReaderServices services, HttpApi api) {
+  public HttpFrontEnd(ReaderServices services, HttpApi api, Checker checker) {
     this.services = services;
     this.api = api;
+    this.checkEndpoint = new CheckEndpoint(services.checks(), checker);
   }
 
   public Session createSession(Connection connection) {

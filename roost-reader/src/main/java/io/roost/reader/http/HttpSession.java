@@ -33,7 +33,15 @@ final class HttpSession implements Session {
     this.frontEnd = frontEnd;
     this.connection = connection;
     ChannelPipeline pipeline = connection.getChannel().pipeline();
-    pipeline.addBefore(pipeline.lastContext().name(), "http-encoder", new HttpResponseEncoder());
+    pipeline.addBefore(pipeline.lastContext().name(), "http-encoder", new ResponseEncoder());
+  }
+
+  /** Lets the responses of {@link CheckResponseEncoder} pass. */
+  private static final class ResponseEncoder extends HttpResponseEncoder {
+    @Override
+    public boolean acceptOutboundMessage(Object message) throws Exception {
+      return !(message instanceof ByteBuf) && super.acceptOutboundMessage(message);
+    }
   }
 
   @Override
@@ -72,7 +80,7 @@ final class HttpSession implements Session {
           && System.nanoTime() - startNanos >= MIN_LIFETIME_NANOS) {
         HttpUtil.setKeepAlive(request.head(), false);
       }
-      exchange = new Exchange(connection, frontEnd.services, request.head(), () -> exchange = null);
+      exchange = new Exchange(connection, frontEnd, request.head(), () -> exchange = null);
       frontEnd.api.handleRequest(request, exchange);
     }
   }

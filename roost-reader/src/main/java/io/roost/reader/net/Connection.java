@@ -99,8 +99,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     return output;
   }
 
-  /** Passes a message to the pipeline's encoder. It is sent at the end of the current event. */
+  /** Passes a message to the pipeline's encoder, after the replies in {@link #getOutput}. */
   public void write(Object message) {
+    writeOutput();
     hasWritten = true;
     var _ = channel.write(message, channel.voidPromise());
   }
