@@ -24,12 +24,6 @@ return takes up to 11.5 s instead of 3.5, and misses rise about as much as befor
 
 On real readers, checks of recent ids missed 1.53% on busy cores and 1.28% on idle ones (one run each, before 637c1589 and 37a5caee). 0cd6bf2 missed 8.7%, the target is 1.2%, and 0.69% is possible.
 
-## Open regression: ready with an empty cache
-
-Three real readers with a hot segment of 64 MiB restarted together, on a store that allowed 30 reads a second. At 0ac20c48 the first was ready with all three members but nothing cached,
-and 605 of 1,000 checks got `overloaded`. The same script passed before ba8a5328, when a restarted fleet waited for its data. One run each. The cause is not established:
-`isWarm` may see no missing pages before the segment's directory has been read. No invariant of the simulation relates readiness to misses, so it passed, and its fast recovery times may have the same cause.
-
 ## Wrong guesses
 
 Rebalancing from an imbalance of 1.2 raised misses from 0.4% to 25% (seed 131) and from 8% to 66% (seed 109), so it starts at 1.4. A paused planner counted its pause as

@@ -217,7 +217,10 @@ public final class MemberStateMachine implements StateMachine {
 
   private Action createSampleAction() {
     Topology target = assignment.target().topology();
-    boolean isLoading = hasPlan() && warmTopologyId != target.getId() && rates.hasRatesFor(target);
+    // A plan can precede the reader's admission. Its empty share in that plan proves nothing.
+    boolean isAdmitted = warmTopologyId != 0 || target.findMemberIndex(self) != NO_MEMBER;
+    boolean isLoading =
+        hasPlan() && isAdmitted && warmTopologyId != target.getId() && rates.hasRatesFor(target);
     sampledTopologyId = isLoading ? target.getId() : 0;
     return new Action.SampleReader(isLoading);
   }

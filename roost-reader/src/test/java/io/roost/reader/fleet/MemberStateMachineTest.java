@@ -136,6 +136,19 @@ final class MemberStateMachineTest {
   }
 
   @Test
+  void isNotWarmForAPlanThatPrecedesItsAdmission() {
+    Assignment admitted = assignment;
+    assignment = Assignment.createDefault(List.of(PEER), 1 << 30);
+    runTicks(2000);
+    assertThat(lastReport.status().warmTopologyId()).isZero();
+
+    assignment = admitted;
+    sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(1000, 1000));
+    runTicks(2000);
+    assertThat(machine.getState()).isEqualTo(MemberState.JOINING);
+  }
+
+  @Test
   void aReportOfAnEarlierReleaseHasNoKeySample() {
     sample =
         new ReaderSample(
