@@ -200,13 +200,13 @@ final class CacheController {
     long initialBytes = queue.getCachedBytes();
     queue.setMemoryLimit(byteCount);
     if (queue.getCachedBytes() < initialBytes) {
-      versions.prefetcher.allowRefill(initialBytes - queue.getCachedBytes());
+      versions.prefetcher.considerAllVersions();
     }
   }
 
-  void runMaintenance(long probeCount, long missCount) {
+  void runMaintenance(boolean hasProbes) {
     probes.drainPages(counter::countNewProbes);
-    clock.advanceTick(probeCount > 0);
+    clock.advanceTick(hasProbes);
     counter.drainOutdatedVersions(versions::rateVersion);
     missWindow.unpinExpiredPages();
     readAheadWindow.unpinExpiredPages();
@@ -216,7 +216,7 @@ final class CacheController {
     versions.retireVersions();
     sweeper.sweepNextVersions();
     versions.enforceMetadataBudget();
-    versions.prefetcher.startTick(probeCount, missCount);
+    versions.prefetcher.startTick();
     versions.prefetcher.startReads();
   }
 

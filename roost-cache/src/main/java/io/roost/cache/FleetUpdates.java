@@ -74,7 +74,6 @@ final class FleetUpdates {
   }
 
   LoadProgress measureProgress() {
-    versions.prefetcher.resumeUrgentReads();
     if (isUpdatingRoles) {
       return LoadProgress.UNKNOWN;
     }

@@ -54,8 +54,7 @@ public final class SegmentCache {
   private final FleetUpdates fleetUpdates;
   private final VersionIndex index;
   private final ProbeBuffer probes;
-  private long lastHitCount;
-  private long lastMissCount;
+  private long lastProbeCount;
   private volatile long memoryLimitBytes;
   private final AtomicBoolean hasNewMemoryLimit = new AtomicBoolean(true);
 
@@ -343,10 +342,7 @@ public final class SegmentCache {
         () -> fleetUpdates.applyRates(rates, findLatestVersion), cacheThread);
   }
 
-  /**
-   * Measures what is still to be loaded, and repeats the prefetches of frequently probed replica
-   * pages that the store has failed. It visits every page, so call it only while the share is new.
-   */
+  /** Measures what is still to be loaded. It visits every page, so call it only for a new share. */
   public CompletableFuture<LoadProgress> measureProgress() {
     return CompletableFuture.supplyAsync(fleetUpdates::measureProgress, cacheThread);
   }
@@ -354,11 +350,9 @@ public final class SegmentCache {
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */
   public void runMaintenance() {
     cacheThread.execute(() -> {
-      long newHitCount = hitCount.sum() - lastHitCount;
-      long newMissCount = missCount.sum() - lastMissCount;
-      lastHitCount += newHitCount;
-      lastMissCount += newMissCount;
-      controller.runMaintenance(newHitCount + newMissCount, newMissCount);
+      long probeCount = hitCount.sum() + missCount.sum();
+      controller.runMaintenance(probeCount > lastProbeCount);
+      lastProbeCount = probeCount;
     });
   }
 

@@ -67,7 +67,6 @@ final class VersionLifecycle {
     this.directoryLoader = directoryLoader;
     prefetcher =
         new Prefetcher(
-            clock,
             index,
             ranker,
             queue,
@@ -175,7 +174,7 @@ final class VersionLifecycle {
     }
     long freedBytes = initialBytes - queue.getCachedBytes();
     if (freedBytes > queue.getCapacityBytes() / 100) {
-      prefetcher.allowRefill(freedBytes);
+      prefetcher.considerAllVersions();
     }
   }
 

@@ -2,9 +2,7 @@ package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -170,28 +168,6 @@ class CachePolicyTest {
     fixture.refusesPrefetch = true;
     walkInOrder(addObject("audience", 1, 1_000_000), 1_000_000);
     assertThat(fixture.cache.getStatistics().prefetchedBytes()).isZero();
-  }
-
-  @Test
-  void backsOffAfterAFailedPrefetchAndThenResumes() {
-    SegmentVersion other = addObject("other", 1, 100);
-    runTicks(1, other);
-    runTicks(100, addObject("a", 1, 500_000));
-    SegmentVersion next = addObject("a", 2, 500_000);
-    var _ = fixture.cache.getDirectory(next);
-    fixture.runTasks();
-    fixture.readError = ErrorCode.STORE_UNAVAILABLE;
-    fixture.cache.onNewVersion(next);
-    fixture.runTasks();
-    fixture.readError = null;
-
-    fixture.readBytes = 0;
-    long missCount = runTicks(10, next);
-    runTicks(280, other);
-    assertThat(fixture.readBytes).isBetween(1L, missCount * Page.MAX_LENGTH);
-
-    runTicks(70, other);
-    assertThat(runTicks(500, next)).isLessThan(10);
   }
 
   @Test

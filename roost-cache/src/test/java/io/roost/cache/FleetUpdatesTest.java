@@ -84,7 +84,7 @@ class FleetUpdatesTest {
   }
 
   @Test
-  void resumesOnlyUrgentPrefetchesThatTheStoreHasFailed() {
+  void repeatsOnlyUrgentPrefetchesAtOnceAfterTheStoreHasFailed() {
     SegmentVersion hot = addObject("hot", 200_000);
     SegmentVersion corrupt = addObject("corrupt", 200_000);
     SegmentVersion rare = addObject("rare", 200_000);

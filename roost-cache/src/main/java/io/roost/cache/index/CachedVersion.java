@@ -12,6 +12,8 @@ public final class CachedVersion {
   /** An object up to this size is read whole, which spares the second request for 1.5 ms. */
   private static final int MAX_WHOLE_OBJECT_BYTES = 128 << 10;
 
+  public static final int NO_FAILURE = -1;
+
   public final SegmentVersion version;
   public final VersionHistory history = new VersionHistory();
 
@@ -26,6 +28,12 @@ public final class CachedVersion {
 
   /** The page reads in flight. A version is removed only when there is none. */
   public int pendingReadCount;
+
+  /** The prefetches in flight, of pages or of the directory. */
+  public short pendingPrefetchCount;
+
+  /** The last key of the prefetch that ended last, if the store failed that one. */
+  public int failedPrefetchKey = NO_FAILURE;
 
   /** The sum of its pages' pins. */
   public int pinCount;
@@ -90,6 +98,10 @@ public final class CachedVersion {
       cached = cached.older;
     }
     return cached;
+  }
+
+  public boolean hasFailedPrefetch() {
+    return failedPrefetchKey != NO_FAILURE;
   }
 
   public int getPrefetchRank(Role role) {

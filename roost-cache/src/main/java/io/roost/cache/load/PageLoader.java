@@ -189,7 +189,8 @@ public final class PageLoader {
     version.pendingReadCount++;
     for (CachedPage page : pages) {
       page.pendingReadCount++;
-      fetchesByPage.put(page, fetch);
+      // A prefetch bridges pages that are being read, and their waiters stay with that read.
+      fetchesByPage.merge(page, fetch, (old, _) -> priority == Priority.PREFETCH ? old : fetch);
     }
     if (priority != Priority.PREFETCH) {
       demandFetches.add(fetch);

@@ -14,21 +14,22 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * Loads the pages that are worth more than those they would displace, best first and in large
  * ranges, and the directories of rated versions. This one rule fills a cold cache, loads a new
  * version, takes over partitions and reads ahead. Confined to the cache thread.
  *
- * <p>A page that a check would soon read anyway is loaded at once, and so is a new version. The
- * others are subject to the {@link PrefetchRateLimit}.
+ * <p>The store's queue decides when a read is sent. This class bounds the bytes outstanding, and
+ * paces rarely hit pages in proportion to their hits per byte, because bursts of fill traffic delay
+ * checks. After a failure a version has one read at a time, so that a slow or damaged object cannot
+ * attract all prefetch. See journal/prefetch.md.
  */
 public final class Prefetcher {
   /** A prefetched page must be worth about 1.4 times its victims, so that noise causes no churn. */
@@ -44,8 +45,13 @@ public final class Prefetcher {
   private static final int MAX_PENDING_READS = 96;
   private static final int MAX_PACED_READ_BYTES = 1 << 20;
 
-  /** The pages on each side of a miss. Together they add at most 9 ms at 90 MB/s. */
-  private static final int MAX_EXTENSION_PAGE_COUNT = 12;
+  /** The slowest pace, unless that would not read the cache's capacity in the time below. */
+  private static final int MIN_BYTES_PER_SECOND = 16 << 20;
+
+  private static final int MAX_FILL_SECONDS = 100;
+
+  /** The bytes on each side of a miss. Together they add at most 9 ms at 90 MB/s. */
+  private static final int MAX_EXTENSION_BYTES = 12 * Page.MAX_LENGTH;
 
   /** The stored size of a page is seldom more than this multiple of its cached size. */
   public static final int MAX_COMPRESSION_RATIO = 4;
@@ -100,21 +106,19 @@ public final class Prefetcher {
   /** The queued jobs that cover a whole version. */
   private final Map<JobKey, Job> jobsByKey = new HashMap<>();
 
-  private final Map<CachedVersion, PrefetchBackoff> backoffs = new HashMap<>();
-
-  /** The keys of {@link #backoffs} for which the store has failed an urgent replica read. */
-  private final Set<CachedVersion> urgentFailures = new LinkedHashSet<>();
-
   private final AtomicLong prefetchedBytes = new AtomicLong();
-  private final CacheClock clock;
   private final VersionIndex index;
   private final PageRanker ranker;
   private final EvictionQueue queue;
   private final PageLoader loader;
   private final Function<CachedVersion, CompletableFuture<?>> openVersion;
-  private final PrefetchRateLimit rateLimit;
   private int pendingBytes;
   private int pendingReadCount;
+
+  /**
+   * The time that the paced reads so far take at their pace. More may start while it is below 1.
+   */
+  private double pacedTicks;
 
   /** Set by a refused read until the next tick. */
   private boolean isPaused;
@@ -123,30 +127,20 @@ public final class Prefetcher {
 
   /** {@code openVersion} adds the pages in which this reader has a role to a version's table. */
   public Prefetcher(
-      CacheClock clock,
       VersionIndex index,
       PageRanker ranker,
       EvictionQueue queue,
       PageLoader loader,
       Function<CachedVersion, CompletableFuture<?>> openVersion) {
-    this.clock = clock;
     this.index = index;
     this.ranker = ranker;
     this.queue = queue;
     this.loader = loader;
     this.openVersion = openVersion;
-    rateLimit = new PrefetchRateLimit(queue);
   }
 
   public long getPrefetchedBytes() {
     return prefetchedBytes.get();
-  }
-
-  /** Ends the backoff of the urgent replica reads that the store has failed. */
-  public void resumeUrgentReads() {
-    backoffs.keySet().removeAll(urgentFailures);
-    urgentFailures.forEach(this::considerVersion);
-    urgentFailures.clear();
   }
 
   /** Returns the lowest rank at which a page is prefetched in {@code role}. */
@@ -178,86 +172,84 @@ public final class Prefetcher {
    * prefetches, so a store that limits requests would otherwise fill a cache a page at a time.
    */
   public void extendMiss(CachedVersion version, int entry) {
-    if (!version.table.needsRead(entry) || version.isDerivable || backoffs.containsKey(version)) {
+    PageTable table = version.table;
+    if (!table.needsRead(entry) || version.isDerivable || version.hasFailedPrefetch()) {
       return;
     }
     int blockLength = loader.getBlockLength(version);
-    if (blockLength > 2 * MAX_EXTENSION_PAGE_COUNT * Page.MAX_LENGTH) {
-      readBlock(version, entry, blockLength);
-      return;
-    }
-    int minRank = Math.max(rateLimit.allowsRead() ? 1 : MIN_URGENT_RANK, getMinRank(Role.REPLICA));
-    int firstEntry = findExtensionEnd(version, entry, -1, minRank);
-    int lastEntry = findExtensionEnd(version, entry, 1, minRank);
-    if (firstEntry < lastEntry) {
-      if (rateLimit.allowsRead()) {
-        rateLimit.recordRead(version.table.getRangeLength(firstEntry, lastEntry));
-      }
-      var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
-    }
-  }
-
-  /** Reads the part of a missed page's aligned block that has the pages worth prefetching. */
-  private void readBlock(CachedVersion version, int entry, int blockLength) {
-    int minRank = Math.max(1, getMinRank(Role.REPLICA));
-    int blockOffset = version.table.getOffset(entry) & -blockLength;
-    int firstEntry = findBlockEnd(version, entry, -1, minRank, blockOffset, blockLength);
-    int lastEntry = findBlockEnd(version, entry, 1, minRank, blockOffset, blockLength);
-    if (firstEntry < lastEntry
-        && version.table.getRangeLength(firstEntry, lastEntry) > RangeFetcher.MAX_LENGTH) {
-      // The block's last page reaches into the next block.
+    boolean readsBlock = blockLength > 2 * MAX_EXTENSION_BYTES;
+    int startOffset =
+        readsBlock
+            ? table.getOffset(entry) & -blockLength
+            : table.getOffset(entry) - MAX_EXTENSION_BYTES;
+    int endOffset =
+        readsBlock ? startOffset + blockLength : table.getOffset(entry + 1) + MAX_EXTENSION_BYTES;
+    int minRank =
+        Math.max(readsBlock || pacedTicks < 1 ? 1 : MIN_URGENT_RANK, getMinRank(Role.REPLICA));
+    IntPredicate isSelected = next -> ranker.getPrefetchRank(version, next) >= minRank;
+    // A block has the pages that start in it, as far as one read can hold them.
+    IntPredicate isReadable =
+        next ->
+            table.isReplicaPage(next)
+                && !table.isBeingRead(next)
+                && table.getOffset(next) >= startOffset
+                && table.getOffset(next) < endOffset;
+    int maxGapBytes = readsBlock ? blockLength : 0;
+    int firstEntry = findRangeEnd(table, entry, -1, maxGapBytes, isReadable, isSelected);
+    int lastEntry = findRangeEnd(table, entry, 1, maxGapBytes, isReadable, isSelected);
+    if (table.getRangeLength(firstEntry, lastEntry) > RangeFetcher.MAX_LENGTH) {
       if (lastEntry > entry) {
         lastEntry--;
       } else {
-        firstEntry = entry;
+        firstEntry++;
       }
     }
     if (firstEntry < lastEntry) {
+      if (!readsBlock) {
+        int rank = ranker.getPrefetchRank(version, firstEntry < entry ? firstEntry : lastEntry);
+        paceRead(rank, table.getRangeLength(firstEntry, lastEntry));
+      }
       var _ = loader.fetchPages(version, firstEntry, lastEntry, Priority.CHECK);
     }
   }
 
-  private int findBlockEnd(
-      CachedVersion version, int entry, int step, int minRank, int blockOffset, int blockLength) {
-    PageTable table = version.table;
+  /**
+   * Returns the farthest selected entry in direction {@code step} that one read from {@code entry}
+   * reaches. The read bridges up to {@code maxGapBytes} of other pages between selected ones.
+   */
+  private static int findRangeEnd(
+      PageTable table,
+      int entry,
+      int step,
+      int maxGapBytes,
+      IntPredicate isReadable,
+      IntPredicate isSelected) {
     int end = entry;
+    int gapBytes = 0;
     for (int next = entry + step;
-        next >= 0
-            && table.isReplicaPage(next)
-            && (table.getOffset(next) & -blockLength) == blockOffset
-            && !table.isBeingRead(next);
+        gapBytes <= maxGapBytes && next >= 0 && isReadable.test(next);
         next += step) {
-      end = ranker.getPrefetchRank(version, next) >= minRank ? next : end;
+      if (isSelected.test(next)) {
+        end = next;
+        gapBytes = 0;
+      } else {
+        gapBytes += table.getLength(next);
+      }
     }
     return end;
   }
 
-  private int findExtensionEnd(CachedVersion version, int entry, int step, int minRank) {
-    int end = entry;
-    while (Math.abs(end - entry) < MAX_EXTENSION_PAGE_COUNT
-        && end + step >= 0
-        && version.table.isReplicaPage(end + step)
-        && ranker.getPrefetchRank(version, end + step) >= minRank) {
-      end += step;
-    }
-    return end;
-  }
-
-  /** Quickly reloads the pages that a segment's second version or a resize has displaced. */
-  public void allowRefill(long freedBytes) {
-    rateLimit.allowRefill(MAX_COMPRESSION_RATIO * freedBytes);
+  /** Reloads the pages that a segment's second version or a resize has displaced. */
+  public void considerAllVersions() {
     index.listVersions().forEach(this::considerVersion);
   }
 
-  /** Takes the probes and misses of the last tick. */
-  public void startTick(long probeCount, long missCount) {
+  public void startTick() {
     isPaused = false;
-    rateLimit.startTick(probeCount, missCount);
-    backoffs.values().removeIf(backoff -> backoff.endTick() <= clock.getTick());
-    urgentFailures.retainAll(backoffs.keySet());
+    pacedTicks = Math.max(0, pacedTicks - 1);
   }
 
-  /** Starts reads until the jobs, the rate limit or the budget for reads in flight run out. */
+  /** Starts reads until the jobs, the pace or the budget for reads in flight run out. */
   public void startReads() {
     if (isStartingReads) {
       return;
@@ -268,7 +260,7 @@ public final class Prefetcher {
           && pendingBytes < MAX_PENDING_BYTES
           && pendingReadCount < MAX_PENDING_READS
           && !jobs.isEmpty()
-          && (isUrgent(jobs.element()) || rateLimit.allowsRead())) {
+          && (isUrgent(jobs.element()) || pacedTicks < 1)) {
         Job job = jobs.remove();
         if (!job.key.version.isRemoved && !job.key.version.isDerivable && startNextRead(job)) {
           jobs.add(job);
@@ -299,12 +291,11 @@ public final class Prefetcher {
     }
   }
 
-  /** Queues what the job has skipped. After a failure, the next sweep of the versions does that. */
+  /** Queues what the job has skipped. After a failure, the end of a read or a sweep does that. */
   private void finishJob(Job job) {
     CachedVersion version = job.key.version;
-
     version.raisePrefetchRank(job.key.role, job.bestSkippedRank);
-    if (jobsByKey.remove(job.key, job) && !backoffs.containsKey(version)) {
+    if (jobsByKey.remove(job.key, job) && !version.hasFailedPrefetch()) {
       considerRole(version, job.key.role);
     }
   }
@@ -313,8 +304,19 @@ public final class Prefetcher {
     return job.priority >= MIN_URGENT_RANK;
   }
 
-  private static boolean isUrgentReplicaJob(Job job) {
-    return job.key.role == Role.REPLICA && isUrgent(job);
+  /** The pace reaches {@link #MAX_PENDING_BYTES} a tick at {@link #MIN_URGENT_RANK}. */
+  private void paceRead(int rank, int length) {
+    if (rank < MIN_URGENT_RANK) {
+      double bytesPerTick =
+          Math.max(
+              MAX_PENDING_BYTES
+                  * EvictionQueue.getHitRatePerByte(Math.max(0, rank))
+                  / EvictionQueue.getHitRatePerByte(MIN_URGENT_RANK),
+              Math.max(MIN_BYTES_PER_SECOND, (double) queue.getCapacityBytes() / MAX_FILL_SECONDS)
+                  / CacheClock.TICKS_PER_SECOND);
+      // A small read costs the reader about as much as a page.
+      pacedTicks += (length + Page.MAX_LENGTH) / bytesPerTick;
+    }
   }
 
   /** Returns false if the job has nothing left to read. */
@@ -322,51 +324,71 @@ public final class Prefetcher {
     CachedVersion version = job.key.version;
     PageTable table = version.table;
     int minRank = Math.max(getMinRank(job.key.role), job.rank - JOB_RANK_RANGE);
-    int firstEntry =
-        job.nextKey > job.lastKey ? table.getEntryCount() : table.findEntry(job.nextKey);
-    while (table.getFirstKey(firstEntry) <= job.lastKey && !selectEntry(job, firstEntry, minRank)) {
-      firstEntry++;
-    }
-    if (table.getFirstKey(firstEntry) > job.lastKey) {
-      return false;
-    }
-    if (!table.isPage(firstEntry)) {
-      ObjectDescriptor object = version.version.object();
-      int length =
-          CachedVersion.isReadWhole(version.version) ? object.length() : object.directoryLength();
-      version.includesStandbyPages |= job.key.role == Role.STANDBY;
-      version.isOpening = true;
-      trackRead(
-          job,
-          0,
-          PageTable.MAX_KEY,
-          length,
-          openVersion.apply(version).whenComplete((_, _) -> version.isOpening = false));
-      return false;
-    }
-    int maxLength = isUrgent(job) ? RangeFetcher.MAX_LENGTH : MAX_PACED_READ_BYTES;
-    int lastEntry = firstEntry;
-    // While the store limits requests, reading a cached page again costs less than a request.
-    int blockLength = loader.getBlockLength(version);
-    for (int entry = firstEntry + 1;
-        table.isPage(entry) && table.getRangeLength(firstEntry, entry) <= maxLength;
-        entry++) {
-      if (selectEntry(job, entry, minRank)) {
-        lastEntry = entry;
-      } else if (table.getRangeLength(lastEntry + 1, entry) > blockLength
-          || table.needsRead(entry)
-          || table.isBeingRead(entry)) {
-        break;
+    int firstEntry = -1;
+    if (version.hasFailedPrefetch()) {
+      job.bestSkippedRank = job.rank;
+      if (version.pendingPrefetchCount > 0) {
+        return false;
       }
+      // The pages after a damaged one must get their turn.
+      firstEntry =
+          findFirstEntry(job, Math.max(job.nextKey, version.failedPrefetchKey + 1), minRank);
     }
+    if (firstEntry < 0) {
+      firstEntry = findFirstEntry(job, job.nextKey, minRank);
+    }
+    if (firstEntry < 0) {
+      return false;
+    } else if (!table.isPage(firstEntry)) {
+      readDirectory(job);
+      return false;
+    }
+    int offset = table.getOffset(firstEntry);
+    int maxLength = isUrgent(job) ? RangeFetcher.MAX_LENGTH : MAX_PACED_READ_BYTES;
+    int lastEntry =
+        findRangeEnd(
+            table,
+            firstEntry,
+            1,
+            Math.max(REQUEST_COST_BYTES, loader.getBlockLength(version)),
+            next ->
+                table.isPage(next)
+                    && table.getRole(next) == job.key.role
+                    && table.getFirstKey(next) <= job.lastKey
+                    && table.getOffset(next + 1) - offset <= maxLength,
+            next -> selectEntry(job, next, minRank));
     job.nextKey = table.getLastKey(lastEntry) + 1;
     trackRead(
         job,
-        table.getFirstKey(firstEntry),
         table.getLastKey(lastEntry),
         table.getRangeLength(firstEntry, lastEntry),
         loader.fetchPages(version, firstEntry, lastEntry, Priority.PREFETCH));
     return table.getFirstKey(lastEntry + 1) <= job.lastKey;
+  }
+
+  /** Returns the job's first selected entry from {@code firstKey}, or -1. */
+  private int findFirstEntry(Job job, int firstKey, int minRank) {
+    PageTable table = job.key.version.table;
+    for (int entry = firstKey > job.lastKey ? table.getEntryCount() : table.findEntry(firstKey);
+        table.getFirstKey(entry) <= job.lastKey;
+        entry++) {
+      if (selectEntry(job, entry, minRank)) {
+        return entry;
+      }
+    }
+    return -1;
+  }
+
+  private void readDirectory(Job job) {
+    CachedVersion version = job.key.version;
+    ObjectDescriptor object = version.version.object();
+    version.includesStandbyPages |= job.key.role == Role.STANDBY;
+    version.isOpening = true;
+    trackRead(
+        job,
+        PageTable.MAX_KEY,
+        CachedVersion.isReadWhole(version.version) ? object.length() : object.directoryLength(),
+        openVersion.apply(version).whenComplete((_, _) -> version.isOpening = false));
   }
 
   /** Returns whether the job should read the entry, and otherwise notes the entry's rank. */
@@ -378,49 +400,47 @@ public final class Prefetcher {
       return false;
     }
     int rank = ranker.getPrefetchRank(version, entry);
-    PrefetchBackoff backoff = backoffs.get(version);
-    if (rank >= minRank
-        && (backoff == null || !backoff.excludesKey(version.table.getFirstKey(entry)))) {
+    if (rank >= minRank) {
       return true;
     }
     job.bestSkippedRank = Math.max(job.bestSkippedRank, rank);
     return false;
   }
 
-  private void trackRead(
-      Job job, int firstKey, int lastKey, int length, CompletableFuture<?> read) {
+  private void trackRead(Job job, int lastKey, int length, CompletableFuture<?> read) {
     CachedVersion version = job.key.version;
-    if (!isUrgent(job)) {
-      rateLimit.recordRead(length);
-    }
+    paceRead(job.priority, length);
     pendingBytes += length;
     pendingReadCount++;
-
+    version.pendingPrefetchCount++;
     var _ =
         read.whenComplete((_, failure) -> {
           pendingBytes -= length;
           pendingReadCount--;
-
-          if (failure == null) {
-            prefetchedBytes.addAndGet(length);
+          version.pendingPrefetchCount--;
+          if (failure != null) {
+            recordFailure(job, lastKey, RoostException.from(failure).getCode());
           } else {
-            ErrorCode code = RoostException.from(failure).getCode();
-            if (code == ErrorCode.STORE_UNAVAILABLE && isUrgentReplicaJob(job)) {
-              urgentFailures.add(version);
+            prefetchedBytes.addAndGet(length);
+            if (version.hasFailedPrefetch()) {
+              version.failedPrefetchKey = CachedVersion.NO_FAILURE;
+              considerVersion(version);
             }
-            if (code == ErrorCode.OVERLOADED) {
-              isPaused = true;
-            } else {
-              backoffs.merge(
-                  version,
-                  new PrefetchBackoff(
-                      firstKey, lastKey, clock.getTick() + PrefetchBackoff.DURATION_TICKS),
-                  PrefetchBackoff::mergeLater);
-            }
-            version.raisePrefetchRank(job.key.role, job.rank);
-            considerVersion(version);
           }
           startReads();
         });
+  }
+
+  /** A refused or urgent read is repeated in the next tick if it may then succeed. */
+  private void recordFailure(Job job, int lastKey, ErrorCode code) {
+    CachedVersion version = job.key.version;
+    version.raisePrefetchRank(job.key.role, job.rank);
+    if (code != ErrorCode.OVERLOADED) {
+      version.failedPrefetchKey = lastKey;
+    }
+    if (code == ErrorCode.OVERLOADED || (code.isRetryable() && isUrgent(job))) {
+      isPaused = true;
+      considerVersion(version);
+    }
   }
 }

@@ -42,6 +42,11 @@ public final class EvictionQueue {
     return Float.floatToRawIntBits((float) hitRatePerByte) >>> 21;
   }
 
+  /** Returns the lowest value that has {@code rank}. */
+  public static double getHitRatePerByte(int rank) {
+    return Float.intBitsToFloat(rank << 21);
+  }
+
   public void setStandbyShare(double share) {
     standbyShare = share;
     maxStandbyBytes = (long) (share * store.getCapacityBytes());
