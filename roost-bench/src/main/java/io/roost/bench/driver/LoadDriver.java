@@ -1,5 +1,7 @@
 package io.roost.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.Interval;
 import io.roost.bench.report.Outcome;
@@ -13,7 +15,9 @@ import io.roost.client.RoostClient;
 import io.roost.protocol.Arguments;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +36,7 @@ public final class LoadDriver implements AutoCloseable {
   private final SegmentWriter writer;
   private final StoreMonitor storeMonitor;
   private final ColdCounts coldCounts;
+  private final Map<Scenario, ColdCampaigns> coldCampaigns = new HashMap<>();
   private final Set<Task> tasks;
   private final int shardIndex;
   private final RoostClient countClient;
@@ -62,6 +67,13 @@ public final class LoadDriver implements AutoCloseable {
     coldCounts = new ColdCounts(traffic.getDataset(), storeMonitor);
     if (scenarios.stream().anyMatch(scenario -> scenario.kind().needsColdSegments())) {
       coldCounts.publishSegments(writer);
+    }
+    for (Scenario scenario : scenarios) {
+      if (scenario.kind().startsCampaigns()) {
+        var campaigns = new ColdCampaigns(traffic.getDataset(), coldCampaigns.size());
+        campaigns.publishAudiences(writer);
+        coldCampaigns.put(scenario, campaigns);
+      }
     }
     if (tasks.contains(Task.CHECKS)) {
       progress.accept(
@@ -133,6 +145,10 @@ public final class LoadDriver implements AutoCloseable {
                           CheckClient.wrapClient(countClient),
                           traffic.getDataset(),
                           scenario));
+              case COLD_CAMPAIGNS ->
+                  progress.accept(
+                      requireNonNull(coldCampaigns.get(scenario))
+                          .runScenario(run, countClient, scenario));
               case OVERLOAD ->
                   new OverloadDriver(
                           run, scenario.getOverloadKind(), traffic.getDataset(), coldCounts)

@@ -47,6 +47,8 @@ public record Scenario(
     COLD_COUNT,
     /** Keeps four such counts running for the duration. */
     COLD_COUNTS,
+    /** Runs six shuffled campaigns on uncached audiences for the duration. */
+    COLD_CAMPAIGNS,
     /** Sends the requests of a {@link SidePattern} for the duration. */
     SIDE_TRAFFIC,
     /** Overloads the fleet with the requests of an {@link OverloadKind}, in four steps. */
@@ -59,6 +61,10 @@ public record Scenario(
     /** Returns whether the driver must have started the readers itself. */
     public boolean needsProcesses() {
       return EnumSet.range(KILL, ROLLING_RESTART).contains(this);
+    }
+
+    boolean startsCampaigns() {
+      return this == COLD_CAMPAIGNS;
     }
 
     boolean needsColdSegments() {

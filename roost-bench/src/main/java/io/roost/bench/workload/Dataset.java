@@ -116,7 +116,12 @@ public final class Dataset {
 
   /** Creates an even segment as large as {@code high-value}. {@code index} selects its content. */
   public SyntheticSegment createLargestSegment(int index, String name) {
-    return createSegment(index, name, Shape.EVEN, scaleCardinality(STANDARD_MAX_CARDINALITY));
+    return createEvenSegment(index, name, STANDARD_MAX_CARDINALITY);
+  }
+
+  /** As above, with the density of {@code standardCardinality} in the standard id space. */
+  public SyntheticSegment createEvenSegment(int index, String name, long standardCardinality) {
+    return createSegment(index, name, Shape.EVEN, scaleCardinality(standardCardinality));
   }
 
   public DatasetSettings getSettings() {
