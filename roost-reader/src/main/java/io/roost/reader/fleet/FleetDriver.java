@@ -3,47 +3,32 @@ package io.roost.reader.fleet;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
-import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
-import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
-import io.roost.storage.store.StoreException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Runs one reader's {@link MemberStateMachine}, and its {@link PlannerStateMachine} while it holds
- * the lease. It performs their actions and decides nothing. A real reader and the simulation differ
- * only in the interfaces that they pass in. Thread-safe; no method blocks.
+ * Connects a reader to its {@link MemberStateMachine}, and admits the messages of its peers.
+ * Thread-safe; no method blocks.
  */
 public final class FleetDriver {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FleetDriver.class);
-  private static final int MAX_VERIFIED_COUNT = Topology.MAX_MEMBER_COUNT;
-
   private final Member self;
-  private final Registration registration;
   private final FleetSettings settings;
   private final Scheduler scheduler;
   private final FleetTransport transport;
   private final FleetStore store;
+  private final LocalAssignment emptyAssignment;
   private final PeerMessageHandler messageHandler = new PeerMessageHandler();
   private final Set<Registration> verifiedSenders = ConcurrentHashMap.newKeySet();
 
   /** Null until {@link #start}, because the data plane is created with this driver. */
-  private volatile @Nullable Runner<MemberStateMachine> member;
-
-  private volatile @Nullable Runner<PlannerStateMachine> planner;
-  private volatile LocalAssignment assignment;
+  private volatile @Nullable MemberStateMachine member;
 
   public FleetDriver(
       FleetSettings settings, Scheduler scheduler, FleetTransport transport, FleetStore store) {
@@ -52,18 +37,17 @@ public final class FleetDriver {
     this.transport = transport;
     this.store = store;
     self = settings.self();
-    registration = Registration.of(self);
-    assignment =
-        new LocalAssignment(MemberStateMachine.createEmptyAssignment(scheduler.getTime()), self);
+    // This epoch is older than any planner's.
+    int epoch = PlannerStateMachine.getClockEpoch(scheduler) - (1 << 30);
+    emptyAssignment = new LocalAssignment(Assignment.of(epoch, Assignment.EMPTY.serving()), self);
   }
 
   /** Starts to join. Call it once, when the reader accepts connections. */
   public void start(Catalog catalog, DataPlane dataPlane) {
-    var runner =
-        new Runner<>(
-            new MemberStateMachine(settings, catalog, scheduler.getTime()), catalog, dataPlane);
-    member = runner;
-    scheduler.execute(runner::runTick);
+    var environment = new Environment(settings, scheduler, transport, store, catalog, dataPlane);
+    var started = new MemberStateMachine(environment, emptyAssignment);
+    member = started;
+    scheduler.execute(started::runTicks);
   }
 
   public Member getSelf() {
@@ -72,7 +56,8 @@ public final class FleetDriver {
 
   /** Returns the one assignment of routing, fills, cache and disk. It starts without members. */
   public LocalAssignment getAssignment() {
-    return assignment;
+    MemberStateMachine current = member;
+    return current == null ? emptyAssignment : current.localAssignment;
   }
 
   /**
@@ -80,13 +65,13 @@ public final class FleetDriver {
    * those of a fleet that is shutting down would keep it from ever finishing its work.
    */
   public boolean acceptsQueries() {
-    Runner<MemberStateMachine> runner = member;
-    return runner != null && !runner.stopped.isDone() && !getMembers().isEmpty();
+    MemberStateMachine current = member;
+    return current != null && !current.stopped.isDone() && !getMembers().isEmpty();
   }
 
   /** Returns the readers that callers use. */
   public List<Member> getMembers() {
-    return assignment.getAssignment().serving().topology().getMembers();
+    return getAssignment().getAssignment().serving().topology().getMembers();
   }
 
   /** Returns whether this reader has taken over its partitions and has not begun to drain. */
@@ -95,13 +80,14 @@ public final class FleetDriver {
   }
 
   public boolean isPlanner() {
-    return planner != null;
+    MemberStateMachine current = member;
+    return current != null && current.planner != null;
   }
 
   /** Returns whether the fleet probes {@code segment} often enough to defer its version switch. */
   public boolean isHot(String segment) {
-    Runner<MemberStateMachine> runner = member;
-    return runner != null && runner.machine.isHot(segment);
+    MemberStateMachine current = member;
+    return current != null && current.rates.isHot(segment);
   }
 
   /** Handles the payload of a peer message frame, and returns the payload of its reply. */
@@ -115,10 +101,8 @@ public final class FleetDriver {
 
   /** Fails with {@code conflict} unless this reader is the planner and has an assignment. */
   public CompletableFuture<PlanMessage> handleReport(ReportMessage report) {
-    return planner == null
-        ? CompletableFuture.failedFuture(createNoPlannerError())
-        : verifySender(report.status().member())
-            .thenApplyAsync(_ -> answerReport(report), scheduler);
+    return verifySender(report.status().member())
+        .thenApplyAsync(_ -> requireNonNull(member).answerReport(report), scheduler);
   }
 
   /**
@@ -126,34 +110,23 @@ public final class FleetDriver {
    * reader must keep serving until then, usually for seconds.
    */
   public CompletableFuture<?> drain() {
-    return requireNonNull(member)
-        .requestStop()
-        .thenCompose(_ -> {
-          Runner<PlannerStateMachine> runner = planner;
-          return runner == null ? CompletableFuture.allOf() : runner.requestStop();
-        })
+    MemberStateMachine current = requireNonNull(member);
+    scheduler.execute(current::startDrain);
+    return current
+        .stopped
+        .thenComposeAsync(
+            _ -> {
+              PlannerStateMachine planner = current.planner;
+              return planner == null ? CompletableFuture.allOf() : planner.releaseLease();
+            },
+            scheduler)
         // If this fails, a planner deletes the registration when it has expired.
-        .thenCompose(_ -> store.deleteRegistration(registration).handle((_, _) -> true));
+        .thenCompose(_ -> store.deleteRegistration(current.registration).handle((_, _) -> true));
   }
 
   private MemberState getState() {
-    Runner<MemberStateMachine> runner = member;
-    return runner == null ? MemberState.JOINING : runner.machine.getState();
-  }
-
-  private PlanMessage answerReport(ReportMessage report) {
-    Runner<PlannerStateMachine> runner = planner;
-    for (Action action :
-        runner == null ? List.<Action>of() : runner.handleEvent(new Event.ReportReceived(report))) {
-      if (action instanceof Action.SendPlan(PlanMessage plan)) {
-        return plan;
-      }
-    }
-    throw createNoPlannerError();
-  }
-
-  private RoostException createNoPlannerError() {
-    return new RoostException(ErrorCode.CONFLICT, "reader " + self.id() + " is not the planner");
+    MemberStateMachine current = member;
+    return current == null ? MemberState.JOINING : current.state;
   }
 
   /** Neither a reader of another bucket nor a client that holds only the token is registered. */
@@ -169,138 +142,10 @@ public final class FleetDriver {
             throw Arguments.createError(
                 "found no registration " + sender.getKey() + " in the store");
           }
-          if (verifiedSenders.size() >= MAX_VERIFIED_COUNT) {
+          if (verifiedSenders.size() >= Topology.MAX_MEMBER_COUNT) {
             verifiedSenders.clear();
           }
           verifiedSenders.add(sender);
         });
-  }
-
-  /** Feeds one machine its ticks and the results of its actions, on the scheduler's thread. */
-  private final class Runner<M extends StateMachine> {
-    final M machine;
-    private final Catalog catalog;
-    private final DataPlane dataPlane;
-    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Set<Class<?>> failingActionTypes = new HashSet<>();
-
-    Runner(M machine, Catalog catalog, DataPlane dataPlane) {
-      this.machine = machine;
-      this.catalog = catalog;
-      this.dataPlane = dataPlane;
-    }
-
-    void runTick() {
-      if (!stopped.isDone()) {
-        try {
-          handleEvent(new Event.Tick());
-        } finally {
-          scheduler.schedule(StateMachine.TICK.toNanos(), this::runTick);
-        }
-      }
-    }
-
-    CompletableFuture<Void> requestStop() {
-      scheduler.execute(() -> handleEvent(new Event.StopRequested()));
-      return stopped;
-    }
-
-    List<Action> handleEvent(Event event) {
-      List<Action> actions = new ArrayList<>();
-      try {
-        if (!stopped.isDone()) {
-          machine.handleEvent(event, scheduler.getTime(), actions);
-        }
-      } finally {
-        startActions(actions);
-      }
-      return actions;
-    }
-
-    private void startActions(List<Action> actions) {
-      for (Action action : actions) {
-        var _ =
-            CompletableFuture.completedFuture(action)
-                .thenCompose(this::performAction)
-                .handle((result, failure) -> {
-                  scheduler.execute(() -> handleEvent(createEvent(action, result, failure)));
-                  return true;
-                });
-      }
-    }
-
-    private Event createEvent(Action action, @Nullable Object result, @Nullable Throwable failure) {
-      if (failure == null) {
-        failingActionTypes.remove(action.getClass());
-        return result instanceof Event event ? event : new Event.Succeeded(action);
-      }
-      RoostException cause = RoostException.from(failure);
-      boolean isExpected =
-          cause instanceof StoreException refusal
-              ? refusal.getKind() == StoreException.Kind.PRECONDITION_FAILED
-              : cause.getCode() != ErrorCode.INTERNAL;
-      if (!isExpected && failingActionTypes.add(action.getClass())) {
-        LOGGER.warn(
-            "{} failed and will retry: {}", action.getClass().getSimpleName(), cause.getMessage());
-      }
-      return new Event.Failed(action, cause);
-    }
-
-    /** The result is an {@link Event}, unless that is {@link Event.Succeeded}. */
-    private CompletableFuture<?> performAction(Action action) {
-      return switch (action) {
-        case Action.Register _ -> store.addRegistration(registration);
-        case Action.DeleteObsoleteRegistrations _ ->
-            store.deleteObsoleteRegistrations(registration);
-        case Action.ReadLease _ -> store.readLease().thenApply(Event.LeaseRead::new);
-        case Action.WriteLease(PlannerLease lease) -> store.writeLease(lease);
-        case Action.ReadSavedAssignment _ ->
-            store.readSavedAssignment().thenApply(Event.SavedAssignmentRead::new);
-        case Action.SaveAssignment(SavedAssignment saved) -> store.saveAssignment(saved);
-        case Action.SendReport(Registration peer, ReportMessage report, Assignment known) ->
-            (peer.equals(registration)
-                    ? CompletableFuture.supplyAsync(() -> answerReport(report), scheduler)
-                    : transport.sendReport(peer, report, known))
-                .thenApply(Event.PlanReceived::new);
-        case Action.ProbeMember(Member peer) ->
-            transport
-                .sendProbe(Registration.of(peer), new StatusMessage(self, getState()))
-                .thenApply(Event.ProbeAnswered::new);
-        case Action.PingMember(Member peer) -> transport.sendPing(peer);
-        case Action.SampleReader(boolean isLoading) ->
-            dataPlane.takeSample(isLoading).thenApply(Event.ReaderSampled::new);
-        case Action.ApplyRates(List<SegmentRate> rates) -> dataPlane.applyRates(rates);
-
-        case Action.SetAssignment(LocalAssignment next) -> runNow(() -> setAssignment(next));
-        case Action.StartPlanner start -> runNow(() -> startPlanner(start.assignment()));
-        case Action.Stop _ -> runNow(() -> stopped.complete(null));
-        case Action.SendPlan _ -> CompletableFuture.allOf();
-      };
-    }
-
-    private static CompletableFuture<Void> runNow(Runnable task) {
-      return CompletableFuture.runAsync(task, Runnable::run);
-    }
-
-    private void setAssignment(LocalAssignment next) {
-      List<Member> previousMembers = getMembers();
-      dataPlane.setAssignment(next);
-      assignment = next;
-      if (!getMembers().equals(previousMembers)) {
-        LOGGER.info("The member list changed; reader count: {}", getMembers().size());
-        transport.retainConnections(next.getAssignment());
-      }
-    }
-
-    private void startPlanner(@Nullable Assignment current) {
-      if (planner == null) {
-        LOGGER.info("This reader is now the planner");
-        var runner =
-            new Runner<>(new PlannerStateMachine(settings, catalog, current), catalog, dataPlane);
-        planner = runner;
-        var _ = runner.stopped.thenRun(() -> planner = null);
-        runner.runTick();
-      }
-    }
   }
 }

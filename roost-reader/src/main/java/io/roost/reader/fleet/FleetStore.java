@@ -55,7 +55,7 @@ public class FleetStore {
     return supplyAsync(() -> PlannerLease.parse(store.get(PlannerLease.KEY)), executor);
   }
 
-  CompletableFuture<?> writeLease(PlannerLease lease) {
+  CompletableFuture<Void> writeLease(PlannerLease lease) {
     return runAsync(() -> store.put(PlannerLease.KEY, lease.encode(), lease.condition()), executor);
   }
 

@@ -2,17 +2,13 @@ package io.roost.reader.fleet;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries the control plane's messages. Thread-safe; no method blocks. A call fails with {@code
- * reader_unavailable} unless exactly the named process answers within {@link #MESSAGE_TIMEOUT}.
+ * reader_unavailable} unless exactly the named process answers within the message timeout.
  */
 public interface FleetTransport {
-  Duration MESSAGE_TIMEOUT = Duration.ofSeconds(2);
-  Duration PING_TIMEOUT = MESSAGE_TIMEOUT.dividedBy(2);
-
   /** Calls the peer's {@link FleetDriver#handleReport}. */
   CompletableFuture<PlanMessage> sendReport(
       Registration peer, ReportMessage report, Assignment known);

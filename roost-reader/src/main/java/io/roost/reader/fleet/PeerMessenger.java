@@ -1,5 +1,6 @@
 package io.roost.reader.fleet;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.client.connection.ConnectionPool;
@@ -25,7 +26,7 @@ public record PeerMessenger(ConnectionPool pool) implements FleetTransport {
 
   @Override
   public CompletableFuture<?> sendPing(Member peer) {
-    return pool.getEndpoint(peer).send(Requests.PING, PING_TIMEOUT);
+    return pool.getEndpoint(peer).send(Requests.PING, MESSAGE_TIMEOUT.dividedBy(2));
   }
 
   @Override

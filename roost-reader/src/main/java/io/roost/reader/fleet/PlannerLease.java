@@ -1,11 +1,11 @@
 package io.roost.reader.fleet;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The planner renews it only on request, because each write is a version in a versioned bucket.
  * A reader that cannot reach the planner makes that request by writing its own time with a leading
- * zero. The lease expires if the request is not answered.
+ * zero. The lease expires if the request is not answered within the message timeout.
  *
  * <p>Only readers that cannot reach the planner look at the time. A wrong clock or a damaged lease
  * therefore causes at most a change of planner, and two planners cause only cache misses.
@@ -31,9 +31,6 @@ public record PlannerLease(
     boolean isRenewalRequested,
     WriteCondition condition) {
   static final String KEY = "members/planner";
-
-  /** Also the least time between a renewal and the next request. */
-  static final Duration RENEWAL_TIMEOUT = FleetTransport.MESSAGE_TIMEOUT;
 
   private static final long RELEASE_MILLIS = 0;
 
@@ -71,7 +68,7 @@ public record PlannerLease(
       Registration self, @Nullable Registration unreachable, long nowMillis) {
     boolean isSuspect =
         Objects.equals(holder, unreachable)
-            && Math.abs(nowMillis - writtenAtMillis) >= RENEWAL_TIMEOUT.toMillis();
+            && Math.abs(nowMillis - writtenAtMillis) >= MESSAGE_TIMEOUT.toMillis();
     if (holder == null
         || writtenAtMillis == RELEASE_MILLIS
         || (holder.address().equals(self.address()) && !holder.equals(self))

@@ -1,55 +1,64 @@
 package io.roost.reader.fleet;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.roost.protocol.ErrorCode;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link MemberStateMachine} that finds the planner, or takes the lease. */
 final class PlannerLocator {
   /** A reader that has just taken the lease refuses reports until it has an assignment. */
-  private static final Duration PLANNER_START_TIMEOUT = Duration.ofSeconds(10);
+  private static final int PLANNER_START_TICKS = 5 * MESSAGE_TIMEOUT_TICKS;
 
-  private final Registration self;
-
-  private @Nullable Registration planner;
+  private final StateMachine member;
   private @Nullable Registration unreachable;
   private @Nullable Registration failedPlanner;
-  private long firstFailureNanos;
+  private long firstFailureTick;
 
-  PlannerLocator(Registration self) {
-    this.self = self;
+  /** The holder of the lease as last read. Null after a failed report. */
+  private @Nullable Registration planner;
+
+  PlannerLocator(StateMachine member) {
+    this.member = member;
   }
 
-  /** Returns the planner, or null if the lease must be read. */
-  @Nullable Registration getPlanner() {
-    return planner;
-  }
-
-  /** Returns the lease to write, or null if its holder is the planner. */
-  @Nullable PlannerLease recordLease(PlannerLease lease, boolean mayAcquire, Time now) {
-    PlannerLease update = mayAcquire ? lease.findUpdate(self, unreachable, now.wallMillis()) : null;
-    unreachable = null;
-    planner = update == null ? lease.holder() : null;
-    return update;
-  }
-
-  void recordWrite(PlannerLease lease) {
-    planner = lease.holder();
+  /** Completes with null if there is no planner and {@code mayAcquire} is false. */
+  CompletableFuture<@Nullable Registration> findPlanner(boolean mayAcquire) {
+    if (planner != null) {
+      return completedFuture(planner);
+    }
+    FleetStore store = member.environment.store();
+    return store
+        .readLease()
+        .thenComposeAsync(
+            lease -> {
+              PlannerLease update =
+                  lease.findUpdate(
+                      member.registration, unreachable, member.scheduler.getWallMillis());
+              unreachable = null;
+              return update == null || !mayAcquire
+                  ? completedFuture(lease)
+                  : store.writeLease(update).thenApply(_ -> update);
+            },
+            member.scheduler)
+        .thenApplyAsync(lease -> planner = lease.holder(), member.scheduler);
   }
 
   void recordReply() {
     failedPlanner = null;
   }
 
-  void recordFailure(Registration target, ErrorCode code, Time now) {
+  void recordFailure(Registration target, ErrorCode code) {
     planner = null;
     if (!target.equals(failedPlanner)) {
       failedPlanner = target;
-      firstFailureNanos = now.nanos();
+      firstFailureTick = member.tickCount;
     }
-    if (!target.equals(self)
+    if (!target.equals(member.registration)
         && (code == ErrorCode.READER_UNAVAILABLE
-            || now.hasElapsed(PLANNER_START_TIMEOUT, firstFailureNanos))) {
+            || member.tickCount - firstFailureTick >= PLANNER_START_TICKS)) {
       unreachable = target;
     }
   }

@@ -1,21 +1,19 @@
 package io.roost.reader.fleet;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 
-import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link MemberStateMachine} that passes the planner's rates to the cache: changes as
@@ -26,17 +24,14 @@ final class RateFeed {
   /** A version switch is deferred from this many probes a second in the whole fleet. */
   private static final float HOT_RATE = 2;
 
-  /** A change that arrives this shortly before a new save id may be newer than the saved rate. */
-  private static final Duration SAVE_DURATION = Duration.ofMillis(1500);
-
   private static final int MAX_CHANGE_COUNT = 8192;
 
-  private record RateChange(SegmentRate rate, long receivedNanos) {}
+  private record RateChange(SegmentRate rate, long receivedTick) {}
 
   /** What a pass over the saved rates is for. */
   private record Pass(long saveId, Topology target) {}
 
-  private final Member self;
+  private final StateMachine member;
   private final Set<String> hotSegments = ConcurrentHashMap.newKeySet();
   private final Set<String> savedHotSegments = new HashSet<>();
 
@@ -45,14 +40,9 @@ final class RateFeed {
 
   private Pass latestPass = new Pass(0, Topology.EMPTY);
   private Pass completedPass = latestPass;
-  private @Nullable Pass runningPass;
-  private Iterator<List<SegmentRate>> slices = Collections.emptyIterator();
 
-  /** The running pass's action in flight. */
-  private @Nullable Action pendingAction;
-
-  RateFeed(Member self) {
-    this.self = self;
+  RateFeed(StateMachine member) {
+    this.member = member;
   }
 
   /** Any thread may call it. */
@@ -67,62 +57,58 @@ final class RateFeed {
   boolean hasRatesFor(Topology target) {
     Topology rated = completedPass.target();
     return rated.equals(target)
-        || (rated.findMemberIndex(self) != NO_MEMBER && target.extendsMembers(rated));
+        || (rated.findMemberIndex(member.self) != NO_MEMBER && target.extendsMembers(rated));
   }
 
-  void acceptPlan(PlanMessage plan, Time now, List<Action> actions) {
+  void acceptPlan(PlanMessage plan) {
     if (plan.saveId() != latestPass.saveId() || changes.size() > MAX_CHANGE_COUNT) {
-      changes.values().removeIf(change -> now.hasElapsed(SAVE_DURATION, change.receivedNanos()));
+      // A change that arrives shortly before a new save id may be newer than the saved rate.
+      long minTick = member.tickCount - MESSAGE_TIMEOUT_TICKS;
+      changes.values().removeIf(change -> change.receivedTick() < minTick);
     }
     for (SegmentRate rate : plan.rateChanges()) {
-      changes.put(rate.segment(), new RateChange(rate, now.nanos()));
+      changes.put(rate.segment(), new RateChange(rate, member.tickCount));
       if (rate.probeRate() >= HOT_RATE) {
         hotSegments.add(rate.segment());
       }
     }
     if (!plan.rateChanges().isEmpty()) {
-      actions.add(new Action.ApplyRates(plan.rateChanges()));
+      var _ = member.environment.dataPlane().applyRates(plan.rateChanges());
     }
     latestPass = new Pass(plan.saveId(), plan.assignment().target().topology());
-    if (runningPass == null
-        && (plan.saveId() != completedPass.saveId() || !hasRatesFor(latestPass.target()))) {
-      runningPass = latestPass;
-      pendingAction = new Action.ReadSavedAssignment();
-      actions.add(pendingAction);
+    if (plan.saveId() != completedPass.saveId() || !hasRatesFor(latestPass.target())) {
+      member.startTask("apply the saved rates", () -> runPass(latestPass));
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A change and a slice can have equal rates.
-  void handleEvent(Event event, List<Action> actions) {
-    switch (event) {
-      case Event.SavedAssignmentRead(Optional<SavedAssignment> saved) -> {
-        slices = saved.map(SavedAssignment::rateSlices).orElse(List.of()).iterator();
-        pendingAction = null;
-      }
-      case Event.Succeeded(Action action) when action == pendingAction -> pendingAction = null;
-      case Event.Failed(Action action, _) when action == pendingAction -> {
-        pendingAction = null;
-        runningPass = null;
-      }
-      default -> {}
-    }
-    // All readers get new rates at once, and a burst of work on each would delay checks.
-    boolean isDue = event instanceof Event.Tick || !hasRatesFor(latestPass.target());
-    if (runningPass != null && pendingAction == null && isDue) {
-      continuePass(runningPass, actions);
-    }
+  private CompletableFuture<Void> runPass(Pass pass) {
+    return member
+        .environment
+        .store()
+        .readSavedAssignment()
+        .thenApply(saved -> saved.map(SavedAssignment::rateSlices).orElse(List.of()).iterator())
+        .thenComposeAsync(this::applySlices, this::scheduleSlice)
+        .thenRunAsync(() -> completePass(pass), member.scheduler);
   }
 
-  private void continuePass(Pass pass, List<Action> actions) {
-    // A slice that cannot be decoded ends the pass.
-    runningPass = null;
-    if (slices.hasNext()) {
-      pendingAction = new Action.ApplyRates(slices.next().stream().map(this::selectRate).toList());
-      actions.add(pendingAction);
-      runningPass = pass;
-      return;
-    }
-    slices = Collections.emptyIterator();
+  private CompletableFuture<Void> applySlices(Iterator<List<SegmentRate>> slices) {
+    return slices.hasNext()
+        ? member
+            .environment
+            .dataPlane()
+            .applyRates(slices.next().stream().map(this::selectRate).toList())
+            .thenComposeAsync(_ -> applySlices(slices), this::scheduleSlice)
+        : CompletableFuture.allOf();
+  }
+
+  /** All readers get new rates at once, and a burst of work on each would delay checks. */
+  private void scheduleSlice(Runnable task) {
+    Scheduler scheduler = member.scheduler;
+    scheduler.execute(
+        () -> scheduler.schedule(hasRatesFor(latestPass.target()) ? TICK.toNanos() : 0, task));
+  }
+
+  private void completePass(Pass pass) {
     hotSegments.addAll(savedHotSegments);
     hotSegments.removeIf(
         segment -> !savedHotSegments.contains(segment) && !changes.containsKey(segment));

@@ -2,9 +2,12 @@ package io.roost.reader.fleet;
 
 import java.util.concurrent.Executor;
 
-/** The clock and the one thread of a reader's control plane. Any thread may call its methods. */
+/** The clocks and the one thread of a reader's control plane. Any thread may call its methods. */
 public interface Scheduler extends Executor {
-  Time getTime();
+  long getNanos();
+
+  /** Returns the time of the lease and the epoch, which other readers compare. */
+  long getWallMillis();
 
   /** Runs {@code task} after the delay, never inside this call or beside another task. */
   void schedule(long delayNanos, Runnable task);

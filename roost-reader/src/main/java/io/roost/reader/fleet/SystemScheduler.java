@@ -17,8 +17,13 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
 
   @Override
-  public Time getTime() {
-    return new Time(System.nanoTime(), System.currentTimeMillis());
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.roost.reader.fleet;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
+import static io.roost.reader.fleet.planner.FleetTimeouts.REPORT_TICKS;
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,16 +17,22 @@ import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,11 +64,21 @@ final class MemberStateMachineTest {
         }
       };
 
-  private long elapsedMillis;
-  private final MemberStateMachine machine =
-      new MemberStateMachine(
-          new FleetSettings(SELF, 1 << 30, 1 << 20, 0.1), EMPTY_CATALOG, getTime());
-  private PlannerLease lease = createLease();
+  private record Task(long dueNanos, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private long nowNanos;
+  private long taskCount;
+  private final ObjectStore objects = new InMemoryObjectStore(Instant::now);
+  private final FleetStore store = new FleetStore(objects, Runnable::run, Runnable::run);
+  private final FleetDriver driver =
+      new FleetDriver(
+          new FleetSettings(SELF, 1 << 30, 1 << 20, 0.1),
+          new VirtualScheduler(),
+          new FakePlanner(),
+          store);
 
   /** The planner's reply is {@code assignment} if this is null. */
   private ErrorCode reportError;
@@ -66,24 +86,30 @@ final class MemberStateMachineTest {
   private Assignment assignment = Assignment.of(1, new Placement(TOPOLOGY, Map.of()));
   private LocalAssignment localAssignment;
   private ReaderSample sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(0, 0));
-  private int plannerStartCount;
   private ReportMessage lastReport;
+
+  @BeforeEach
+  void startMember() {
+    giveLeaseToPlanner();
+    driver.start(EMPTY_CATALOG, new FakeDataPlane());
+  }
 
   @Test
   void leavesTheLeaseWithAStartingPlannerForTenSeconds() {
     reportError = ErrorCode.CONFLICT;
-    assertTakesLeaseAfter(10_000 + PlannerLease.RENEWAL_TIMEOUT.toMillis());
+    assertTakesLeaseAfter(10_000 + MESSAGE_TIMEOUT.toMillis());
   }
 
   @Test
   void takesTheLeaseOfAnUnreachablePlannerOnlyAfterANewFailure() {
     reportError = ErrorCode.READER_UNAVAILABLE;
-    assertTakesLeaseAfter(PlannerLease.RENEWAL_TIMEOUT.toMillis());
+    assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
 
-    lease = createLease();
+    giveLeaseToPlanner();
     reportError = ErrorCode.CONFLICT;
     runTicks(10_000);
-    assertThat(lease).isEqualTo(createLease());
+    assertThat(store.readLease().join().writtenAtMillis()).isEqualTo(1_000_000);
+    assertThat(driver.isPlanner()).isFalse();
   }
 
   @Test
@@ -92,7 +118,7 @@ final class MemberStateMachineTest {
     assertThat(localAssignment.getMovedSegments()).isEmpty();
 
     setRules(Map.of("b", BY_RANGE, "c", SegmentRule.ALL_READERS));
-    runTicks(MemberStateMachine.MOVE_DURATION.toMillis() - 1000);
+    runTicks(MemberStateMachine.MOVE_TICKS * TICK.toMillis() - 1000);
     assertThat(localAssignment.getMovedSegments()).containsExactlyInAnyOrder("a", "b");
 
     runTicks(1000);
@@ -102,14 +128,17 @@ final class MemberStateMachineTest {
   @Test
   void hasNoMembersBeforeItsFirstPlanAndServesAloneAfterTheJoinTimeout() {
     reportError = ErrorCode.CONFLICT;
-    runTicks(25_000);
+    for (int second = 0; second < 25; second++) {
+      giveLeaseToPlanner();
+      runTicks(1000);
+    }
     assertThat(localAssignment).isNull();
-    assertThat(machine.getState()).isEqualTo(MemberState.JOINING);
+    assertThat(driver.isJoined()).isFalse();
 
     runTicks(200);
     assertThat(localAssignment.getAssignment().serving().topology().getMembers())
         .containsExactly(SELF);
-    assertThat(machine.getState()).isEqualTo(MemberState.ACTIVE);
+    assertThat(driver.isJoined()).isTrue();
   }
 
   @ParameterizedTest
@@ -131,8 +160,7 @@ final class MemberStateMachineTest {
     runTicks(5000);
 
     assertThat(lastReport.status().warmTopologyId()).isEqualTo(isWarm ? TOPOLOGY.getId() : 0);
-    assertThat(machine.getState())
-        .isEqualTo(isWarm && isServing ? MemberState.ACTIVE : MemberState.JOINING);
+    assertThat(driver.isJoined()).isEqualTo(isWarm && isServing);
   }
 
   @Test
@@ -145,7 +173,7 @@ final class MemberStateMachineTest {
     assignment = admitted;
     sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(1000, 1000));
     runTicks(2000);
-    assertThat(machine.getState()).isEqualTo(MemberState.JOINING);
+    assertThat(driver.isJoined()).isFalse();
   }
 
   @Test
@@ -164,57 +192,87 @@ final class MemberStateMachineTest {
 
   private void assertTakesLeaseAfter(long minMillis) {
     runTicks(minMillis);
-    assertThat(lease.holder()).isEqualTo(PLANNER);
-    assertThat(plannerStartCount).isZero();
-    runTicks(4 * MemberStateMachine.REPORT_INTERVAL.toMillis());
-    assertThat(lease.holder()).isEqualTo(Registration.of(SELF));
-    assertThat(plannerStartCount).isPositive();
+    assertThat(store.readLease().join().holder()).isEqualTo(PLANNER);
+    assertThat(driver.isPlanner()).isFalse();
+    runTicks(4 * REPORT_TICKS * TICK.toMillis());
+    assertThat(store.readLease().join().holder()).isEqualTo(Registration.of(SELF));
+    assertThat(driver.isPlanner()).isTrue();
   }
 
   private void setRules(Map<String, SegmentRule> rules) {
     assignment = Assignment.of(assignment.epoch() + 1, new Placement(TOPOLOGY, rules));
-    runTicks(MemberStateMachine.REPORT_INTERVAL.toMillis());
+    runTicks(REPORT_TICKS * TICK.toMillis());
   }
 
+  /** Runs the tasks that are due before {@code millis} have passed. */
   private void runTicks(long millis) {
-    for (long endMillis = elapsedMillis + millis;
-        elapsedMillis < endMillis;
-        elapsedMillis += StateMachine.TICK.toMillis()) {
-      handleEvent(new Event.Tick());
+    long endNanos = nowNanos + MILLISECONDS.toNanos(millis);
+    while (!tasks.isEmpty() && tasks.element().dueNanos < endNanos) {
+      nowNanos = tasks.element().dueNanos;
+      tasks.remove().action.run();
+    }
+    nowNanos = endNanos;
+  }
+
+  private void giveLeaseToPlanner() {
+    store.writeLease(new PlannerLease(PLANNER, 1_000_000, false, WriteCondition.NONE)).join();
+  }
+
+  private final class VirtualScheduler implements Scheduler {
+    @Override
+    public long getNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+      return 4_600_000 + nowNanos / 1_000_000;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
     }
   }
 
-  private void handleEvent(Event event) {
-    List<Action> actions = new ArrayList<>();
-    machine.handleEvent(event, getTime(), actions);
-    actions.forEach(action -> handleEvent(performAction(action)));
-  }
-
-  private Event performAction(Action action) {
-    switch (action) {
-      case Action.WriteLease write -> lease = write.lease();
-      case Action.SetAssignment set -> localAssignment = set.assignment();
-      case Action.SendReport send -> lastReport = send.report();
-      case Action.StartPlanner _ -> plannerStartCount++;
-      default -> {}
+  private final class FakePlanner implements FleetTransport {
+    @Override
+    public CompletableFuture<PlanMessage> sendReport(
+        Registration peer, ReportMessage report, Assignment known) {
+      lastReport = report;
+      return reportError == null
+          ? completedFuture(new PlanMessage(assignment, 1, 1, List.of(), List.of()))
+          : CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
     }
-    return switch (action) {
-      case Action.ReadLease _ -> new Event.LeaseRead(lease);
-      case Action.ReadSavedAssignment _ -> new Event.SavedAssignmentRead(Optional.empty());
-      case Action.SampleReader _ -> new Event.ReaderSampled(sample);
-      case Action.SendReport _ when reportError != null ->
-          new Event.Failed(action, new RoostException(reportError, "injected"));
-      case Action.SendReport _ ->
-          new Event.PlanReceived(new PlanMessage(assignment, 1, 1, List.of(), List.of()));
-      default -> new Event.Succeeded(action);
-    };
+
+    @Override
+    public CompletableFuture<StatusMessage> sendProbe(Registration peer, StatusMessage ownStatus) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<?> sendPing(Member peer) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public void retainConnections(Assignment retained) {}
   }
 
-  private Time getTime() {
-    return new Time(MILLISECONDS.toNanos(elapsedMillis), 4_600_000 + elapsedMillis);
-  }
+  private final class FakeDataPlane implements DataPlane {
+    @Override
+    public void setAssignment(LocalAssignment next) {
+      localAssignment = next;
+    }
 
-  private static PlannerLease createLease() {
-    return new PlannerLease(PLANNER, 1_000_000, false, WriteCondition.NONE);
+    @Override
+    public CompletableFuture<Void> applyRates(List<SegmentRate> rates) {
+      return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
+      return completedFuture(sample);
+    }
   }
 }

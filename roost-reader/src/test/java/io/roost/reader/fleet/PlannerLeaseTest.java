@@ -1,5 +1,6 @@
 package io.roost.reader.fleet;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.HostPort;
@@ -50,7 +51,7 @@ final class PlannerLeaseTest {
     secondClockMillis += 3_600_000;
     assertThat(second.findPlanner(true, null)).contains(FIRST);
     assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
-    secondClockMillis += PlannerLease.RENEWAL_TIMEOUT.toMillis() - 1;
+    secondClockMillis += MESSAGE_TIMEOUT.toMillis() - 1;
     assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
     assertThat(first.findPlanner(false, null)).as("without a majority").contains(FIRST);
     secondClockMillis++;
@@ -75,7 +76,7 @@ final class PlannerLeaseTest {
   void staysWithAnUnreachableHolderThatAnswersRequests() {
     for (int round = 0; round < 5; round++) {
       assertThat(first.findPlanner(true, null)).contains(FIRST);
-      secondClockMillis += PlannerLease.RENEWAL_TIMEOUT.toMillis();
+      secondClockMillis += MESSAGE_TIMEOUT.toMillis();
       assertThat(second.findPlanner(true, FIRST)).contains(FIRST);
     }
   }

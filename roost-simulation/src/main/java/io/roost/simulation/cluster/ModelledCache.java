@@ -58,7 +58,7 @@ final class ModelledCache implements DataPlane {
     double newShare = memberCount == 0 ? 1 : Math.max(0, 1 - (double) newCount / memberCount);
 
     loadedNanos =
-        Math.max(loadedNanos, process.getTime().nanos())
+        Math.max(loadedNanos, process.getNanos())
             + (long) (1e9 * newShare * cacheBytes / LOAD_BYTES_PER_SECOND);
   }
 
@@ -75,8 +75,6 @@ final class ModelledCache implements DataPlane {
     return CompletableFuture.completedFuture(
         new ReaderSample(
             new LoadReport(segments, drainForwardedCounts.get(), rangeKeys.drainSample()),
-            process.getTime().nanos() < loadedNanos
-                ? LoadProgress.UNKNOWN
-                : new LoadProgress(0, 0)));
+            process.getNanos() < loadedNanos ? LoadProgress.UNKNOWN : new LoadProgress(0, 0)));
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.simulation.cluster;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.client.rpc.CallListener;
@@ -13,7 +14,6 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Topology;
 import io.roost.protocol.wire.Request;
-import io.roost.reader.fleet.FleetTransport;
 import io.roost.reader.fleet.Registration;
 import io.roost.reader.fleet.Scheduler;
 import java.util.HashMap;
@@ -123,7 +123,7 @@ final class SimulatedEndpoints implements EndpointPool {
                   process,
                   machineIndex,
                   target,
-                  FleetTransport.MESSAGE_TIMEOUT,
+                  MESSAGE_TIMEOUT,
                   reader ->
                       CompletableFuture.completedFuture(
                           reader.getDriver().getAssignment().getAssignment()))

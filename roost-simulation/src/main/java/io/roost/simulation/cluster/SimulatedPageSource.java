@@ -1,5 +1,6 @@
 package io.roost.simulation.cluster;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,7 +15,6 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
-import io.roost.reader.fleet.FleetTransport;
 import io.roost.reader.fleet.Registration;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
@@ -108,7 +108,7 @@ final class SimulatedPageSource implements PageSource {
     if (isForwarded) {
       // The peer may be paused or exit before its read ends.
       reader.process.schedule(
-          FleetTransport.MESSAGE_TIMEOUT.multipliedBy(3).toNanos(),
+          MESSAGE_TIMEOUT.multipliedBy(3).toNanos(),
           () -> {
             if (!result.isDone()) {
               result.completeExceptionally(

@@ -1,7 +1,6 @@
 package io.roost.simulation.cluster;
 
 import io.roost.reader.fleet.Scheduler;
-import io.roost.reader.fleet.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +19,13 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public Time getTime() {
-    return new Time(clock.getNanos(), clock.getWallMillis() + clockSkewMillis);
+  public long getNanos() {
+    return clock.getNanos();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return clock.getWallMillis() + clockSkewMillis;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.roost.simulation.cluster;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
+
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.reader.fleet.FleetDriver;
@@ -43,7 +45,8 @@ record SimulatedTransport(
 
   @Override
   public CompletableFuture<?> sendPing(Member peer) {
-    return sendRequest(Registration.of(peer), PING_TIMEOUT, CompletableFuture::completedFuture);
+    return sendRequest(
+        Registration.of(peer), MESSAGE_TIMEOUT.dividedBy(2), CompletableFuture::completedFuture);
   }
 
   @Override

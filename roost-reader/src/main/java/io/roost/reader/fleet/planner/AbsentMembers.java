@@ -1,5 +1,7 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
+
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Topology;
 import java.util.Collection;
@@ -55,7 +57,7 @@ final class AbsentMembers {
         membersById.clear();
       }
     }
-    if (ticksSinceArrival >= Planner.WARM_TIMEOUT_TICKS) {
+    if (ticksSinceArrival >= WARM_TIMEOUT_TICKS) {
       membersById.clear();
     }
     return membersById.values();

@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
-import static io.roost.reader.fleet.planner.Planner.TICKS_PER_SECOND;
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
+import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Topology;
@@ -12,19 +13,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The fleet's one member list. Time is counted in ticks, so that a pause of the planner does not
- * count against the members. Not thread-safe.
- */
+/** The fleet's one member list. Not thread-safe. */
 final class Membership {
-  private static final int PROBE_TICKS = TICKS_PER_SECOND;
-  private static final int SUSPICION_TICKS = 3 * TICKS_PER_SECOND / 2;
+  private static final int SUSPICION_TICKS = 3 * MESSAGE_TIMEOUT_TICKS / 4;
   private static final int WITNESS_COUNT = 2;
-
-  // The more members are silent, the likelier is an overload or an isolated planner.
-  private static final int FEW_REMOVAL_TICKS = 2 * TICKS_PER_SECOND;
-  private static final int MANY_REMOVAL_TICKS = 5 * TICKS_PER_SECOND;
-  private static final int MOST_REMOVAL_TICKS = 30 * TICKS_PER_SECOND;
 
   private static final class Entry {
     Member member;
@@ -99,12 +91,13 @@ final class Membership {
     if (suspectCount == 0) {
       return;
     }
+    // The more members are silent, the likelier is an overload or an isolated planner.
     int removalTicks =
         !hasMajority()
-            ? MOST_REMOVAL_TICKS
+            ? 2 * WARM_TIMEOUT_TICKS
             : suspectCount > Math.max(2, entries.size() / 10)
-                ? MANY_REMOVAL_TICKS
-                : FEW_REMOVAL_TICKS;
+                ? WARM_TIMEOUT_TICKS / 3
+                : MESSAGE_TIMEOUT_TICKS;
     int witnessCount =
         Math.min(
             WITNESS_COUNT, listMembers(entry -> entry.status != null && !entry.isSuspect()).size());
@@ -161,11 +154,11 @@ final class Membership {
   }
 
   List<Member> listStayingMembers() {
-    return listMembers(entry -> !entry.isDraining && entry.staleTicks < FEW_REMOVAL_TICKS);
+    return listMembers(entry -> !entry.isDraining && entry.staleTicks < MESSAGE_TIMEOUT_TICKS);
   }
 
   List<Member> listSilentMembers() {
-    return listMembers(entry -> entry.silentTicks >= PROBE_TICKS);
+    return listMembers(entry -> entry.silentTicks >= MESSAGE_TIMEOUT_TICKS / 2);
   }
 
   List<Member> listSuspects() {

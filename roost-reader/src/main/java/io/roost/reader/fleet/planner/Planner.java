@@ -1,5 +1,8 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
+import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
+
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
@@ -11,7 +14,6 @@ import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
 import io.roost.reader.fleet.planner.AssignmentPlanner.HotSegment;
 import io.roost.storage.SegmentVersion;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's state: the members, the rates and the current assignment. Not thread-safe. */
 public final class Planner {
-  public static final int TICKS_PER_SECOND = 10;
-
-  /** Leaves a draining reader time to exit within the usual grace period of 30 s. */
-  public static final Duration WARM_TIMEOUT = Duration.ofSeconds(15);
-
-  static final long WARM_TIMEOUT_TICKS = WARM_TIMEOUT.toSeconds() * TICKS_PER_SECOND;
-
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
 

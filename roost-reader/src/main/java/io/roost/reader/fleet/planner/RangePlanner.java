@@ -1,5 +1,7 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
+
 import io.roost.protocol.placement.KeyLoad;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.PartitionScheme;
@@ -23,7 +25,7 @@ final class RangePlanner {
   /**
    * A campaign in id order passes many slots in this time, so it does not look like a hot range.
    */
-  private static final int MIN_SAMPLE_TICKS = 5 * Planner.TICKS_PER_SECOND;
+  private static final int MIN_SAMPLE_TICKS = 5 * TICKS_PER_SECOND;
 
   /** The period doubles with each change up to this, so that a hot range that drifts causes few. */
   private static final int MAX_SAMPLE_TICKS = 32 * MIN_SAMPLE_TICKS;

@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.HostPort;
@@ -70,9 +71,9 @@ final class PlannerFixture {
   }
 
   void runSeconds(int seconds) {
-    for (int tick = 0; tick < seconds * Planner.TICKS_PER_SECOND; tick++) {
+    for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
       List<Long> suspects = planner.listSuspects().stream().map(Member::incarnation).toList();
-      LoadReport load = tick % Planner.TICKS_PER_SECOND == 0 ? createLoad() : LoadReport.EMPTY;
+      LoadReport load = tick % TICKS_PER_SECOND == 0 ? createLoad() : LoadReport.EMPTY;
       for (Member member : reportingMembers) {
         planner.recordReport(
             new MemberStatus(
@@ -85,7 +86,7 @@ final class PlannerFixture {
             load);
         load = LoadReport.EMPTY;
       }
-      nowNanos += 1_000_000_000 / Planner.TICKS_PER_SECOND;
+      nowNanos += 1_000_000_000 / TICKS_PER_SECOND;
       announcedRates.addAll(planner.runTick(nowNanos));
     }
   }

@@ -1,5 +1,7 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
+import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,7 +62,7 @@ final class PlannerTest {
     for (Member member : saved.getMembers()) {
       restarted.add(
           new Member(member.id(), member.address(), member.incarnation() + 100, member.zone()));
-      runTicks(planner, 10 * Planner.TICKS_PER_SECOND, restarted, 0);
+      runTicks(planner, 10 * TICKS_PER_SECOND, restarted, 0);
 
       Topology serving = planner.getAssignment().serving().topology();
       assertThat(serving.getMembers())
@@ -79,7 +81,7 @@ final class PlannerTest {
     Planner planner = restorePlanner(createAssignment(0, 3), List.of());
     Member first = PlannerFixture.createMember(0);
     var restarted = List.of(new Member(first.id(), first.address(), 100, first.zone()));
-    runTicks(planner, Planner.WARM_TIMEOUT_TICKS + 1, restarted, 0);
+    runTicks(planner, WARM_TIMEOUT_TICKS + 1, restarted, 0);
 
     assertThat(planner.getAssignment().serving().topology().getMembers()).isEqualTo(restarted);
   }
