@@ -5,6 +5,7 @@ info:
   description: >-
     Exact set queries over segments of unsigned 32-bit ids. Authenticated responses name the store in the header
     Roost-Store-Id or Roost-Store-Fingerprint. A request whose header names another store gets 503 store_unavailable.
+    The request header Roost-Timeout-Ms is the time that the client waits for a check, by default 60000.
 servers:
   - url: http://127.0.0.1:7400
 security:

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -219,6 +221,38 @@ class HttpApiTest {
       assertThat(socket.readRemainingLines())
           .containsSubsequence("\"count\":500000", "200 OK", "200 OK", "alive", "400 Bad Request")
           .doesNotContain("ready");
+    }
+  }
+
+  @Test
+  void keepsRepeatedChecksInOrderWithOtherResponses() throws Exception {
+    String check = "GET /v1/contains?q=%s&id=%d HTTP/1.1\r\nHost: a\r\n\r\n";
+    String round =
+        check.formatted("even", 2)
+            + check.formatted("even", 3)
+            + check.formatted("unknown", 2)
+            + check.formatted("even", 4)
+            + "GET /healthz HTTP/1.1\r\n\r\n";
+    try (var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText(round.repeat(50) + "GET /v1/contains?q=even&id=5 HTTP/1.0\r\n\r\n");
+      assertThat(
+              Pattern.compile("true|false|segment_not_found|alive")
+                  .matcher(socket.readRemainingLines())
+                  .results()
+                  .map(MatchResult::group)
+                  .collect(Collectors.joining(" ")))
+          .isEqualTo("true false segment_not_found true alive ".repeat(50) + "false");
+    }
+  }
+
+  @Test
+  void validatesTheTimeoutOfEveryRequest() throws Exception {
+    String check = "GET /v1/contains?q=even&id=2 HTTP/1.1\r\nRoost-Timeout-Ms: %s\r\n\r\n";
+    try (var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText(
+          check.formatted("5s").repeat(2) + check.formatted("60000\r\nConnection: close"));
+      assertThat(socket.readRemainingLines())
+          .matches("(HTTP/1.1 400 [^{]*[^}]*Roost-Timeout-Ms must be[^}]*} ){2}HTTP/1.1 200 .*");
     }
   }
 

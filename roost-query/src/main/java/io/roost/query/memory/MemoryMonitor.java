@@ -65,23 +65,30 @@ public final class MemoryMonitor implements AutoCloseable {
     try (var sampler = new ResidentSizeSampler()) {
       while (!isClosed) {
         long cacheBytes = cache.getResidentBytes();
-        recordSample(sampler.readResidentBytes(), cacheBytes);
-        LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+        int intervalCount = recordSample(sampler.readResidentBytes(), cacheBytes);
+        LockSupport.parkNanos(intervalCount * SAMPLE_INTERVAL_NANOS);
       }
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot enforce --memory-limit", failure);
     }
   }
 
-  /** Resizes the cache, which occupies {@code cacheBytes} of {@code residentBytes}. */
-  void recordSample(long residentBytes, long cacheBytes) {
+  /**
+   * Resizes the cache, which occupies {@code cacheBytes} of {@code residentBytes}, and returns the
+   * number of intervals until the next sample. The process grows by less than one margin in each,
+   * so a whole margin is still free then.
+   */
+  int recordSample(long residentBytes, long cacheBytes) {
+    int intervalCount =
+        Math.clamp((plan.limitBytes() - residentBytes) / MARGIN_BYTES - 1, 1, WINDOW_SAMPLE_COUNT);
     long otherBytes = residentBytes - cacheBytes;
     maxGrowthBytes.accumulateAndGet(otherBytes - previousOtherBytes, Math::max);
     previousOtherBytes = otherBytes;
     windowPeakOtherBytes = Math.max(windowPeakOtherBytes, otherBytes);
     long availableBytes = plan.limitBytes() - MARGIN_BYTES - windowPeakOtherBytes;
     long targetBytes = cacheLimitBytes;
-    if (++windowSampleCount == WINDOW_SAMPLE_COUNT) {
+    windowSampleCount += intervalCount;
+    if (windowSampleCount >= WINDOW_SAMPLE_COUNT) {
       targetBytes += Math.max(0, availableBytes - targetBytes) / 2;
       windowSampleCount = 0;
       windowPeakOtherBytes = 0;
@@ -93,6 +100,7 @@ public final class MemoryMonitor implements AutoCloseable {
       cacheLimitBytes = limitBytes;
       cache.setMemoryLimit(limitBytes);
     }
+    return intervalCount;
   }
 
   public MemoryStatistics getStatistics() {

@@ -61,6 +61,13 @@ class MemoryMonitorTest {
     assertThat(simulateBurstPeakBytes(_ -> {})).isLessThanOrEqualTo(PLAN.limitBytes());
   }
 
+  @Test
+  void samplesLessOftenWhileTheFastestGrowthLeavesTheMarginFree() {
+    assertThat(monitor.recordSample(PLAN.limitBytes() - 11 * MARGIN_BYTES, 0)).isEqualTo(10);
+    assertThat(monitor.recordSample(PLAN.limitBytes() - 2 * MARGIN_BYTES, 0)).isEqualTo(1);
+    assertThat(monitor.recordSample(PLAN.limitBytes() + MARGIN_BYTES, 0)).isEqualTo(1);
+  }
+
   /** Returns the highest resident size while 96 MiB are allocated beside a full cache. */
   private static long simulateBurstPeakBytes(Executor cacheThread) {
     var fullCache =
@@ -98,7 +105,8 @@ class MemoryMonitorTest {
    */
   private long recordSamples(int sampleCount, long excessMib) {
     for (int i = 0; i < sampleCount; i++) {
-      monitor.recordSample(PLAN.limitBytes() - MARGIN_BYTES - CACHE_BYTES + excessMib * MIB, 0);
+      long otherBytes = PLAN.limitBytes() - MARGIN_BYTES - CACHE_BYTES + excessMib * MIB;
+      monitor.recordSample(otherBytes + CACHE_BYTES, CACHE_BYTES);
     }
     return monitor.getStatistics().cacheLimitBytes() / MIB;
   }

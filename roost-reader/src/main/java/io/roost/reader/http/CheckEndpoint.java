@@ -29,6 +29,12 @@ final class CheckEndpoint {
     answerCheck(prepared, ids, false, exchange);
   }
 
+  void checkId(CheckRequestMatcher matcher, Exchange exchange) {
+    PreparedExpression prepared =
+        engine.prepare(matcher.getExpression(), 0, matcher.getExpressionLength());
+    answerCheck(prepared, new int[] {matcher.getId()}, false, exchange);
+  }
+
   void checkIds(ContainsBody body, Exchange exchange) {
     answerCheck(engine.prepare(body.expression()), body.ids(), true, exchange);
   }

@@ -8,27 +8,23 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
-import io.roost.query.version.VersionResolver;
 import io.roost.reader.net.Connection;
-import io.roost.reader.service.ReaderServices;
-import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
 import io.roost.storage.StoreIdentity;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -53,45 +49,67 @@ final class Exchange {
   private static final int REFUSAL_DELAY_MILLIS = 100;
 
   private final Connection connection;
-  private final CheckEndpoint checkEndpoint;
-  private final RequestMetrics metrics;
-  private final VersionResolver resolver;
-  private final HttpVersion version;
+  private final HttpFrontEnd frontEnd;
+  private final RequestHead request;
   private final boolean isKeepAlive;
-  private final boolean isHead;
-  private final long startNanos = System.nanoTime();
-  private final List<Runnable> cleanups = new ArrayList<>(2);
+  private final long startNanos;
+  private Runnable cleanup;
+  private long timeoutMillis;
   private Operation operation = Operation.OTHER;
   private boolean isStreaming;
   private @Nullable String storeId;
 
-  Exchange(Connection connection, HttpFrontEnd frontEnd, HttpRequest request, Runnable onEnd) {
-    ReaderServices services = frontEnd.services;
+  Exchange(
+      Connection connection,
+      HttpFrontEnd frontEnd,
+      RequestHead request,
+      boolean isKeepAlive,
+      long startNanos,
+      Runnable onEnd) {
     this.connection = connection;
-    this.checkEndpoint = frontEnd.checkEndpoint;
-    this.metrics = services.requestMetrics();
-    this.resolver = services.resolver();
-    this.version = request.protocolVersion();
-    this.isKeepAlive = HttpUtil.isKeepAlive(request) && !services.monitor().isDraining();
-    this.isHead = request.method().equals(HttpMethod.HEAD);
-    cleanups.add(onEnd);
+    this.frontEnd = frontEnd;
+    this.request = request;
+    this.isKeepAlive = isKeepAlive;
+    this.startNanos = startNanos;
+    this.cleanup = onEnd;
   }
 
   /** Returns the instance of this connection's event loop. */
   CheckEndpoint getCheckEndpoint() {
-    return checkEndpoint;
+    return frontEnd.checkEndpoint;
   }
 
-  /** Names the store in the response. Throws if {@code request} is for another store. */
-  void identifyStore(StoreIdentity identity, HttpRequest request) {
-    String clientId = HttpResponses.getClientStoreId(request);
-    storeId = identity.selectId(clientId);
-    StoreIdentity.checkClientId(clientId, storeId);
+  /**
+   * Checks the token, the timeout and the store that the request names, and names the store in the
+   * response.
+   *
+   * @param needsStoreId whether to refuse the request until the reader has read its store's id
+   */
+  void validateHeaders(boolean needsStoreId) {
+    frontEnd.services.token().authenticate(request.message());
+    StoreIdentity identity = frontEnd.services.storeIdentity();
+    if (needsStoreId && identity.isPending()) {
+      throw StoreIdentity.createPendingError();
+    }
+    storeId = identity.selectId(request.clientStoreId());
+    StoreIdentity.checkClientId(request.clientStoreId(), storeId);
+    timeoutMillis = request.parseTimeoutMillis();
   }
 
-  /** Runs {@code cleanup} when the response has ended or the client has left. */
-  void addCleanup(Runnable cleanup) {
-    cleanups.add(cleanup);
+  /** Returns the context of the request, after {@link #validateHeaders}. */
+  RequestContext createContext(RequestClass requestClass) {
+    var deadline = new Deadline(startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    return new RequestContext(deadline, requestClass, connection.getClientNumber());
+  }
+
+  /** Runs {@code task} when the response has ended or the client has left. */
+  void addCleanup(Runnable task) {
+    Runnable earlier = cleanup;
+    cleanup =
+        () -> {
+          earlier.run();
+          task.run();
+        };
   }
 
   /** Passes the result of {@code work} to {@code responder}, or responds with its failure. */
@@ -113,8 +131,8 @@ final class Exchange {
   /** Responds with the body that {@code encoder} holds. */
   void sendCheckResponse(CheckResponseEncoder encoder) {
     operation = Operation.CHECK;
-    if (isKeepAlive && !isHead && version.equals(HttpVersion.HTTP_1_1)) {
-      metrics.recordLatency(operation, startNanos, 1);
+    if (isKeepAlive && expectsHttp11Body()) {
+      frontEnd.services.requestMetrics().recordLatency(operation, startNanos, 1);
       encoder.writeResponse(connection.getOutput(), storeId);
       releaseResources();
     } else {
@@ -125,12 +143,12 @@ final class Exchange {
   }
 
   void sendResponse(FullHttpResponse response) {
-    metrics.recordLatency(operation, startNanos, 1);
+    frontEnd.services.requestMetrics().recordLatency(operation, startNanos, 1);
     writeFullResponse(response);
   }
 
   void sendError(RoostException error) {
-    metrics.recordError(error);
+    frontEnd.services.requestMetrics().recordError(error);
     if (isStreaming) {
       var _ = connection.getChannel().close();
     } else if (error.getCode() == ErrorCode.OVERLOADED) {
@@ -150,7 +168,7 @@ final class Exchange {
 
   /** Returns the head of a chunked response, or throws if the client could not detect a cut. */
   HttpResponse createStreamHead(CharSequence contentType) {
-    if (isHead || !version.equals(HttpVersion.HTTP_1_1)) {
+    if (!expectsHttp11Body()) {
       throw Arguments.createError("A streamed result needs a GET request over HTTP/1.1");
     }
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -178,7 +196,7 @@ final class Exchange {
     connection.execute(
         () -> {
           try {
-            resolver.checkStoreReachable();
+            frontEnd.services.resolver().checkStoreReachable();
           } catch (RoostException outage) {
             if (isStreaming && waitedMillis < OUTAGE_TIMEOUT_MILLIS) {
               Runnable retry =
@@ -217,7 +235,7 @@ final class Exchange {
   }
 
   void endStream(HttpResponse head) {
-    metrics.recordLatency(operation, startNanos, 1);
+    frontEnd.services.requestMetrics().recordLatency(operation, startNanos, 1);
     startStream(head);
     writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
   }
@@ -227,8 +245,14 @@ final class Exchange {
   }
 
   void releaseResources() {
-    cleanups.forEach(Runnable::run);
-    cleanups.clear();
+    Runnable task = cleanup;
+    cleanup = () -> {};
+    task.run();
+  }
+
+  private boolean expectsHttp11Body() {
+    return !request.isHeadMethod()
+        && request.message().protocolVersion().equals(HttpVersion.HTTP_1_1);
   }
 
   private void startStream(HttpResponse head) {
@@ -240,8 +264,8 @@ final class Exchange {
 
   private void writeFullResponse(FullHttpResponse response) {
     HttpResponses.addStoreId(response, storeId);
-    HttpUtil.setKeepAlive(response.headers(), version, isKeepAlive);
-    if (isHead) {
+    HttpUtil.setKeepAlive(response.headers(), request.message().protocolVersion(), isKeepAlive);
+    if (request.isHeadMethod()) {
       response.content().clear();
     }
     writeLastMessage(response);

@@ -18,7 +18,6 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import io.roost.storage.SegmentVersion;
-import io.roost.storage.StoreIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,11 +124,7 @@ public final class HttpApi {
       var parameters = new QueryParameters(request.head().uri());
       String path = parameters.getPath();
       if (!path.equals("/healthz") && !path.equals("/readyz")) {
-        services.token().authenticate(request.head());
-        if (services.storeIdentity().isPending() && path.startsWith("/v1/")) {
-          throw StoreIdentity.createPendingError();
-        }
-        exchange.identifyStore(services.storeIdentity(), request.head());
+        exchange.validateHeaders(path.startsWith("/v1/"));
       }
       HttpMethod method = request.head().method();
       Route route =
@@ -143,6 +138,16 @@ public final class HttpApi {
       }
       parameters.allowOnly(route.parameterNames());
       route.handler().handle(parameters, request.body(), exchange);
+    } catch (RuntimeException failure) {
+      exchange.sendError(RoostException.from(failure));
+    }
+  }
+
+  /** Answers the request that {@code matcher} has just matched. */
+  void handleCheck(CheckRequestMatcher matcher, Exchange exchange) {
+    try {
+      exchange.validateHeaders(true);
+      exchange.getCheckEndpoint().checkId(matcher, exchange);
     } catch (RuntimeException failure) {
       exchange.sendError(RoostException.from(failure));
     }

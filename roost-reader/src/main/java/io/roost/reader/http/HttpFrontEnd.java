@@ -13,6 +13,7 @@ public final class HttpFrontEnd {
 
   final ReaderServices services;
   final HttpApi api;
+  final CheckRequestMatcher matcher = new CheckRequestMatcher();
   final CheckEndpoint checkEndpoint;
   private @Nullable RequestDecoder spareDecoder;
 

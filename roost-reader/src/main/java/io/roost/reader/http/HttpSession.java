@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.RoostException;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
+import io.roost.reader.service.ReaderMonitor;
 import io.roost.server.HttpResponses;
 import io.roost.server.QueryParameters;
 import java.util.function.Consumer;
@@ -46,43 +47,73 @@ final class HttpSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
-    decodeRequests(input, this::sendContinue);
+    CheckRequestMatcher matcher = frontEnd.matcher;
+    while (canDecode(input)) {
+      boolean isRequestStart = decoder == null;
+      RequestHead head = isRequestStart ? matcher.matchRequest(input) : null;
+      if (head != null) {
+        frontEnd.api.handleCheck(matcher, startExchange(head));
+        continue;
+      }
+      int start = input.readerIndex();
+      ReceivedRequest request = decodeRequest(input, this::sendContinue);
+      if (request == null) {
+        return;
+      }
+      head = new RequestHead(request.head());
+      if (isRequestStart && !HttpUtil.is100ContinueExpected(request.head())) {
+        matcher.recordRequest(input.readerIndex() - start, head);
+      }
+      frontEnd.api.handleRequest(request, startExchange(head));
+    }
   }
 
   /** Answers one liveness probe, because its failure would get a working reader restarted. */
   @Override
   public void decodeOverLimit(ByteBuf input, RoostException refusal) {
-    decodeRequests(
-        input,
+    Consumer<HttpRequest> headListener =
         head -> {
           if (!new QueryParameters(head.uri()).getPath().equals("/healthz")) {
             throw refusal;
           }
           HttpUtil.setKeepAlive(head, false);
-        });
+        };
+    ReceivedRequest request = canDecode(input) ? decodeRequest(input, headListener) : null;
+    if (request != null) {
+      frontEnd.api.handleRequest(request, startExchange(new RequestHead(request.head())));
+    }
   }
 
-  private void decodeRequests(ByteBuf input, Consumer<HttpRequest> headListener) {
-    while (!isBlocked() && input.isReadable() && connection.isWritable()) {
-      if (decoder == null) {
-        decoder = frontEnd.borrowDecoder();
-      }
-      ReceivedRequest request =
-          decoder.decodeRequest(
-              connection.getChannel().pipeline().lastContext(), input, headListener);
-      if (request == null) {
-        return;
-      }
+  private boolean canDecode(ByteBuf input) {
+    return !isBlocked() && input.isReadable() && connection.isWritable();
+  }
+
+  private @Nullable ReceivedRequest decodeRequest(
+      ByteBuf input, Consumer<HttpRequest> headListener) {
+    if (decoder == null) {
+      decoder = frontEnd.borrowDecoder();
+    }
+    ReceivedRequest request =
+        decoder.decodeRequest(
+            connection.getChannel().pipeline().lastContext(), input, headListener);
+    if (request != null) {
       frontEnd.returnDecoder(decoder, request);
       decoder = null;
-      // A load balancer sends the client's next connection to a ready reader.
-      if (!frontEnd.services.monitor().isReady()
-          && System.nanoTime() - startNanos >= MIN_LIFETIME_NANOS) {
-        HttpUtil.setKeepAlive(request.head(), false);
-      }
-      exchange = new Exchange(connection, frontEnd, request.head(), () -> exchange = null);
-      frontEnd.api.handleRequest(request, exchange);
     }
+    return request;
+  }
+
+  private Exchange startExchange(RequestHead head) {
+    long nowNanos = System.nanoTime();
+    ReaderMonitor monitor = frontEnd.services.monitor();
+    // A load balancer sends the client's next connection to a ready reader.
+    boolean isKeepAlive =
+        head.isKeepAlive()
+            && (monitor.isReady()
+                || (!monitor.isDraining() && nowNanos - startNanos < MIN_LIFETIME_NANOS));
+    exchange =
+        new Exchange(connection, frontEnd, head, isKeepAlive, nowNanos, () -> exchange = null);
+    return exchange;
   }
 
   private void sendContinue(HttpRequest head) {

@@ -90,6 +90,11 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     return channel;
   }
 
+  /** Returns the negative number that stands for this connection in a request's context. */
+  public int getClientNumber() {
+    return System.identityHashCode(this) | Integer.MIN_VALUE;
+  }
+
   /** Returns the buffer to append replies to. It is sent at the end of the current event. */
   public ByteBuf getOutput() {
     if (output == null) {
