@@ -1,7 +1,8 @@
 package io.roost.client;
 
+import io.roost.client.BatchSplitter.Part;
 import io.roost.client.rpc.CallContext;
-import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.Router;
 import io.roost.client.rpc.Router.Route;
 import io.roost.protocol.Deadline;
@@ -10,13 +11,15 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
+import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Request;
+import io.roost.protocol.wire.Requests;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Starts queries, and holds the routing and retry state that they share. Thread-safe. */
 final class QueryDispatcher {
@@ -28,6 +31,7 @@ final class QueryDispatcher {
   final Router router;
   final CallContext context;
   final long checkTimeoutNanos;
+  private final BatchSplitter splitter;
   private final long batchReplyTimeoutNanos;
   private final long scanTimeoutNanos;
   private final int clientId =
@@ -35,6 +39,7 @@ final class QueryDispatcher {
 
   QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;
+    this.splitter = new BatchSplitter(router);
     this.checkTimeoutNanos = settings.checkTimeout.toNanos();
     this.batchReplyTimeoutNanos = settings.batchReplyTimeout.toNanos();
     this.scanTimeoutNanos = settings.scanTimeout.toNanos();
@@ -48,20 +53,31 @@ final class QueryDispatcher {
     return startQuery(tracked, route, request, valueMapper, RequestClass.CHECK, checkTimeoutNanos);
   }
 
-  /** As {@link #sendCheck}, but does not abandon a large batch on which a reader is working. */
-  CompletableFuture<QueryResult<boolean[]>> sendBatch(
-      TrackedExpression tracked, int[] ids, Request<Reply<boolean[]>> request) {
-    var route = new Route(tracked::locateOperands, ids.length == 0 ? 0 : ids[0]);
+  /** Sends each id to its own reader. A large batch is not abandoned while a reader works on it. */
+  CompletableFuture<QueryResult<boolean[]>> sendBatch(TrackedExpression tracked, int[] ids) {
+    long nowNanos = getStartNanos();
     boolean isLarge =
         ids.length * tracked.expression.getSegmentCount() > MAX_SMALL_BATCH_PROBE_COUNT;
-    return startQuery(
-        tracked,
-        route,
-        request,
-        Function.identity(),
-        ids.length == 1 ? RequestClass.CHECK : RequestClass.BATCH,
-        checkTimeoutNanos,
-        isLarge ? batchReplyTimeoutNanos : checkTimeoutNanos);
+    var sender =
+        new BatchSender(
+            this,
+            tracked,
+            createContext(
+                ids.length == 1 ? RequestClass.CHECK : RequestClass.BATCH,
+                nowNanos + checkTimeoutNanos),
+            new Deadline(nowNanos + (isLarge ? batchReplyTimeoutNanos : checkTimeoutNanos)));
+    List<Part> parts = splitter.splitBatch(tracked, ids, nowNanos);
+    if (parts.isEmpty()) {
+      return sender.sendIds(ids, tracked.createQuery(), null);
+    }
+    var batch =
+        new SplitBatch(
+            tracked,
+            parts,
+            (part, query) -> sender.sendIds(part.ids(), query, part.endpoint()),
+            () -> sender.sendIds(ids, tracked.createQuery(), null));
+    batch.start();
+    return batch;
   }
 
   /** Sends identical counts and splits to the same reader, which evaluates them once. */
@@ -97,29 +113,46 @@ final class QueryDispatcher {
       Function<V, T> valueMapper,
       RequestClass requestClass,
       long timeoutNanos) {
-    return startQuery(
-        tracked, route, request, valueMapper, requestClass, timeoutNanos, timeoutNanos);
+    long nowNanos = getStartNanos();
+    RequestContext requestContext = createContext(requestClass, nowNanos + timeoutNanos);
+    var query =
+        new PendingQuery<>(
+            this, tracked, request, valueMapper, route, requestContext, requestContext.deadline());
+    query.start(router.selectFirstEndpoint(route, nowNanos));
+    return query;
   }
 
-  private <V, T> CompletableFuture<QueryResult<T>> startQuery(
-      TrackedExpression tracked,
-      Route route,
-      Request<Reply<V>> request,
-      Function<V, T> valueMapper,
-      RequestClass requestClass,
-      long timeoutNanos,
-      long replyTimeoutNanos) {
+  /** Returns the present instant, or throws if no query may start. */
+  private long getStartNanos() {
     if (context.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
-    long nowNanos = context.getNowNanos();
-    var requestContext =
-        new RequestContext(new Deadline(nowNanos + timeoutNanos), requestClass, clientId);
-    var replyDeadline = new Deadline(nowNanos + replyTimeoutNanos);
-    var query =
-        new PendingQuery<>(
-            this, tracked, request, valueMapper, route, requestContext, replyDeadline);
-    query.start(Objects.requireNonNull(router.findEndpoint(route, Scope.ALL, List.of(), nowNanos)));
-    return query;
+    return context.getNowNanos();
+  }
+
+  RequestContext createContext(RequestClass requestClass, long deadlineNanos) {
+    return new RequestContext(new Deadline(deadlineNanos), requestClass, clientId);
+  }
+
+  /** Sends the requests of one batch, which share its deadlines. */
+  private record BatchSender(
+      QueryDispatcher dispatcher,
+      TrackedExpression tracked,
+      RequestContext context,
+      Deadline replyDeadline) {
+    /** Routes hedges and retries by the first id, and so the first attempt without an endpoint. */
+    CompletableFuture<QueryResult<boolean[]>> sendIds(
+        int[] ids, Query query, @Nullable Endpoint endpoint) {
+      var route = new Route(tracked::locateOperands, ids.length == 0 ? 0 : ids[0]);
+      var request = Requests.createContains(query.withAcknowledgement(), ids);
+      var call =
+          new PendingQuery<>(
+              dispatcher, tracked, request, Function.identity(), route, context, replyDeadline);
+      call.start(
+          endpoint != null
+              ? endpoint
+              : dispatcher.router.selectFirstEndpoint(route, dispatcher.context.getNowNanos()));
+      return call;
+    }
   }
 }

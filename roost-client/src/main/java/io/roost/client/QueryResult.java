@@ -41,11 +41,24 @@ public final class QueryResult<T> {
   public Map<String, TaggedVersion> getTaggedVersions() {
     Map<String, TaggedVersion> versionsByName = new LinkedHashMap<>();
     for (int i = 0; i < expression.getSegmentCount(); i++) {
-      versionsByName.put(
-          expression.getSegment(i),
-          new TaggedVersion(versions.getVersionNumber(i), versions.getTag(i)));
+      versionsByName.put(expression.getSegment(i), getTaggedVersion(i));
     }
     return versionsByName;
+  }
+
+  TaggedVersion getTaggedVersion(int segmentIndex) {
+    return new TaggedVersion(
+        versions.getVersionNumber(segmentIndex), versions.getTag(segmentIndex));
+  }
+
+  /** Returns whether every segment has the number and the tag of {@code expected}. */
+  boolean hasVersions(TaggedVersion[] expected) {
+    for (int i = 0; i < expected.length; i++) {
+      if (!getTaggedVersion(i).equals(expected[i])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns this page, or throws {@code corrupt_data} if {@code first} came from other objects. */

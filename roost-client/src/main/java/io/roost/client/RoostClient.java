@@ -16,7 +16,6 @@ import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReaderStatus;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -102,10 +101,8 @@ public final class RoostClient implements AutoCloseable {
 
   public CompletableFuture<QueryResult<boolean[]>> containsEachAsync(
       String expression, long... ids) {
-    int[] unsignedIds = Arrays.stream(ids).mapToInt(id -> Ids.checkId("id", id)).toArray();
-    TrackedExpression tracked = tracker.prepareExpression(expression);
-    var request = Requests.createContains(tracked.createQuery().withAcknowledgement(), unsignedIds);
-    return dispatcher.sendBatch(tracked, unsignedIds, request);
+    int[] unsignedIds = Ids.checkBatch(ids);
+    return dispatcher.sendBatch(tracker.prepareExpression(expression), unsignedIds);
   }
 
   /** Returns the answer for {@code id} together with each segment's own answer. */

@@ -8,6 +8,7 @@ import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReplyVersions;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,13 @@ final class TrackedExpression {
       operands[i] = placement.locateSegment(expression.getSegment(i), getLayout(i));
     }
     return operands;
+  }
+
+  /** Returns the layouts that {@link #locateOperands} depends on. */
+  int[] getRoutedLayouts() {
+    int[] layouts = new int[Math.min(states.length(), MAX_ROUTED_OPERANDS)];
+    Arrays.setAll(layouts, this::getLayout);
+    return layouts;
   }
 
   private int getLayout(int segmentIndex) {

@@ -19,6 +19,16 @@ public final class Ids {
     return (int) Arguments.checkRange(parameter, id, 0, MAX_ID);
   }
 
+  /** Narrows each id, or throws {@code invalid_argument} for a bad id or too many ids. */
+  public static int[] checkBatch(long[] ids) {
+    checkBatchSize(ids.length);
+    int[] unsignedIds = new int[ids.length];
+    for (int i = 0; i < ids.length; i++) {
+      unsignedIds[i] = ids[i] >>> Integer.SIZE == 0 ? (int) ids[i] : checkId("id", ids[i]);
+    }
+    return unsignedIds;
+  }
+
   /** Throws {@code invalid_argument} if a batch of {@code idCount} ids is too large. */
   public static void checkBatchSize(int idCount) {
     Arguments.checkRange("the number of ids", idCount, 0, MAX_BATCH_SIZE);

@@ -8,6 +8,7 @@ import io.roost.protocol.placement.Topology;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,27 @@ public final class ReplicaSelector {
       }
     }
     return best == null && scope == Scope.ALL ? findFirstChoice(primary, id, excluded) : best;
+  }
+
+  /**
+   * Returns the members that {@link #selectEndpoint} compares for {@code id}, with what it knows of
+   * them from the placement. A reader that it selects for one id suits all ids with an equal list.
+   */
+  public static List<Integer> listCandidates(SegmentPlacement[] operands, int id) {
+    SegmentPlacement primary = choosePrimaryOperand(operands, id);
+    int memberCount = primary.getTopology().getMemberCount();
+    if (primary.getReplicaCount() == memberCount) {
+      return List.of();
+    }
+    if (primary.getReplicaCount() == 1) {
+      return List.of(NO_MEMBER, primary.getChoice(id, 0), primary.getChoice(id, 1));
+    }
+    return IntStream.range(0, primary.getReplicaCount())
+        .map(rank -> primary.getChoice(id, rank))
+        .mapToObj(
+            member -> member + memberCount * countMissingOperands(operands, primary, id, member))
+        .sorted()
+        .toList();
   }
 
   /**

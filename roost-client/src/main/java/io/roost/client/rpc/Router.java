@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,8 +39,10 @@ public final class Router {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(200);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Bounds the search in an outage of all readers. */
+  /** Bounds each search in an outage of all readers. */
   private static final int MAX_SKIPPED_READER_COUNT = 8;
+
+  private static final int MAX_SAMPLED_MEMBER_COUNT = 32;
 
   /** Readers lag each other by less. An epoch that no reply carries for this long was abandoned. */
   public static final Duration MAX_EPOCH_MISMATCH = Duration.ofSeconds(2);
@@ -98,6 +102,11 @@ public final class Router {
 
   public List<Member> getMembers() {
     return view.selector().getTopology().getMembers();
+  }
+
+  /** Returns the placement that queries follow, which has no members without owner routing. */
+  public Placement getRoutedPlacement() {
+    return (routesToOwners ? view.assignment() : Assignment.EMPTY).serving();
   }
 
   /** Fetches the assignment of {@code source} if its epoch supersedes ours, at a bounded rate. */
@@ -173,6 +182,11 @@ public final class Router {
     mismatchDeadline = null;
   }
 
+  /** Returns the reader for the first attempt of a query. */
+  public Endpoint selectFirstEndpoint(Route route, long nowNanos) {
+    return Objects.requireNonNull(findEndpoint(route, Scope.ALL, List.of(), nowNanos));
+  }
+
   /**
    * Returns a responsive reader that is not in {@code excluded}, or null. For the scope {@code ALL}
    * without exclusions, an unresponsive seed is the last resort. A reader that has just reported
@@ -210,21 +224,34 @@ public final class Router {
       if (endpoint != null || scope != Scope.ALL) {
         return endpoint;
       }
-      int memberCount = selector.getTopology().getMemberCount();
-      endpoint = findEligible(selector::getEndpoint, memberCount, route, excluded);
+      endpoint = sampleEligible(selector, route.id() + nowNanos, excluded);
     }
     if (endpoint == null) {
-      endpoint = findEligible(seeds::get, seeds.size(), route, excluded);
+      endpoint = findEligible(seeds::get, seeds.size(), route.id(), excluded);
     }
     return endpoint == null && scope == Scope.ALL && excluded.isEmpty()
         ? seeds.get(Math.floorMod(route.id(), seeds.size()))
         : endpoint;
   }
 
+  /** Tries all members of a small fleet. In a large one, a retry samples other members. */
+  private static @Nullable Endpoint sampleEligible(
+      ReplicaSelector selector, long seed, List<Endpoint> excluded) {
+    int memberCount = selector.getTopology().getMemberCount();
+    int sampleCount = Math.min(memberCount, MAX_SAMPLED_MEMBER_COUNT);
+    long offset = new SplittableRandom(seed).nextInt();
+    // Evenly spaced, since neighbouring members often share a zone.
+    IntFunction<Endpoint> sample =
+        i ->
+            selector.getEndpoint(
+                Math.floorMod(offset + i * memberCount / sampleCount, memberCount));
+    return findEligible(sample, sampleCount, 0, excluded);
+  }
+
   private static @Nullable Endpoint findEligible(
-      IntFunction<Endpoint> endpoints, int count, Route route, List<Endpoint> excluded) {
+      IntFunction<Endpoint> endpoints, int count, long offset, List<Endpoint> excluded) {
     for (int i = 0; i < count; i++) {
-      Endpoint endpoint = endpoints.apply(Math.floorMod((long) route.id() + i, count));
+      Endpoint endpoint = endpoints.apply(Math.floorMod(offset + i, count));
       if (ReplicaSelector.isEligible(endpoint, excluded)) {
         return endpoint;
       }

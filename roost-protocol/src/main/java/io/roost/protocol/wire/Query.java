@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.TaggedVersion;
 
 /**
  * The text of a valid expression and its versions by segment index. The versions may be omitted,
@@ -39,6 +40,17 @@ public final class Query {
 
   public static Query withExactVersions(String expression, long... versions) {
     return new Query(expression, versions, Frames.EXACT_VERSIONS_FLAG);
+  }
+
+  /** Returns a query that only these objects may answer, and asks for the reply's tags. */
+  public static Query withExactTaggedVersions(String expression, TaggedVersion... versions) {
+    long[] versionsAndTags = new long[2 * versions.length];
+    for (int i = 0; i < versions.length; i++) {
+      versionsAndTags[i] = versions[i].number();
+      versionsAndTags[versions.length + i] = versions[i].tag();
+    }
+    int flags = Frames.EXACT_VERSIONS_FLAG | Frames.REQUEST_TAGS_FLAG | Frames.REPLY_TAGS_FLAG;
+    return new Query(expression, versionsAndTags, flags);
   }
 
   /** Returns a query with exact versions that is not forwarded, and returns tags. */

@@ -15,7 +15,7 @@ public final class Reply<T> implements ReplyVersions {
     this(versions, layouts, null, value);
   }
 
-  Reply(long[] versions, byte[] layouts, long @Nullable [] tags, T value) {
+  public Reply(long[] versions, byte[] layouts, long @Nullable [] tags, T value) {
     this.versions = versions;
     this.layouts = layouts;
     this.tags = tags;

@@ -15,6 +15,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,17 +73,17 @@ public final class Requests {
     return new QueryRequest<>(FrameType.CONTAINS, query) {
       @Override
       void writeBody(ByteBuf output) {
-        for (int id : ids) {
-          output.writeIntLE(id);
-        }
+        writeIds(output, ids, ids.length);
       }
 
       @Override
       boolean[] readValue(ByteBuf payload) {
         checkValueLength(payload, ids.length);
-        boolean[] members = new boolean[ids.length];
+        byte[] answers = new byte[ids.length];
+        payload.readBytes(answers);
+        boolean[] members = new boolean[answers.length];
         for (int i = 0; i < members.length; i++) {
-          members[i] = payload.readBoolean();
+          members[i] = answers[i] != 0;
         }
         return members;
       }
@@ -194,6 +195,13 @@ public final class Requests {
       elements.add(elementDecoder.apply(payload));
     }
     return List.copyOf(elements);
+  }
+
+  private static void writeIds(ByteBuf output, int[] ids, int idCount) {
+    int length = idCount * Integer.BYTES;
+    ByteBuffer destination = output.ensureWritable(length).nioBuffer(output.writerIndex(), length);
+    destination.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(ids, 0, idCount);
+    output.writerIndex(output.writerIndex() + length);
   }
 
   private static void checkValueLength(ByteBuf payload, int expectedLength) {
