@@ -31,6 +31,7 @@ final class BatchSplitter {
    *
    * @param indexes the index in the batch of each of {@code ids}
    */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
   record Part(Endpoint endpoint, int[] ids, char[] indexes) {}
 
   private final Router router;

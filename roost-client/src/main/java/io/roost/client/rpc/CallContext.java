@@ -1,6 +1,10 @@
 package io.roost.client.rpc;
 
 import io.roost.client.AttemptListener;
+import io.roost.protocol.RequestClass;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,12 +14,14 @@ import java.util.function.ObjLongConsumer;
 /** What the {@link HedgedCall}s of one process share. Thread-safe. */
 public final class CallContext {
   final AttemptListener attemptListener;
-  final RetryBudget budget;
   final long maxOutageNanos;
   final LongAdder failureCount = new LongAdder();
 
   /** Runs a task after a delay in nanoseconds. */
   final ObjLongConsumer<Runnable> timer;
+
+  /** Each class has its own, so that cheap replies pay for no costly retries. */
+  private final Map<RequestClass, RetryBudget> budgets = new EnumMap<>(RequestClass.class);
 
   private final LongSupplier nanoClock;
   private volatile boolean isClosed;
@@ -44,7 +50,13 @@ public final class CallContext {
     this.maxOutageNanos = maxOutageNanos;
     this.nanoClock = nanoClock;
     this.timer = timer;
-    budget = new RetryBudget(nanoClock.getAsLong());
+    for (RequestClass requestClass : RequestClass.values()) {
+      budgets.put(requestClass, new RetryBudget(nanoClock, timer));
+    }
+  }
+
+  RetryBudget getBudget(RequestClass requestClass) {
+    return Objects.requireNonNull(budgets.get(requestClass));
   }
 
   public long getNowNanos() {
@@ -63,5 +75,6 @@ public final class CallContext {
   /** Makes every later failure of an attempt final. */
   public void close() {
     isClosed = true;
+    budgets.values().forEach(RetryBudget::close);
   }
 }

@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *   <li>A <em>slow</em> reader has a mean response time far above the fleet's. An acknowledgement
  *       counts as the response, so waiting for the store does not make a reader slow.
  *   <li>A <em>suspected</em> reader has sent nothing for the hedge delay although a check awaits
- *       its response, or has just reported that it cannot reach the store.
+ *       its response, or has just reported that it cannot reach the store, and answered nothing
+ *       else meanwhile.
  *   <li>An <em>unresponsive</em> reader has lost its connection or exceeded the read idle timeout.
  *       Only this state moves requests to readers that have no copy of the data.
  * </ul>
@@ -30,6 +31,8 @@ public final class FailureDetector {
 
   /** The mean at {@code sampleNanos}, which is an upper bound until the next sample. */
   private volatile float lastMeanNanos;
+
+  private int answerCount;
 
   // Guarded by this.
   private long sampleNanos;
@@ -63,6 +66,16 @@ public final class FailureDetector {
     sampleWeight++;
     weightedSumNanos += (double) Math.min(responseNanos, fleetLatency.getReadIdleTimeoutNanos());
     updateMean();
+  }
+
+  /** Records a reply that is no error. Concurrent calls may count as one. */
+  public void recordAnswer() {
+    answerCount++;
+  }
+
+  /** Returns a number that changes with {@link #recordAnswer}. */
+  int getAnswerCount() {
+    return answerCount;
   }
 
   public void recordStoreFailure(long nowNanos) {

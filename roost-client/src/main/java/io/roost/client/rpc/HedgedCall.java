@@ -11,11 +11,10 @@ import io.roost.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An overdue attempt is hedged to a reader with a copy, and a refused one is retried on another
  * replica. Both need a token of the {@link RetryBudget}. Only an attempt whose connection has
  * failed is retried without one, because that adds no load. When no reader is left, a client starts
- * another round after the retry hint, but skips it if an overload has used up its permits. A reader
- * instead runs its {@link Fallback} or passes the refusal on, so that only one layer backs off.
+ * another round after the retry hint, as soon as the budget allows it. A reader instead runs its
+ * {@link Fallback} or passes the refusal on, so that only one layer backs off.
  *
  * <p>Invariant: until the future completes, an attempt is in flight or a round is scheduled. The
  * lock guards the mutable fields, also of the attempts, and is never held while the future
@@ -42,15 +41,13 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private static final int MAX_ATTEMPTS_PER_ROUND = 16;
   private static final int MIN_RETRY_DELAY_MILLIS = 5;
 
-  /** Each refusal for overload doubles the delay, up to 8 times the hint. */
-  private static final int MAX_BACKOFF_SHIFT = 3;
-
   /** A reader's last attempt, which does without the peers that have failed. */
   public interface Fallback<T> {
     CompletableFuture<T> start(List<Endpoint> failedEndpoints);
   }
 
   private final CallContext context;
+  private final RetryBudget budget;
   private final Request<R> request;
   private final RequestContext requestContext;
   private final Deadline deadline;
@@ -71,9 +68,10 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private @Nullable RoostException retriedRefusal;
 
   private int refusalCount;
-  private boolean hasTakenPermit;
+  private int roundCount;
+  private boolean hasRetried;
 
-  /** The total backoff for failures other than overload. */
+  /** The total wait after failures other than overload. */
   private long outageNanos;
 
   protected HedgedCall(
@@ -82,6 +80,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       RequestContext requestContext,
       @Nullable Fallback<T> fallback) {
     this.context = context;
+    this.budget = context.getBudget(requestContext.requestClass());
     this.request = request;
     this.requestContext = requestContext;
     this.deadline = requestContext.deadline();
@@ -117,7 +116,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   /** Adds an attempt within {@code scope} if the budget allows it, and returns whether it did. */
   public final boolean startHedge(Scope scope) {
-    return tryAlternative(scope, Kind.HEDGE, MAX_ATTEMPTS_AFTER_ERROR, context.budget::tryAcquire);
+    return tryAlternative(scope, Kind.HEDGE, MAX_ATTEMPTS_AFTER_ERROR, budget::tryAcquireHedge);
   }
 
   @Override
@@ -128,7 +127,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   }
 
   private boolean tryAlternative(
-      Scope scope, Kind kind, int maxAttemptCount, LongPredicate tryAcquire) {
+      Scope scope, Kind kind, int maxAttemptCount, BooleanSupplier tryAcquire) {
     long nowNanos = context.getNowNanos();
     if (isDone() || getReplyDeadline().isExpired(nowNanos) || hasStartedFallback()) {
       return false;
@@ -136,7 +135,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     List<Endpoint> tried = listEndpoints();
     Endpoint endpoint = tried.size() < maxAttemptCount ? selectEndpoint(scope, tried) : null;
     boolean hasAlternative = endpoint != null || (fallback != null && scope == Scope.ALL);
-    if (!hasAlternative || !tryAcquire.test(nowNanos)) {
+    if (!hasAlternative || !tryAcquire.getAsBoolean()) {
       return false;
     }
     if (endpoint != null) {
@@ -220,7 +219,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     context.failureCount.increment();
     ErrorCode code = attemptFailure.getCode();
     FailureDetector detector = Objects.requireNonNull(attempt.endpoint).getFailureDetector();
-    if (code == ErrorCode.STORE_UNAVAILABLE) {
+    // A reader that has answered other requests meanwhile has only failed a miss.
+    if (code == ErrorCode.STORE_UNAVAILABLE && detector.getAnswerCount() == attempt.answerCount) {
       detector.recordStoreFailure(context.getNowNanos());
     }
     // A reader has validated the query itself, so only its own errors are final.
@@ -265,13 +265,16 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   private boolean tryImmediateRetry(ErrorCode code, FailureDetector detector) {
     if (!detector.isResponsive()) {
-      return tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_PER_ROUND, nowNanos -> true);
+      return tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_PER_ROUND, () -> true);
     }
     if (code == ErrorCode.OVERLOADED && deadline.isExpired(context.getNowNanos())) {
       return false;
     }
-    Scope scope = code == ErrorCode.OVERLOADED ? getOverloadScope() : Scope.ALL;
-    return tryAlternative(scope, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, context.budget::tryAcquire);
+    // Any other failure is one reader's, so leaving that reader moves load and adds none.
+    return code == ErrorCode.OVERLOADED
+        ? tryAlternative(
+            getOverloadScope(), Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, this::tryAcquireRetry)
+        : tryAlternative(Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, budget::tryAcquireHedge);
   }
 
   private static boolean isSameOnEveryReader(ErrorCode code) {
@@ -315,60 +318,93 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     long hintNanos =
         TimeUnit.MILLISECONDS.toNanos(
             Math.max(failure.getRetryAfterMillis(), MIN_RETRY_DELAY_MILLIS));
+    boolean isOverload = failure.getCode() == ErrorCode.OVERLOADED;
     long delayNanos = hintNanos + ThreadLocalRandom.current().nextLong(hintNanos / 2);
-    OptionalLong pacingNanos;
+    RetryBudget.Schedule schedule;
+    long nowNanos = context.getNowNanos();
     synchronized (this) {
       if (isRoundScheduled || isDone()) {
         return;
       }
-      long nowNanos = context.getNowNanos();
-      long remainingNanos = deadline.getRemainingNanos(nowNanos);
-      if (failure.getCode() == ErrorCode.OVERLOADED) {
-        delayNanos <<= Math.min(refusalCount++, MAX_BACKOFF_SHIFT);
-        pacingNanos = delayNanos < remainingNanos ? OptionalLong.of(0) : OptionalLong.empty();
+      long maxWaitNanos = deadline.getRemainingNanos(nowNanos);
+      if (isOverload) {
+        delayNanos = RetryBudget.computeBackoffNanos(delayNanos, refusalCount++);
       } else {
-        outageNanos += delayNanos;
-        pacingNanos =
-            outageNanos <= context.maxOutageNanos
-                ? context.budget.reserveDelay(nowNanos, remainingNanos - delayNanos)
-                : OptionalLong.empty();
+        maxWaitNanos = Math.min(maxWaitNanos, context.maxOutageNanos - outageNanos);
       }
-      isRoundScheduled = pacingNanos.isPresent();
+      isRoundScheduled = delayNanos < maxWaitNanos;
+      schedule =
+          isRoundScheduled
+              ? new RetryBudget.Schedule(
+                  roundCount++, nowNanos + maxWaitNanos, hintNanos, isOverload)
+              : null;
     }
-    if (pacingNanos.isPresent()) {
-      context.timer.accept(() -> startRound(failure), delayNanos + pacingNanos.getAsLong());
-    } else {
+    if (schedule == null) {
       failAfterLastAttempt(failure);
+    } else {
+      var round = new Round(failure, nowNanos);
+      context.timer.accept(() -> budget.submitRetry(round, schedule), delayNanos);
     }
+  }
+
+  private synchronized boolean tryAcquireRetry() {
+    boolean isAcquired = budget.tryAcquireRetry();
+    hasRetried |= isAcquired;
+    return isAcquired;
   }
 
   /** Makes every reader eligible again that has no attempt in flight. */
-  private void startRound(RoostException previousFailure) {
-    synchronized (this) {
-      isRoundScheduled = false;
-      attempts.removeIf(attempt -> attempt.isFinished);
-      if (isDone() || hasResponsiveAttempt()) {
-        return;
+  private final class Round implements RetryBudget.Retry {
+    private final RoostException previousFailure;
+    private final long scheduledNanos;
+
+    Round(RoostException previousFailure, long scheduledNanos) {
+      this.previousFailure = previousFailure;
+      this.scheduledNanos = scheduledNanos;
+    }
+
+    @Override
+    public boolean start() {
+      synchronized (HedgedCall.this) {
+        if (!endWait()) {
+          return false;
+        }
+        hasRetried = true;
+      }
+      Endpoint endpoint = selectEndpoint(Scope.ALL, listEndpoints());
+      if (endpoint == null) {
+        scheduleRound(previousFailure);
+        return false;
+      }
+      startAttempt(endpoint, Kind.RETRY);
+      return true;
+    }
+
+    @Override
+    public void expire() {
+      if (endWait()) {
+        failAfterLastAttempt(previousFailure);
       }
     }
-    Endpoint endpoint = selectEndpoint(Scope.ALL, listEndpoints());
-    if (endpoint != null
-        && (previousFailure.getCode() != ErrorCode.OVERLOADED || tryAcquireOverloadPermit())) {
-      startAttempt(endpoint, Kind.RETRY);
-    } else {
-      scheduleRound(previousFailure);
-    }
-  }
 
-  private synchronized boolean tryAcquireOverloadPermit() {
-    boolean isAcquired = context.budget.tryAcquireOverloadPermit(context.getNowNanos());
-    hasTakenPermit |= isAcquired;
-    return isAcquired;
+    /** Returns whether the call still depends on this round. */
+    private boolean endWait() {
+      synchronized (HedgedCall.this) {
+        isRoundScheduled = false;
+        if (previousFailure.getCode() != ErrorCode.OVERLOADED) {
+          outageNanos += context.getNowNanos() - scheduledNanos;
+        }
+        attempts.removeIf(attempt -> attempt.isFinished);
+        return !isDone() && !hasResponsiveAttempt();
+      }
+    }
   }
 
   private final class Attempt implements CallListener<R> {
     /** Null for the fallback, which receives no events. */
     private final @Nullable Endpoint endpoint;
+
+    private final int answerCount;
 
     private Endpoint.@Nullable Cancellable call;
     private boolean isFinished;
@@ -376,6 +412,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
     Attempt(@Nullable Endpoint endpoint) {
       this.endpoint = endpoint;
+      this.answerCount = endpoint == null ? 0 : endpoint.getFailureDetector().getAnswerCount();
     }
 
     void setCall(Endpoint.Cancellable startedCall) {
@@ -407,17 +444,20 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         onFailure(failure);
         return;
       }
+      boolean wasRetried;
       synchronized (HedgedCall.this) {
         // Not marked as finished before the result is set, lest a concurrent failure be the last.
         call = null;
-        if (hasTakenPermit) {
-          hasTakenPermit = false;
-          context.budget.recordAnsweredRetry();
-        }
+        wasRetried = hasRetried;
+        hasRetried = false;
       }
-      context.budget.recordReply();
+      endpoint.getFailureDetector().recordAnswer();
       complete(result);
       cancelAttempts();
+      budget.recordReplies(1);
+      if (wasRetried) {
+        budget.recordAnsweredRetry();
+      }
     }
 
     @Override
@@ -439,7 +479,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         }
       }
       return tryAlternative(
-          Scope.ALL, Kind.HEDGE, MAX_ATTEMPTS_PER_ROUND, context.budget::tryAcquireForFailover);
+          Scope.ALL, Kind.HEDGE, MAX_ATTEMPTS_PER_ROUND, budget::tryAcquireFailover);
     }
   }
 }

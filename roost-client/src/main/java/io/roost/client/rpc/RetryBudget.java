@@ -1,109 +1,235 @@
 package io.roost.client.rpc;
 
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the hedges and retries of one process, so that they cannot sustain an overload.
- * Thread-safe.
+ * Limits the hedges and retries of one class of requests to a share of its replies, so that they
+ * cannot sustain an overload. Time alone earns nothing. Thread-safe.
  *
- * <p>Each takes a token from a bucket that replies and time refill. Without a token, a hedge or an
- * immediate retry is not sent. A retry after an outage's backoff is postponed instead, to at most
- * 20,000 per second plus one per reply, because an outage earns no tokens and should fail no check
- * that can still meet its deadline.
+ * <p>Hedges and retries have separate tokens, so refused misses leave cached checks their hedges.
+ * An answered retry earns more than it took. So retries die out while over a third of them are
+ * refused, and multiply with each round trip once they are answered.
  *
- * <p>A retry after an overload's backoff needs a permit. An answered retry earns more than it took,
- * so retries stop while readers refuse most of them, and multiply as soon as readers have capacity.
+ * <p>A retry without a token waits, and sends nothing. One waiting call at a time is sent as a
+ * probe. Invariant: while a call waits, the next probe is scheduled.
  */
-public final class RetryBudget {
-  static final int MAX_TOKEN_COUNT = 1000;
+final class RetryBudget {
   static final int REPLIES_PER_TOKEN = 25;
-  static final long NANOS_PER_TOKEN = 100_000_000;
-  static final long RETRY_INTERVAL_NANOS = 50_000;
+  static final int MAX_HEDGE_TOKEN_COUNT = 1000;
+  static final int INITIAL_RETRY_TOKEN_COUNT = 10;
+  static final int MAX_RETRY_TOKEN_COUNT = 100;
 
-  // A call that stays on an unresponsive reader may fail, so leaving costs less and may overdraw.
-  static final int FAILOVERS_PER_TOKEN = 8;
-  static final int MAX_OVERDRAFT_TOKEN_COUNT = 250;
+  /** Leaving an unresponsive reader costs what its reply earns, and may overdraw this much. */
+  static final int MAX_FAILOVER_COUNT = 2500;
 
-  static final int MAX_PERMIT_COUNT = 2000;
-  private static final int REPLIES_PER_PERMIT = 10;
-  private static final long NANOS_PER_PERMIT = 5_000_000;
-  private static final double PERMITS_PER_ANSWERED_RETRY = 1.5;
+  /** Each consecutive refusal for overload doubles a delay, up to 8 times the hint. */
+  private static final int MAX_BACKOFF_SHIFT = 3;
 
-  /** The replies since {@code refillNanos}. A reply takes no lock. */
-  private final AtomicLong replyCount = new AtomicLong();
+  private static final int REPLIES_PER_ANSWERED_RETRY = REPLIES_PER_TOKEN * 3 / 2;
 
-  // Guarded by this.
-  private long refillNanos;
-  private double tokenCount = MAX_TOKEN_COUNT;
-  private double permitCount = MAX_PERMIT_COUNT;
-  private long backlogNanos;
+  /** A call whose backoff has ended. At most one method is called, once, and without a lock. */
+  interface Retry {
+    /** Starts an attempt, or returns false if the call needs none now. */
+    boolean start();
 
-  public RetryBudget(long nowNanos) {
-    refillNanos = nowNanos;
+    void expire();
   }
 
-  public void recordReply() {
-    replyCount.incrementAndGet();
-  }
+  /**
+   * The schedule of one retry.
+   *
+   * @param roundCount the number of earlier retries of its call
+   * @param hintNanos the time until the next probe if this retry is one
+   * @param isOverload whether unanswered probes lengthen that time
+   */
+  record Schedule(int roundCount, long expiryNanos, long hintNanos, boolean isOverload) {}
 
-  /** Returns whether a hedge or an immediate retry may be sent. */
-  public boolean tryAcquire(long nowNanos) {
-    return tryTakeTokens(1, 0, nowNanos);
-  }
+  private static final class Waiter {
+    final Schedule schedule;
+    final long sequence;
 
-  /** Returns whether an attempt that is in flight on an unresponsive reader may be hedged. */
-  boolean tryAcquireForFailover(long nowNanos) {
-    return tryTakeTokens(1.0 / FAILOVERS_PER_TOKEN, -MAX_OVERDRAFT_TOKEN_COUNT, nowNanos);
-  }
+    /** Cleared on leaving the queue, because the expiry timer keeps this object. */
+    @Nullable Retry retry;
 
-  private synchronized boolean tryTakeTokens(double count, int minRemainingCount, long nowNanos) {
-    refillTokens(nowNanos);
-    if (tokenCount - count < minRemainingCount) {
-      return false;
+    Waiter(Retry retry, Schedule schedule, long sequence) {
+      this.retry = retry;
+      this.schedule = schedule;
+      this.sequence = sequence;
     }
-    tokenCount -= count;
-    return true;
   }
 
-  /** Returns the extra delay of one retry, or nothing if it would reach {@code maxDelayNanos}. */
-  synchronized OptionalLong reserveDelay(long nowNanos, long maxDelayNanos) {
-    refillTokens(nowNanos);
-    long delayNanos = backlogNanos;
-    if (delayNanos >= maxDelayNanos) {
-      return OptionalLong.empty();
+  private final LongSupplier nanoClock;
+  private final ObjLongConsumer<Runnable> timer;
+  private final LongAdder replyCount = new LongAdder();
+  private volatile boolean hasWaiters;
+
+  // Guarded by this. The balances are in replies.
+  private long creditedReplyCount;
+  private long hedgeBalance = MAX_HEDGE_TOKEN_COUNT * REPLIES_PER_TOKEN;
+  private long retryBalance = INITIAL_RETRY_TOKEN_COUNT * REPLIES_PER_TOKEN;
+  private long waiterCount;
+  private boolean isProbeScheduled;
+  private int unansweredProbeCount;
+  private boolean isClosed;
+
+  /**
+   * Calls that fail again and again come last, so that they hold up no others. Otherwise the newest
+   * comes first, since in a lasting overload the oldest has no time left for an answer.
+   */
+  private final NavigableSet<Waiter> waiters =
+      new TreeSet<>(
+          Comparator.<Waiter>comparingInt(waiter -> waiter.schedule.roundCount)
+              .thenComparingLong(waiter -> -waiter.sequence));
+
+  RetryBudget(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer) {
+    this.nanoClock = nanoClock;
+    this.timer = timer;
+  }
+
+  static long computeBackoffNanos(long hintNanos, int earlierRefusalCount) {
+    return hintNanos << Math.min(earlierRefusalCount, MAX_BACKOFF_SHIFT);
+  }
+
+  void recordReplies(int count) {
+    replyCount.add(count);
+    if (hasWaiters) {
+      startWaiters();
     }
-    tryAcquire(nowNanos);
-    backlogNanos += RETRY_INTERVAL_NANOS;
-    return OptionalLong.of(delayNanos);
   }
 
-  /** Returns whether a retry may be sent now that the backoff of an overload has ended. */
-  synchronized boolean tryAcquireOverloadPermit(long nowNanos) {
-    refillTokens(nowNanos);
-    if (permitCount < 1) {
-      return false;
+  /** Records the reply to a call that has taken a retry token or was a probe. */
+  void recordAnsweredRetry() {
+    synchronized (this) {
+      unansweredProbeCount = 0;
+      addRetryBalance(REPLIES_PER_ANSWERED_RETRY);
     }
-    permitCount--;
-    tryAcquire(nowNanos);
-    return true;
+    startWaiters();
   }
 
-  /** Records the reply to a call that has taken a permit. */
-  synchronized void recordAnsweredRetry() {
-    permitCount = Math.min(MAX_PERMIT_COUNT, permitCount + PERMITS_PER_ANSWERED_RETRY);
+  synchronized boolean tryAcquireHedge() {
+    return tryTakeHedgeBalance(REPLIES_PER_TOKEN, 0);
   }
 
-  private void refillTokens(long nowNanos) {
-    long newReplyCount = replyCount.getAndSet(0);
-    long elapsedNanos = Math.max(0, nowNanos - refillNanos);
-    refillNanos += elapsedNanos;
-    double earnedCount =
-        (double) newReplyCount / REPLIES_PER_TOKEN + (double) elapsedNanos / NANOS_PER_TOKEN;
-    tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + earnedCount);
-    double earnedPermitCount =
-        (double) newReplyCount / REPLIES_PER_PERMIT + (double) elapsedNanos / NANOS_PER_PERMIT;
-    permitCount = Math.min(MAX_PERMIT_COUNT, permitCount + earnedPermitCount);
-    backlogNanos = Math.max(0, backlogNanos - elapsedNanos - newReplyCount * RETRY_INTERVAL_NANOS);
+  synchronized boolean tryAcquireFailover() {
+    return tryTakeHedgeBalance(1, -MAX_FAILOVER_COUNT);
+  }
+
+  synchronized boolean tryAcquireRetry() {
+    creditReplies();
+    boolean hasToken = retryBalance >= REPLIES_PER_TOKEN;
+    retryBalance -= hasToken ? REPLIES_PER_TOKEN : 0;
+    return hasToken || isClosed;
+  }
+
+  /** Starts {@code retry} once it has a token or is the probe, unless it expires first. */
+  void submitRetry(Retry retry, Schedule schedule) {
+    Waiter waiter;
+    synchronized (this) {
+      waiter = new Waiter(retry, schedule, waiterCount++);
+      waiters.add(waiter);
+      hasWaiters = true;
+    }
+    startWaiters();
+    startProbe();
+    synchronized (this) {
+      if (waiter.retry == null) {
+        return;
+      }
+    }
+    timer.accept(() -> expireWaiter(waiter), schedule.expiryNanos - nanoClock.getAsLong());
+  }
+
+  /** Starts all waiting and later retries, whose attempts then fail. */
+  void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    startWaiters();
+  }
+
+  private void startWaiters() {
+    while (true) {
+      Retry retry;
+      synchronized (this) {
+        if (waiters.isEmpty() || !tryAcquireRetry()) {
+          return;
+        }
+        retry = removeWaiter(waiters.first());
+      }
+      if (retry == null || !retry.start()) {
+        addRetryBalance(REPLIES_PER_TOKEN);
+      }
+    }
+  }
+
+  private void startProbe() {
+    while (true) {
+      Retry retry;
+      long intervalNanos;
+      synchronized (this) {
+        if (isProbeScheduled || waiters.isEmpty()) {
+          return;
+        }
+        isProbeScheduled = true;
+        Schedule schedule = waiters.first().schedule;
+        intervalNanos =
+            computeBackoffNanos(schedule.hintNanos, schedule.isOverload ? unansweredProbeCount : 0);
+        unansweredProbeCount = Math.min(unansweredProbeCount + 1, MAX_BACKOFF_SHIFT);
+        retry = removeWaiter(waiters.first());
+      }
+      if (retry != null && retry.start()) {
+        timer.accept(
+            () -> {
+              endProbeInterval();
+              startProbe();
+            },
+            intervalNanos);
+        return;
+      }
+      endProbeInterval();
+    }
+  }
+
+  private synchronized void endProbeInterval() {
+    isProbeScheduled = false;
+  }
+
+  private void expireWaiter(Waiter waiter) {
+    Retry retry = removeWaiter(waiter);
+    if (retry != null) {
+      retry.expire();
+    }
+  }
+
+  private synchronized @Nullable Retry removeWaiter(Waiter waiter) {
+    Retry retry = waiter.retry;
+    waiter.retry = null;
+    waiters.remove(waiter);
+    hasWaiters = !waiters.isEmpty();
+    return retry;
+  }
+
+  private boolean tryTakeHedgeBalance(int amount, int minBalance) {
+    creditReplies();
+    boolean isAffordable = hedgeBalance - amount >= minBalance;
+    hedgeBalance -= isAffordable ? amount : 0;
+    return isAffordable;
+  }
+
+  private void creditReplies() {
+    long newCount = replyCount.sum() - creditedReplyCount;
+    creditedReplyCount += newCount;
+    hedgeBalance = Math.min(MAX_HEDGE_TOKEN_COUNT * REPLIES_PER_TOKEN, hedgeBalance + newCount);
+    addRetryBalance(newCount);
+  }
+
+  private synchronized void addRetryBalance(long amount) {
+    retryBalance = Math.min(MAX_RETRY_TOKEN_COUNT * REPLIES_PER_TOKEN, retryBalance + amount);
   }
 }

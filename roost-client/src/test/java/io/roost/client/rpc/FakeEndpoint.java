@@ -7,11 +7,14 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
 
 /** An endpoint whose events the test delivers. */
 final class FakeEndpoint implements Endpoint {
   final Member member;
   final FailureDetector detector;
+  private final List<CallListener<?>> pendingCalls = new ArrayList<>();
   CallListener<?> lastCall;
   Deadline lastDeadline;
   int callCount;
@@ -31,6 +34,22 @@ final class FakeEndpoint implements Endpoint {
 
   void sendError(ErrorCode code) {
     lastCall.onFailure(new RoostException(code, "injected failure"));
+  }
+
+  /** Returns the calls since the last use of this method. */
+  List<CallListener<?>> takePendingCalls() {
+    List<CallListener<?>> calls = new ArrayList<>(pendingCalls);
+    pendingCalls.clear();
+    return calls;
+  }
+
+  void answerPendingCalls() {
+    takePendingCalls().forEach(call -> call.onReply(null, 0));
+  }
+
+  void failPendingCalls(ErrorCode code) {
+    takePendingCalls()
+        .forEach(call -> call.onFailure(new RoostException(code, "injected failure")));
   }
 
   void closeConnection() {
@@ -62,6 +81,7 @@ final class FakeEndpoint implements Endpoint {
   public <R> Cancellable startCall(
       Request<R> request, RequestContext context, CallListener<R> listener) {
     lastCall = listener;
+    pendingCalls.add(listener);
     lastDeadline = context.deadline();
     callCount++;
     return () -> cancellationCount++;

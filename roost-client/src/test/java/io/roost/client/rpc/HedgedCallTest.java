@@ -14,10 +14,13 @@ import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Requests;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,12 +30,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgedCallTest {
   private static final Deadline DEADLINE = new Deadline(5_000_000_000L);
 
+
+  private record TimerTask(long dueNanos, Runnable task) {}
+
   private final FleetLatency latency = new FleetLatency();
   private final FakeEndpoint replica = new FakeEndpoint(0, latency);
   private final FakeEndpoint standby = new FakeEndpoint(1, latency);
   private final FakeEndpoint lastChoice = new FakeEndpoint(2, latency);
   private final List<Kind> attempts = new ArrayList<>();
-  private final Queue<Runnable> timerTasks = new ArrayDeque<>();
+  private final Queue<TimerTask> timerTasks =
+      new PriorityQueue<>(Comparator.comparingLong(TimerTask::dueNanos));
   private final CompletableFuture<String> localResult = new CompletableFuture<>();
   private Deadline replyDeadline = DEADLINE;
   private long nowNanos;
@@ -45,8 +52,9 @@ class HedgedCallTest {
           () -> nowNanos,
           (task, delayNanos) -> {
             lastDelayNanos = delayNanos;
-            timerTasks.add(task);
+            timerTasks.add(new TimerTask(nowNanos + delayNanos, task));
           });
+  private final RetryBudget budget = context.getBudget(RequestClass.CHECK);
 
   @Test
   void takesTheFirstReplyAndCancelsTheOtherAttempt() {
@@ -104,7 +112,7 @@ class HedgedCallTest {
     for (long minDelayMillis : new long[] {100, 200, 400, 800, 800}) {
       replica.sendError(ErrorCode.OVERLOADED);
       assertThat(lastDelayNanos / 1_000_000).isBetween(minDelayMillis, minDelayMillis * 3 / 2);
-      timerTasks.remove().run();
+      runRound(() -> {});
     }
     nowNanos = DEADLINE.nanos() - 1;
     replica.sendError(ErrorCode.OVERLOADED);
@@ -168,46 +176,115 @@ class HedgedCallTest {
     assertFailure(call, ErrorCode.OVERLOADED);
   }
 
-  @Test
-  void stopsRetryingWhileRetriesAreRefusedAndAnswersEveryCallOnceTheyAreNot() {
-    int callCount = 10 * RetryBudget.MAX_PERMIT_COUNT;
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "STORE_UNAVAILABLE"})
+  void waitingCallsFollowOneProbeAndAreAllAnsweredOnceItIs(ErrorCode code) {
+    standby.detector.setResponsive(false);
+    lastChoice.detector.setResponsive(false);
+    int callCount = 20_000;
     List<CompletableFuture<String>> calls = new ArrayList<>();
     for (int i = 0; i < callCount; i++) {
       calls.add(startCall(null));
-      replica.sendError(ErrorCode.OVERLOADED);
     }
-    for (int round = 0; round < 5; round++) {
-      runRound(() -> replica.sendError(ErrorCode.OVERLOADED));
-    }
-    assertThat(replica.callCount).isEqualTo(callCount + RetryBudget.MAX_PERMIT_COUNT);
+    advanceClock(3000, () -> replica.failPendingCalls(code));
+    // At most one probe per hint of 100 ms.
+    assertThat(replica.callCount - callCount - RetryBudget.INITIAL_RETRY_TOKEN_COUNT)
+        .isBetween(4, 30);
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
 
-    nowNanos += 10_000_000;
-    runRound(replica::sendReply);
+    advanceClock(1000, replica::answerPendingCalls);
     assertThat(calls).allMatch(call -> replica.toString().equals(call.getNow("")));
   }
 
   @Test
-  void failsOverAndWaitsOutAnOutageWithoutOverloadPermits() {
-    while (context.budget.tryAcquireOverloadPermit(nowNanos)) {}
-    var call = startCall(null);
-    replica.closeConnection();
-    standby.sendError(ErrorCode.STORE_UNAVAILABLE);
-    replica.detector.setResponsive(true);
-    runRound(replica::sendReply);
+  void failsAWaitingCallWithItsRefusalAtTheDeadline() {
+    List<CompletableFuture<String>> calls = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      calls.add(startCall(null));
+    }
+    advanceClock(5000, () -> replica.failPendingCalls(ErrorCode.OVERLOADED));
 
-    assertThat(call).isCompletedWithValue(replica.toString());
+    calls.forEach(call -> assertFailure(call, ErrorCode.OVERLOADED));
   }
 
-  /**
-   * Runs the scheduled rounds, and {@code response} for each attempt that they send the replica.
-   */
-  private void runRound(Runnable response) {
-    for (int remainingCount = timerTasks.size(); remainingCount > 0; remainingCount--) {
-      int previousCallCount = replica.callCount;
-      timerTasks.remove().run();
-      if (replica.callCount > previousCallCount) {
-        response.run();
+  @Test
+  void failsWaitingCallsOnClose() {
+    List<CompletableFuture<String>> calls = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      calls.add(startCall(null));
+    }
+    advanceClock(200, () -> replica.failPendingCalls(ErrorCode.OVERLOADED));
+    context.close();
+    advanceClock(500, () -> replica.failPendingCalls(ErrorCode.READER_UNAVAILABLE));
+
+    calls.forEach(call -> assertFailure(call, ErrorCode.READER_UNAVAILABLE));
+  }
+
+  /** The reader answers {@code capacity} of each millisecond's attempts, chosen at random. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 16})
+  void keepsAnOverloadedReaderBusyWithFewAttempts(int overloadFactor) {
+    int capacity = 4;
+    int durationMillis = 3000;
+    var random = new Random(1);
+    var refusal = new RoostException(ErrorCode.OVERLOADED, "full");
+    List<CompletableFuture<String>> calls = new ArrayList<>();
+    advanceClock(
+        durationMillis,
+        () -> {
+          for (int i = 0; i < overloadFactor * capacity; i++) {
+            calls.add(startCall(null));
+          }
+          List<CallListener<?>> arrivals = replica.takePendingCalls();
+          Collections.shuffle(arrivals, random);
+          arrivals.subList(0, capacity).forEach(call -> call.onReply(null, 0));
+          arrivals.subList(capacity, arrivals.size()).forEach(call -> call.onFailure(refusal));
+        });
+
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(capacity * durationMillis);
+    assertThat((double) replica.callCount / calls.size()).isLessThan(1.2);
+  }
+
+  @Test
+  void hedgesAfterRefusalsHaveUsedEveryRetryToken() {
+    while (budget.tryAcquireRetry()) {}
+    var call = startCall(null);
+    replica.lastCall.onOverdue();
+    standby.sendReply();
+
+    assertThat(call).isCompletedWithValue(standby.toString());
+  }
+
+  @Test
+  void doesNotSuspectAReaderThatAnswersChecksWhileOneMissFails() {
+    var unusedMiss = startCall(null);
+    CallListener<?> miss = replica.lastCall;
+    var unusedHit = startCall(null);
+    replica.sendReply();
+    miss.onFailure(new RoostException(ErrorCode.STORE_UNAVAILABLE, "injected failure"));
+
+    assertThat(replica.detector.isSuspected(0)).isFalse();
+  }
+
+  /** Runs the timers that are due and then {@code response}, once for each millisecond. */
+  private void advanceClock(int millis, Runnable response) {
+    for (int i = 0; i < millis; i++) {
+      nowNanos += 1_000_000;
+      while (!timerTasks.isEmpty() && timerTasks.peek().dueNanos <= nowNanos) {
+        timerTasks.remove().task.run();
       }
+      response.run();
+    }
+  }
+
+  /** Runs the next timer at once, and {@code response} if it sends the replica an attempt. */
+  private void runRound(Runnable response) {
+    int previousCallCount = replica.callCount;
+    if (!timerTasks.isEmpty()) {
+      timerTasks.remove().task.run();
+    }
+    if (replica.callCount > previousCallCount) {
+      response.run();
     }
   }
 
@@ -359,9 +436,7 @@ class HedgedCallTest {
   }
 
   private void exhaustBudget() {
-    for (int i = 0; i < RetryBudget.MAX_TOKEN_COUNT; i++) {
-      context.budget.tryAcquire(nowNanos);
-    }
+    while (budget.tryAcquireHedge()) {}
   }
 
   private static void assertFailure(CompletableFuture<String> call, ErrorCode expectedCode) {

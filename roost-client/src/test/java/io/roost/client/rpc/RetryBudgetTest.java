@@ -1,54 +1,67 @@
 package io.roost.client.rpc;
 
-import static io.roost.client.rpc.RetryBudget.RETRY_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RetryBudgetTest {
-  private static final long MAX_DELAY_NANOS = 2 * RETRY_INTERVAL_NANOS;
-
-  private final RetryBudget budget = new RetryBudget(0);
-
-  @Test
-  void refillsByRepliesAndTimeUpToTheBurst() {
-    recordReplies(1000);
-    assertThat(drainTokens(0)).isEqualTo(RetryBudget.MAX_TOKEN_COUNT);
-
-    recordReplies(2 * RetryBudget.REPLIES_PER_TOKEN);
-    assertThat(drainTokens(0)).isEqualTo(2);
-    assertThat(drainTokens(3 * RetryBudget.NANOS_PER_TOKEN)).isEqualTo(3);
-  }
+  private final RetryBudget budget = new RetryBudget(() -> 0, (task, delayNanos) -> {});
+  private final List<String> startedNames = new ArrayList<>();
 
   @Test
-  void postponesRetriesAndRefusesThoseThatWouldMissTheirDeadline() {
-    recordReplies(100);
-    assertThat(budget.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(0);
-    assertThat(budget.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(RETRY_INTERVAL_NANOS);
-    assertThat(budget.reserveDelay(0, MAX_DELAY_NANOS)).isEmpty();
+  void refillsByRepliesUpToTheBurst() {
+    budget.recordReplies(1_000_000);
+    assertThat(drainTokens(budget::tryAcquireHedge)).isEqualTo(RetryBudget.MAX_HEDGE_TOKEN_COUNT);
+    assertThat(drainTokens(budget::tryAcquireRetry)).isEqualTo(RetryBudget.MAX_RETRY_TOKEN_COUNT);
 
-    recordReplies(1);
-    assertThat(budget.reserveDelay(0, MAX_DELAY_NANOS)).hasValue(RETRY_INTERVAL_NANOS);
-    assertThat(budget.reserveDelay(MAX_DELAY_NANOS, MAX_DELAY_NANOS)).hasValue(0);
-    assertThat(drainTokens(MAX_DELAY_NANOS)).isEqualTo(RetryBudget.MAX_TOKEN_COUNT - 4);
+    budget.recordReplies(2 * RetryBudget.REPLIES_PER_TOKEN);
+    assertThat(drainTokens(budget::tryAcquireHedge)).isEqualTo(2);
+    assertThat(drainTokens(budget::tryAcquireRetry)).isEqualTo(2);
   }
 
   @Test
   void allowsABoundedNumberOfFailoversAfterHedgesHaveUsedEveryToken() {
-    drainTokens(0);
+    drainTokens(budget::tryAcquireHedge);
+    assertThat(drainTokens(budget::tryAcquireFailover)).isEqualTo(RetryBudget.MAX_FAILOVER_COUNT);
 
-    assertThat(IntStream.range(0, 100_000).filter(i -> budget.tryAcquireForFailover(0)))
-        .hasSize(RetryBudget.FAILOVERS_PER_TOKEN * RetryBudget.MAX_OVERDRAFT_TOKEN_COUNT);
+    budget.recordReplies(7);
+    assertThat(drainTokens(budget::tryAcquireFailover)).isEqualTo(7);
   }
 
-  private void recordReplies(int count) {
-    IntStream.range(0, count).forEach(i -> budget.recordReply());
+  @Test
+  void startsNewCallsFirstAndRepeatedFailuresLast() {
+    drainTokens(budget::tryAcquireRetry);
+    submitRetry("probe", 0);
+    submitRetry("old", 0);
+    submitRetry("new", 0);
+    submitRetry("repeated", 1);
+    submitRetry("cancelled", 0);
+    assertThat(startedNames).containsExactly("probe");
+
+    budget.recordReplies(3 * RetryBudget.REPLIES_PER_TOKEN);
+    assertThat(startedNames).containsExactly("probe", "new", "old", "repeated");
   }
 
-  private int drainTokens(long nowNanos) {
+  private void submitRetry(String name, int roundCount) {
+    budget.submitRetry(
+        new RetryBudget.Retry() {
+          @Override
+          public boolean start() {
+            return !name.equals("cancelled") && startedNames.add(name);
+          }
+
+          @Override
+          public void expire() {}
+        },
+        new RetryBudget.Schedule(roundCount, 1000, 100, true));
+  }
+
+  private static int drainTokens(BooleanSupplier tryAcquire) {
     int count = 0;
-    while (budget.tryAcquire(nowNanos)) {
+    while (tryAcquire.getAsBoolean()) {
       count++;
     }
     return count;
