@@ -25,14 +25,16 @@ class SplitBatchFleetTest {
 
   /** 128 pairs of ids, evenly spaced over the id space. */
   private static final long[] IDS =
-      LongStream.range(0, 256).map(index -> (index / 2 << 25) + index % 2 * 64).toArray();
+      LongStream.range(0, 256).map(index -> ((index / 2) << 25) + index % 2 * 64).toArray();
 
   @AutoClose private final ReaderFleet fleet = new ReaderFleet();
 
   @Test
   void answersEveryIdFromTheReportedVersionWhileVersionsChange() {
     // 32 MiB, which is several partitions.
-    fleet.publish("wide", IntStream.range(0, 1 << 24).map(index -> (index / 2 << 9) + index % 2 * 64).toArray());
+    fleet.publish(
+        "wide",
+        IntStream.range(0, 1 << 24).map(index -> ((index / 2) << 9) + index % 2 * 64).toArray());
     publishFlag(1);
     List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
     ReaderFleet.waitForMembers(readers);

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgedCallTest {
   private static final Deadline DEADLINE = new Deadline(5_000_000_000L);
 
-
   private record TimerTask(long dueNanos, Runnable task) {}
 
   private final FleetLatency latency = new FleetLatency();
