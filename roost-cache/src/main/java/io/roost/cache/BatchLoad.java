@@ -7,45 +7,31 @@ import io.roost.cache.index.PageTable;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.memory.PageStore;
 import io.roost.storage.SegmentVersion;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers many ids of one version. The ids of a page wait as one group, and nearby pages share a
- * read, so the cost depends on the pages and not on the ids. Confined to the cache thread.
- *
- * <p>Invariant: every id before {@code nextIndex} is answered or belongs to a pending read. A
- * read's weight is its length in {@link #WEIGHT_UNIT_BYTES}, and no read starts while the pending
- * ones weigh {@code maxWeight}. See journal/cold-batches.md.
+ * The missed ids of one batch in one version, whose reads the {@link BatchLoader} plans. The ids of
+ * a page wait as one group, and are answered from the fetched bytes. Confined to the cache thread.
  */
 final class BatchLoad {
-  private static final int WEIGHT_UNIT_BYTES = 64 << 10;
-
-  /** Longer reads would compete with scans for the long buffers of the fetch pool. */
-  private static final int MAX_READ_BYTES = 252 << 10;
-
-  /** A read may span this many consecutive pages that no id needs. */
-  private static final int MAX_GAP_PAGE_COUNT = 2;
-
-  private static final class PendingRead {
-    int weight;
-    int pageCount;
-  }
+  /** Orders the loads. */
+  final long tag;
 
   private final CacheController controller;
   private final SegmentVersion version;
   private final int[] ids;
-  private final int maxWeight;
-  private final Priority priority;
   private final boolean[] members;
   private final CompletableFuture<boolean[]> result;
-  private int nextIndex;
+
+  /** The indexes of the ids that are neither answered nor waiting for a read in flight. */
+  private final BitSet openIndexes = new BitSet();
 
   /** The ids before this index have been counted as probes. */
   private int nextCountedIndex;
 
-  private int pendingWeight;
-  private boolean isAdvancing;
-  private boolean isOpening;
+  private int unansweredCount;
   private boolean hasOpened;
 
   /** {@code ids} must be in unsigned order. */
@@ -53,63 +39,93 @@ final class BatchLoad {
       CacheController controller,
       SegmentVersion version,
       int[] ids,
-      int maxWeight,
-      Priority priority,
+      long tag,
       CompletableFuture<boolean[]> result) {
     this.controller = controller;
     this.version = version;
     this.ids = ids;
-    this.maxWeight = maxWeight;
-    this.priority = priority;
+    this.tag = tag;
     this.result = result;
     this.members = new boolean[ids.length];
+    this.unansweredCount = ids.length;
+    openIndexes.set(0, ids.length);
+    recordAnswers(0);
   }
 
-  /** Starts reads up to the weight limit, and completes the result once every id is answered. */
-  void startRequests() {
-    if (isAdvancing) {
-      return;
-    }
-    isAdvancing = true;
+  boolean needsReads() {
+    return !result.isDone() && !openIndexes.isEmpty();
+  }
+
+  boolean needsKeys(int firstKey, int lastKey) {
+    int index = findIndex(firstKey);
+    return openIndexes.get(index) && ids[index] >>> 16 <= lastKey && !result.isDone();
+  }
+
+  int getNextKey() {
+    return ids[openIndexes.nextSetBit(0)] >>> 16;
+  }
+
+  /**
+   * Handles the next ids that need no new read. Returns the version if {@link #getNextKey} then
+   * needs one, or null if the load needs no more reads or waits for the version's directory.
+   */
+  @Nullable CachedVersion advanceToNextRead() {
     try {
-      while (!result.isDone()
-          && !isOpening
-          && nextIndex < ids.length
-          && pendingWeight < maxWeight) {
-        int key = ids[nextIndex] >>> 16;
+      while (needsReads()) {
+        int key = getNextKey();
         CachedVersion cached = controller.index.findCovering(version, key, key);
-        if (cached != null) {
-          countProbes(cached);
-          answerNextPages(cached);
-        } else {
+        if (cached == null) {
           openVersion(key);
+          return null;
+        }
+        countProbes(cached);
+        int entry = cached.table.findEntry(key);
+        if (key < cached.table.getFirstKey(entry)) {
+          int startIndex = openIndexes.nextSetBit(0);
+          int endIndex = findIndex(key + 1);
+          openIndexes.clear(startIndex, endIndex);
+          recordAnswers(endIndex - startIndex);
+        } else if (cached.table.needsRead(entry)) {
+          return cached;
+        } else {
+          var _ = requestPages(cached, entry, entry);
         }
       }
     } catch (RuntimeException failure) {
       result.completeExceptionally(failure);
     }
-    isAdvancing = false;
-    if (nextIndex == ids.length && pendingWeight == 0) {
-      result.complete(members);
+    return null;
+  }
+
+  /** Answers the ids of pages that are cached or being read, and returns the number of pages. */
+  int requestPages(CachedVersion cached, int firstEntry, int lastEntry) {
+    PageTable table = cached.table;
+    int pageCount = 0;
+    for (int entry = firstEntry; entry <= lastEntry; entry++) {
+      if (needsKeys(table.getFirstKey(entry), table.getLastKey(entry))) {
+        pageCount++;
+        requestPage(
+            cached,
+            entry,
+            findIndex(table.getFirstKey(entry)),
+            findIndex(table.getLastKey(entry) + 1));
+      }
     }
+    return pageCount;
   }
 
   /** The first table covers this reader's partitions. A second one covers all the remaining ids. */
   private void openVersion(int key) {
     int lastKey = hasOpened ? ids[ids.length - 1] >>> 16 : key;
-    isOpening = true;
     hasOpened = true;
     controller.openVersion(
         version,
         key,
         lastKey,
-        priority,
+        Priority.BATCH,
         result,
         this::countProbes,
-        _ -> {
-          isOpening = false;
-          startRequests();
-        });
+        _ -> controller.batchLoader.resumeLoad(this));
   }
 
   /**
@@ -124,9 +140,9 @@ final class BatchLoad {
       int entry = table.findEntry(key);
       int startIndex = nextCountedIndex;
       if (key < table.getFirstKey(entry)) {
-        nextCountedIndex = skipKeysBelow(startIndex, table.getFirstKey(entry));
+        nextCountedIndex = findIndex(table.getFirstKey(entry));
       } else if (table.isPage(entry)) {
-        nextCountedIndex = skipKeysBelow(startIndex, table.getLastKey(entry) + 1);
+        nextCountedIndex = findIndex(table.getLastKey(entry) + 1);
         int idCount = nextCountedIndex - startIndex;
         controller.counter.countProbes(cached, key, idCount, idCount);
         if (startIndex == 0 || nextCountedIndex == ids.length) {
@@ -141,45 +157,24 @@ final class BatchLoad {
     }
   }
 
-  /** Handles the page of the next id and the pages that share its read. */
-  private void answerNextPages(CachedVersion cached) {
-    PageTable table = cached.table;
-    int firstEntry = table.findEntry(ids[nextIndex] >>> 16);
-    if (ids[nextIndex] >>> 16 < table.getFirstKey(firstEntry)) {
-      nextIndex = skipKeysBelow(nextIndex, table.getFirstKey(firstEntry));
+  private void requestPage(CachedVersion cached, int entry, int startIndex, int endIndex) {
+    openIndexes.clear(startIndex, endIndex);
+    CachedPage page = cached.table.getPage(entry);
+    if (page != null && page.isCached() && tryProbePage(page, startIndex, endIndex)) {
+      recordAnswers(endIndex - startIndex);
       return;
     }
-    int lastEntry = findReadEnd(table, firstEntry);
-    if (lastEntry > firstEntry) {
-      var _ = controller.pageLoader.fetchPages(cached, firstEntry, lastEntry, priority);
-    }
-    var read = new PendingRead();
-    read.weight = Math.ceilDiv(table.getRangeLength(firstEntry, lastEntry), WEIGHT_UNIT_BYTES);
-    for (int entry = firstEntry; entry <= lastEntry; entry++) {
-      int startIndex = skipKeysBelow(nextIndex, table.getFirstKey(entry));
-      nextIndex = skipKeysBelow(startIndex, table.getLastKey(entry) + 1);
-      if (startIndex < nextIndex) {
-        answerPage(cached, entry, startIndex, nextIndex, read);
-      }
-    }
-    pendingWeight += read.pageCount > 0 ? read.weight : 0;
-  }
-
-  /** Returns the last page that is worth reading together with {@code firstEntry}. */
-  private int findReadEnd(PageTable table, int firstEntry) {
-    int lastEntry = firstEntry;
-    int index = nextIndex;
-    for (int entry = firstEntry;
-        entry - lastEntry <= MAX_GAP_PAGE_COUNT + 1
-            && table.needsRead(entry)
-            && table.getRangeLength(firstEntry, entry) <= MAX_READ_BYTES;
-        entry++) {
-      index = skipKeysBelow(index, table.getFirstKey(entry));
-      if (index < ids.length && ids[index] >>> 16 <= table.getLastKey(entry)) {
-        lastEntry = entry;
-      }
-    }
-    return lastEntry;
+    controller.pageLoader.readPage(
+        cached,
+        entry,
+        Priority.BATCH,
+        result,
+        (bytes, offset) -> {
+          for (int i = startIndex; i < endIndex; i++) {
+            members[i] = Page.contains(bytes, offset, ids[i]);
+          }
+          recordAnswers(endIndex - startIndex);
+        });
   }
 
   /** Returns false if the page's memory has been released. */
@@ -194,35 +189,24 @@ final class BatchLoad {
     return true;
   }
 
-  private void answerPage(
-      CachedVersion cached, int entry, int startIndex, int endIndex, PendingRead read) {
-    CachedPage page = cached.table.getPage(entry);
-    if (page != null && page.isCached() && tryProbePage(page, startIndex, endIndex)) {
-      return;
+  private void recordAnswers(int idCount) {
+    unansweredCount -= idCount;
+    if (unansweredCount == 0) {
+      result.complete(members);
     }
-    read.pageCount++;
-    controller.pageLoader.readPage(
-        cached,
-        entry,
-        priority,
-        result,
-        (bytes, offset) -> {
-          for (int i = startIndex; i < endIndex; i++) {
-            members[i] = Page.contains(bytes, offset, ids[i]);
-          }
-          if (--read.pageCount == 0) {
-            pendingWeight -= read.weight;
-            startRequests();
-          }
-        });
   }
 
-  /** Returns the first index from {@code startIndex} whose id has at least {@code key}. */
-  private int skipKeysBelow(int startIndex, int key) {
-    int index = startIndex;
-    while (index < ids.length && ids[index] >>> 16 < key) {
-      index++;
+  /** Returns the first index whose id has at least {@code key}. */
+  private int findIndex(int key) {
+    int low = 0;
+    for (int high = ids.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (ids[middle] >>> 16 < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return index;
+    return low;
   }
 }

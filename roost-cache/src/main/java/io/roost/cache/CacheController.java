@@ -54,6 +54,7 @@ final class CacheController {
   final ProbeCounter counter;
   final PinWindow missWindow;
   final PageLoader pageLoader;
+  final BatchLoader batchLoader = new BatchLoader(this);
   final DirectoryLoader directoryLoader;
   final VersionLifecycle versions;
   final PageImporter importer;
@@ -211,6 +212,7 @@ final class CacheController {
     missWindow.unpinExpiredPages();
     readAheadWindow.unpinExpiredPages();
     importer.startTick();
+    batchLoader.removeEndedLoads();
     pageLoader.cancelAbandonedReads();
     directoryLoader.removeCancelledWaiters();
     versions.retireVersions();

@@ -6,7 +6,6 @@ import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.ProbeBuffer;
 import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.PageSource;
-import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.ReadCost;
 import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.PageStore;
@@ -189,9 +188,7 @@ public final class SegmentCache {
   public CompletableFuture<boolean[]> loadAll(
       SegmentVersion version, int[] sortedIds, int maxReadCount) {
     missCount.add(sortedIds.length);
-    return submit(result ->
-        new BatchLoad(controller, version, sortedIds, maxReadCount, Priority.BATCH, result)
-            .startRequests());
+    return submit(result -> controller.batchLoader.startLoad(version, sortedIds, result));
   }
 
   public CompletableFuture<Boolean> load(SegmentVersion version, int id, RequestContext context) {

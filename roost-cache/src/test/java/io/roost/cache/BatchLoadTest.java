@@ -6,8 +6,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -68,6 +70,53 @@ class BatchLoadTest {
     assertThat(loadAll(version, listMultiples(200_000_000), 128).resultNow()).containsOnly(true);
     assertThat(fixture.readBytes - fixture.cache.getStatistics().prefetchedBytes())
         .isLessThan(version.object().length() / 2);
+  }
+
+  @Test
+  void waitingBatchesShareReads() {
+    int singleReadCount = countReadsOfBatches(1);
+    assertThat(countReadsOfBatches(16)).isLessThan(3 * singleReadCount);
+  }
+
+  @Test
+  void smallBatchPassesLargeOnes() {
+    SegmentVersion template = addLargeObject();
+    fixture.refusesPrefetch = true;
+    List<SegmentVersion> versions =
+        IntStream.range(0, 40).mapToObj(i -> fixture.copyObject("s" + i, 1, template)).toList();
+    versions.forEach(version -> fixture.checkId(version, 0));
+    Queue<Runnable> reads = new ArrayDeque<>();
+    fixture.readExecutor = reads::add;
+    List<CompletableFuture<boolean[]>> large =
+        versions.stream().map(version -> loadAll(version, listMultiples(400_000), 0)).toList();
+    var small = loadAll(versions.getLast(), new int[] {2_000_000_000}, 0);
+    while (!small.isDone()) {
+      reads.remove().run();
+      fixture.runTasks();
+    }
+
+    assertThat(large).filteredOn(CompletableFuture::isDone).hasSizeLessThan(5);
+  }
+
+  /** Each batch needs a twelfth of the pages of 64 objects, which are too many to read at once. */
+  private static int countReadsOfBatches(int batchCount) {
+    var fixture = new CacheFixture(4 << 20, 4 << 20);
+    fixture.refusesPrefetch = true;
+    SegmentVersion template = fixture.addObject("large", 1, listMultiples(1000));
+    List<SegmentVersion> versions =
+        IntStream.range(0, 64).mapToObj(i -> fixture.copyObject("s" + i, 1, template)).toList();
+    int idCount = fixture.parseDirectory(template).getPageCount() / 12;
+    var random = new SplittableRandom(1);
+    List<CompletableFuture<boolean[]>> results = new ArrayList<>();
+    for (int batch = 0; batch < batchCount; batch++) {
+      for (SegmentVersion version : versions) {
+        int[] ids = random.ints(idCount, 0, 4_000_000).sorted().map(i -> i * 1000).toArray();
+        results.add(fixture.cache.loadAll(version, ids, 0));
+      }
+    }
+    fixture.runTasks();
+    results.forEach(result -> assertThat(result.resultNow()).containsOnly(true));
+    return fixture.readCount;
   }
 
   @Test

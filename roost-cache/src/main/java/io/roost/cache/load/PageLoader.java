@@ -95,7 +95,7 @@ public final class PageLoader {
    * Returns the length of the aligned blocks in which the version should be read, a power of two,
    * or 0 unless the store limits requests.
    */
-  int getBlockLength(CachedVersion version) {
+  public int getBlockLength(CachedVersion version) {
     double length = MAX_BYTES_PER_SECOND / rateLimits.applyAsDouble(version.version.getObjectKey());
     return Integer.highestOneBit((int) Math.min(length, RangeFetcher.MAX_LENGTH));
   }
