@@ -2,12 +2,13 @@ package io.roost.cache;
 
 import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
 import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.Prefetcher;
-import io.roost.cache.policy.CacheClock;
 import io.roost.cache.policy.EvictionQueue;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the planner's assignments and rates. Confined to the cache thread. */
@@ -26,9 +28,6 @@ final class FleetUpdates {
 
   /** The cost of looking up a version's placement, in table entries. */
   private static final int VERSION_COST_ENTRIES = 50;
-
-  /** A new replica may fill from the former one for this long. */
-  private static final int HANDOVER_TICKS = 5 * CacheClock.TICKS_PER_SECOND;
 
   private final CacheController controller;
   private final VersionIndex index;
@@ -73,20 +72,46 @@ final class FleetUpdates {
     versions.prefetcher.startReads();
   }
 
-  LoadProgress measureProgress() {
+  /** Measures {@code segment}, or all segments if it is null. */
+  LoadProgress measureProgress(@Nullable String segment) {
     if (isUpdatingRoles) {
       return LoadProgress.UNKNOWN;
     }
     int minRank = versions.prefetcher.getMinRank(Role.REPLICA);
-    double missingHitRate = 0;
+    double servedRate = 0;
+    double incomingRate = 0;
     double shareHitRate = 0;
-    for (CachedVersion cached : index.listVersions()) {
-      if (!cached.isReplaced) {
-        missingHitRate += controller.ranker.sumMissingHitRate(cached, minRank);
-        shareHitRate += cached.history.hitRate;
+    for (CachedVersion cached :
+        segment == null
+            ? index.listVersions()
+            : Stream.ofNullable(index.findNewest(segment)).toList()) {
+      if (cached.isReplaced) {
+        continue;
+      }
+      shareHitRate += cached.history.hitRate;
+      SegmentRoles roles = index.findRoles(cached.version);
+      for (int entry = 0; entry < cached.table.getEntryCount(); entry++) {
+        double rate = controller.ranker.getMissingHitRate(cached, entry, minRank);
+        if (rate > 0 && roles != null && !isServed(roles, cached.table, entry)) {
+          incomingRate += rate;
+        } else {
+          servedRate += rate;
+        }
       }
     }
-    return new LoadProgress(missingHitRate, shareHitRate);
+    return new LoadProgress(servedRate, incomingRate, shareHitRate);
+  }
+
+  /** Returns whether this reader already serves each partition of the entry that it must hold. */
+  private static boolean isServed(SegmentRoles roles, PageTable table, int entry) {
+    for (int key = table.getFirstKey(entry);
+        key <= table.getLastKey(entry);
+        key = roles.getLastKey(key) + 1) {
+      if (!roles.isServingReplica(key) && roles.getRole(key, key) == Role.REPLICA) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isValid(SegmentRate rate) {
@@ -112,7 +137,6 @@ final class FleetUpdates {
       CachedVersion cached = outdatedVersions.removeFirst();
       entryCount += VERSION_COST_ENTRIES + cached.table.getEntryCount();
       if (index.updateRoles(cached)) {
-        cached.handoverEndTick = controller.clock.getTick() + HANDOVER_TICKS;
         versions.rateVersion(cached);
       }
     }

@@ -339,9 +339,12 @@ public final class SegmentCache {
         () -> fleetUpdates.applyRates(rates, findLatestVersion), cacheThread);
   }
 
-  /** Measures what is still to be loaded. It visits every page, so call it only for a new share. */
-  public CompletableFuture<LoadProgress> measureProgress() {
-    return CompletableFuture.supplyAsync(fleetUpdates::measureProgress, cacheThread);
+  /**
+   * Measures what is still to be loaded of {@code segment}, or of all segments if it is null. It
+   * visits every page, so call it only while the share is new.
+   */
+  public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
+    return CompletableFuture.supplyAsync(() -> fleetUpdates.measureProgress(segment), cacheThread);
   }
 
   /** Drives aging, eviction order and prefetch. Call it every 100 ms. */

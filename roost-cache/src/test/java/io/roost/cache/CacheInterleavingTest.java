@@ -103,7 +103,7 @@ class CacheInterleavingTest {
             fixture.assignFleet(
                 random.nextInt(1, 9), Map.of(version.segment(), rule), random.nextInt(3) / 10f);
       }
-      case 7 -> requests.add(cache.drainLoad().thenCompose(_ -> cache.measureProgress()));
+      case 7 -> requests.add(cache.drainLoad().thenCompose(_ -> cache.measureProgress(null)));
       case 8 -> {
         int[] ids = random.longs(20, 0, 1L << 32).sorted().mapToInt(id -> (int) id).toArray();
         requests.add(

@@ -45,9 +45,9 @@ class FleetUpdatesTest {
   }
 
   private double measureMissingHitRate() {
-    CompletableFuture<LoadProgress> progress = fixture.cache.measureProgress();
+    CompletableFuture<LoadProgress> progress = fixture.cache.measureProgress(null);
     fixture.runTasks();
-    return progress.join().missingHitRate();
+    return progress.join().missingServedRate();
   }
 
   private boolean isCached(SegmentVersion version) {
@@ -146,21 +146,25 @@ class FleetUpdatesTest {
   }
 
   @Test
-  void pagesOutliveTheirRoleForAFewSeconds() {
+  void pagesWhoseRoleHasEndedGiveWayAtOnce() {
     fixture = new CacheFixture(4 << 20, 4 << 20);
     LocalAssignment assignment = fixture.assignFleet(4, Map.of(), 0);
     SegmentVersion moved = addSegments(assignment, Role.NONE, 1).getFirst();
     fixture.assignFleet(1);
     var _ = fixture.applyRate(moved, 100);
     fixture.runTicks(1);
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 2000; i++) {
+      var _ = fixture.checkId(moved, IDS[random.nextInt(IDS.length)]);
+    }
+    fixture.runTicks(10);
+    assertThat(isCached(moved)).isTrue();
 
     fixture.assignFleet(4);
     for (SegmentVersion version : addSegments(assignment, Role.REPLICA, 30)) {
       var _ = fixture.applyRate(version, 10);
     }
     fixture.runTicks(30);
-    assertThat(isCached(moved)).isTrue();
-    fixture.runTicks(150);
     assertThat(fixture.listCachedKeys(moved)).isEmpty();
   }
 

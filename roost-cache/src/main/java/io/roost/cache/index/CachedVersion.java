@@ -60,9 +60,6 @@ public final class CachedVersion {
   /** Whether standby copies have been worth loading, so that the table should list them. */
   public boolean includesStandbyPages;
 
-  /** Until this tick, pages whose replica role has ended keep their rank. */
-  public int handoverEndTick;
-
   public int lastProbeTick;
   public int nextRatingTick;
 

@@ -181,7 +181,8 @@ public final class VersionIndex {
     return versions;
   }
 
-  private @Nullable SegmentRoles findRoles(SegmentVersion version) {
+  /** Returns null while this reader is a replica of everything. */
+  public @Nullable SegmentRoles findRoles(SegmentVersion version) {
     return assignment == null
         ? null
         : assignment.getRoles(version.segment(), version.chooseLayout());
@@ -198,6 +199,11 @@ public final class VersionIndex {
         lastKeyWithRole = roles.getLastKey(table.getFirstKey(entry));
       }
       hasChanged |= table.getRole(entry) != role;
+      CachedPage page = table.getPage(entry);
+      if (page != null && table.getRole(entry) == Role.REPLICA && role != Role.REPLICA) {
+        // Its checks have moved, and its count would keep it above the pages that replace it.
+        page.hitCount = 0;
+      }
       table.setRole(entry, role);
     }
     return hasChanged;

@@ -61,7 +61,7 @@ public final class PageRanker {
     PageTable table = version.table;
     double totalHitRate = 0;
     double cachedHitRate = 0;
-    boolean isTransient = clock.getTick() < version.handoverEndTick;
+    boolean isTransient = false;
     for (int entry = 0; entry < table.getEntryCount(); entry++) {
       CachedPage page = table.getPage(entry);
       Role role = table.getRole(entry);
@@ -71,7 +71,7 @@ public final class PageRanker {
       totalHitRate += role == Role.REPLICA || isFallback ? hitRate : 0;
       if (page != null && page.isCached()) {
         cachedHitRate += hitRate;
-        updateRank(page, entry);
+        queue.updateRank(page, getRank(version, entry), isStandbyCopy(page, entry));
       } else if (role != Role.NONE) {
         version.raisePrefetchRank(role, getPrefetchRank(version, entry));
       }
@@ -111,20 +111,16 @@ public final class PageRanker {
     return popularity.getHitRate(version, entry);
   }
 
-  /** Returns the hit rate of the uncached replica pages that prefetch loads at {@code minRank}. */
-  public double sumMissingHitRate(CachedVersion version, int minRank) {
-    PageTable table = version.table;
-    double hitRate = 0;
-    for (int entry = 0; prefetchesPopularPages && entry < table.getEntryCount(); entry++) {
-      CachedPage page = table.getPage(entry);
-      if (table.getRole(entry) == Role.REPLICA
-          && (page == null || !page.isCached())
-          && popularity.isPrefetchEligible(version, entry)
-          && getRank(version, entry) >= minRank) {
-        hitRate += popularity.getHitRate(version, entry);
-      }
-    }
-    return hitRate;
+  /** Returns the hit rate of an uncached replica entry that prefetch loads at {@code minRank}. */
+  public double getMissingHitRate(CachedVersion version, int entry, int minRank) {
+    CachedPage page = version.table.getPage(entry);
+    boolean isMissing =
+        prefetchesPopularPages
+            && version.table.getRole(entry) == Role.REPLICA
+            && (page == null || !page.isCached())
+            && popularity.isPrefetchEligible(version, entry)
+            && getRank(version, entry) >= minRank;
+    return isMissing ? popularity.getHitRate(version, entry) : 0;
   }
 
   /** Returns whether the entry is an omitted range whose directory entries are worth holding. */
@@ -143,14 +139,6 @@ public final class PageRanker {
     }
     table.removePageIfUnused(entry);
     index.updateHeapBytes(page.version);
-  }
-
-  private void updateRank(CachedPage page, int entry) {
-    CachedVersion version = page.version;
-    if (clock.getTick() >= version.handoverEndTick
-        || version.table.getRole(entry) == Role.REPLICA) {
-      queue.updateRank(page, getRank(version, entry), isStandbyCopy(page, entry));
-    }
   }
 
   /** A standby page that receives checks is in use, and competes like any other. */

@@ -61,7 +61,7 @@ final class FillFleet {
     for (int i = 0; i < readerCount; i++) {
       readers.add(
           new Reader(
-              new Member("reader-" + i, new HostPort("localhost", i + 1), 1, "zone-" + i % 3),
+              new Member("reader-" + i, new HostPort("localhost", i + 1), i + 1, "zone-" + i % 3),
               maxRetainedBytes));
     }
     Placement placement = createPlacement(readers, rule);
@@ -150,7 +150,7 @@ final class FillFleet {
     final BitSet cachedKeys = new BitSet();
     final Set<Member> unresponsivePeers = new HashSet<>();
     Assignment assignment;
-    Set<String> movedSegments = Set.of();
+    List<Long> coldIncarnations = List.of();
     boolean hasDirectory;
     boolean hasDisk;
     boolean hasFreeBuffers = true;
@@ -193,7 +193,7 @@ final class FillFleet {
                       ? completedFuture(createBuffer(length))
                       : CompletableFuture.failedFuture(
                           new RoostException(ErrorCode.OVERLOADED, "no buffer is free")),
-              () -> new LocalAssignment(assignment, member, movedSegments));
+              () -> new LocalAssignment(assignment, member, coldIncarnations));
     }
 
     void cacheReplicatedPages() {

@@ -18,8 +18,8 @@ import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -106,8 +106,7 @@ final class PeerPageSourceTest {
         FillFleet.createPlacement(fleet.readers, wasByRange ? SegmentRule.DEFAULT : THREE_BY_RANGE);
     for (Reader reader : fleet.readers) {
       reader.cacheReplicatedPages();
-      reader.assignment = Assignment.of(2, moved);
-      reader.movedSegments = Set.of(VERSION.segment());
+      reader.assignment = new Assignment(2, reader.assignment.serving(), moved, 0);
     }
 
     for (Reader reader : fleet.readers) {
@@ -147,6 +146,27 @@ final class PeerPageSourceTest {
 
     results.forEach(result -> fleet.assertResult(DIRECTORY, result));
     assertThat(fleet.storeBytes).isEqualTo(DIRECTORY.getLength());
+  }
+
+  @RepeatedTest(4)
+  void readersThatStartOneAfterAnotherShareOneStoreRead(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    var fleet = new FillFleet(12, SegmentRule.ALL_READERS, RETAINED_BYTES, seed);
+    List<Reader> arrivals = new ArrayList<>(fleet.readers);
+    Collections.shuffle(arrivals, fleet.random);
+    arrivals.forEach(reader -> reader.isUnreachable = true);
+
+    List<Long> coldIncarnations = new ArrayList<>();
+    for (Reader reader : arrivals) {
+      reader.isUnreachable = false;
+      coldIncarnations.add(reader.member.incarnation());
+      reader.coldIncarnations = coldIncarnations;
+      fleet.assertResult(ALL_PAGES, reader.source.readRange(ALL_PAGES));
+      reader.cacheReplicatedPages();
+      fleet.expireReads();
+    }
+
+    assertThat(fleet.storeBytes).isEqualTo(ALL_PAGES.getLength());
   }
 
   @Test

@@ -4,10 +4,13 @@ import static io.roost.protocol.placement.SegmentPlacement.NO_RANK;
 
 import io.roost.protocol.Member;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an assignment means for one reader's cache. Immutable and thread-safe. */
@@ -33,32 +36,30 @@ public final class LocalAssignment {
   public record FillSource(Member member, boolean mayLoad) {}
 
   private final Assignment assignment;
+  private final String zone;
   private final int servingIndex;
   private final int targetIndex;
-  private final Set<String> movedSegments;
+  private final Map<Long, Integer> coldOrder = new HashMap<>();
 
   public LocalAssignment(Assignment assignment, Member self) {
-    this(assignment, self, Set.of());
+    this(assignment, self, List.of());
   }
 
   /**
    * Creates the view of {@code self}.
    *
-   * @param movedSegments those that have just changed between placement by name and by range
+   * @param coldIncarnations the members that have never been warm, in the order of their arrival
    */
-  public LocalAssignment(Assignment assignment, Member self, Set<String> movedSegments) {
-    this.movedSegments = Set.copyOf(movedSegments);
+  public LocalAssignment(Assignment assignment, Member self, List<Long> coldIncarnations) {
     this.assignment = assignment;
+    zone = self.zone();
     servingIndex = assignment.serving().topology().findMemberIndex(self);
     targetIndex = assignment.target().topology().findMemberIndex(self);
+    coldIncarnations.forEach(incarnation -> coldOrder.put(incarnation, coldOrder.size() + 1));
   }
 
   public Assignment getAssignment() {
     return assignment;
-  }
-
-  public Set<String> getMovedSegments() {
-    return movedSegments;
   }
 
   /** Returns this reader's index in the serving topology, or {@link Topology#NO_MEMBER}. */
@@ -73,27 +74,12 @@ public final class LocalAssignment {
 
   /** This reader's roles in the partitions of one segment. */
   public final class SegmentRoles {
-    private final String segment;
-    private final int layout;
     private final SegmentPlacement serving;
     private final SegmentPlacement target;
 
-    /** The first replicas before a recent move, which still have their pages, or null. */
-    private final @Nullable SegmentPlacement beforeMove;
-
     private SegmentRoles(String segment, int layout) {
-      this.segment = segment;
-      this.layout = layout;
       serving = assignment.serving().locateSegment(segment, layout);
       target = assignment.target().locateSegment(segment, layout);
-      beforeMove =
-          movedSegments.contains(segment) && serving.getReplicaCount() > 0
-              ? new SegmentPlacement(
-                  serving.getTopology(),
-                  new SegmentRule(!target.getRule().isByRange(), 1),
-                  segment,
-                  layout)
-              : null;
     }
 
     /** Returns the number of replicas that share each partition's checks. */
@@ -103,8 +89,7 @@ public final class LocalAssignment {
 
     /** Returns the last chunk key that has the same role and fill source as {@code key}. */
     public int getLastKey(int key) {
-      int lastKey = Math.min(serving.getLastKey(key), target.getLastKey(key));
-      return beforeMove == null ? lastKey : Math.min(lastKey, beforeMove.getLastKey(key));
+      return Math.min(serving.getLastKey(key), target.getLastKey(key));
     }
 
     /** Returns the strongest role in the chunks {@code firstKey..lastKey}. */
@@ -122,19 +107,9 @@ public final class LocalAssignment {
       return role;
     }
 
-    /** Returns the last reader to ask for the page at {@code firstKey}, or null for the store. */
-    public @Nullable FillSource findPageSource(int firstKey, Predicate<Member> isResponsive) {
-      int id = firstKey << 16;
-      int lowerCount =
-          Math.min(
-              target.findRank(id, targetIndex, target.getChoiceCount()), target.getChoiceCount());
-      for (int rank = 0; rank < lowerCount; rank++) {
-        Member member = getMember(target, id, rank);
-        if (isResponsive.test(member)) {
-          return new FillSource(member, true);
-        }
-      }
-      return findFormerHolder(id, isResponsive);
+    /** Returns whether callers already send this reader the checks of the chunk {@code key}. */
+    public boolean isServingReplica(int key) {
+      return serving.isReplica(key << 16, servingIndex);
     }
 
     /** Returns the readers to ask, in order, for the page that starts at {@code firstKey}. */
@@ -152,61 +127,72 @@ public final class LocalAssignment {
     }
 
     /**
-     * The holders form a tree by rank, and each asks its ancestors before the reader that loads.
-     * Any other reader first asks a replica that is serving. The reader that held a moved segment
-     * precedes them all.
+     * The holders form a tree by rank, and each asks its ancestors. A reader that does not serve
+     * the partition then asks one that does. The loader comes last, unless it is this reader.
      */
     private List<FillSource> listSources(
         int firstKey, int holderCount, Predicate<Member> isResponsive) {
       int id = firstKey << 16;
-      List<FillSource> sources = new ArrayList<>();
-      if (beforeMove != null && !beforeMove.isReplica(id, servingIndex)) {
-        sources.add(new FillSource(getMember(beforeMove, id, 0), false));
-      }
-      FillSource last = findPageSource(firstKey, isResponsive);
-      if (last == null) {
-        sources.removeIf(source -> !isResponsive.test(source.member()));
-        return sources;
-      }
-      int ownRank = target.findRank(id, targetIndex, holderCount);
+      Member loader = findLoader(id, isResponsive);
+      List<Member> holders = new ArrayList<>();
+      int ownRank = loader == null ? NO_RANK : target.findRank(id, targetIndex, holderCount);
       if (ownRank != NO_RANK) {
         for (int rank = (ownRank - 1) / FILL_FANOUT; rank > 0; rank = (rank - 1) / FILL_FANOUT) {
-          sources.add(new FillSource(getMember(target, id, rank), false));
+          holders.add(getMember(target, id, rank));
         }
-      } else if (servingIndex != Topology.NO_MEMBER && !serving.isReplica(id, servingIndex)) {
-        sources.add(new FillSource(findNearestReplica(id), false));
       }
-      sources.removeIf(
-          source -> source.member().equals(last.member()) || !isResponsive.test(source.member()));
-      sources.add(last);
-      return sources;
+      if (!serving.isReplica(id, servingIndex)) {
+        findServingHolder(id, isResponsive).ifPresent(holders::add);
+      }
+      return Stream.concat(
+              holders.stream()
+                  .filter(member -> !member.equals(loader) && isResponsive.test(member))
+                  .distinct()
+                  .map(member -> new FillSource(member, false)),
+              Stream.ofNullable(loader).map(member -> new FillSource(member, true)))
+          .toList();
     }
 
-    private Member findNearestReplica(int id) {
-      String zone = serving.getTopology().getMember(servingIndex).zone();
-      return IntStream.range(0, serving.getReplicaCount())
+    /**
+     * Returns the one reader that reads the partition from the store, or null for this one. That is
+     * the first warm replica, or else the cold one that arrived first, so a reader that starts
+     * never repeats another's reads. Without a responsive replica, it is the next responsive
+     * choice.
+     */
+    private @Nullable Member findLoader(int id, Predicate<Member> isResponsive) {
+      Member loader = null;
+      int bestOrder = Integer.MAX_VALUE;
+      for (int rank = 0; rank < target.getChoiceCount() && bestOrder > 0; rank++) {
+        if (rank >= target.getReplicaCount() && bestOrder < Integer.MAX_VALUE) {
+          break;
+        }
+        Member member = getMember(target, id, rank);
+        int order = coldOrder.getOrDefault(member.incarnation(), 0);
+        boolean isSelf = target.getChoice(id, rank) == targetIndex;
+        if (order < bestOrder && (isSelf || isResponsive.test(member))) {
+          loader = isSelf ? null : member;
+          bestOrder = order;
+        }
+      }
+      return loader;
+    }
+
+    /** Prefers a replica in this reader's zone. After an only replica comes its standby. */
+    private Optional<Member> findServingHolder(int id, Predicate<Member> isResponsive) {
+      int replicaCount = serving.getReplicaCount();
+      IntStream nearRanks =
+          IntStream.range(0, replicaCount)
+              .filter(rank -> getMember(serving, id, rank).zone().equals(zone));
+      int holderCount = Math.min(Math.max(2, replicaCount), serving.getChoiceCount());
+      return IntStream.concat(nearRanks, IntStream.range(0, holderCount))
+          .filter(rank -> serving.getChoice(id, rank) != servingIndex)
           .mapToObj(rank -> getMember(serving, id, rank))
-          .filter(member -> member.zone().equals(zone))
-          .findFirst()
-          .orElse(getMember(serving, id, 0));
+          .filter(isResponsive)
+          .findFirst();
     }
 
     private static Member getMember(SegmentPlacement placement, int id, int rank) {
       return placement.getTopology().getMember(placement.getChoice(id, rank));
-    }
-
-    /** Finds the reader that a change of members takes the partition from. */
-    private @Nullable FillSource findFormerHolder(int id, Predicate<Member> isResponsive) {
-      var former = new SegmentPlacement(serving.getTopology(), target.getRule(), segment, layout);
-      int holderCount = Math.min(Math.max(2, former.getReplicaCount()), former.getChoiceCount());
-      int ownRank = former.findRank(id, servingIndex, holderCount);
-      for (int rank = 0; rank < (ownRank == NO_RANK ? holderCount : ownRank); rank++) {
-        Member member = getMember(former, id, rank);
-        if (isResponsive.test(member)) {
-          return new FillSource(member, false);
-        }
-      }
-      return null;
     }
   }
 }

@@ -4,8 +4,8 @@ package io.roost.protocol.placement;
  * The partitions of one segment and their readers. Ids are unsigned. Immutable and thread-safe.
  *
  * <p>The members of a partition have ranks. Those below {@link #getReplicaCount} are its replicas,
- * and rank 0 reads it from the store. Callers use later ranks only when the replicas fail them.
- * Rank 1 of a partition with one replica is its standby, which may hold a copy.
+ * and one of them reads it from the store. Callers use later ranks only when the replicas fail
+ * them. Rank 1 of a partition with one replica is its standby, which may hold a copy.
  */
 public final class SegmentPlacement {
   /** Returned instead of a rank for a member that is not among the searched choices. */

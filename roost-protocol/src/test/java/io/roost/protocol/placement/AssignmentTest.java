@@ -53,11 +53,13 @@ final class AssignmentTest {
 
     assertThat(topology.getMembers())
         .filteredOn(
-            member -> getRoles(stable, member, "all").findPageSource(0, peer -> true) == null)
+            member -> getRoles(stable, member, "all").listPageSources(0, peer -> true).isEmpty())
         .containsExactly(first);
     assertThat(topology.getMembers())
         .filteredOn(member ->
-            getRoles(stable, member, "all").findPageSource(0, peer -> !peer.equals(first)) == null)
+            getRoles(stable, member, "all")
+                .listPageSources(0, peer -> !peer.equals(first))
+                .isEmpty())
         .containsExactlyInAnyOrder(first, second);
   }
 
@@ -74,10 +76,10 @@ final class AssignmentTest {
         topology.getMember(assignment.serving().locateSegment(segment, 0).getChoice(0, 0));
 
     assertThat(getRoles(assignment, former, segment).getRole(0, 0)).isEqualTo(Role.REPLICA);
-    assertThat(getRoles(assignment, joiner, segment).findPageSource(0, peer -> true))
-        .isEqualTo(new FillSource(former, false));
-    assertThat(getRoles(assignment, former, segment).findPageSource(0, peer -> true))
-        .isEqualTo(new FillSource(joiner, true));
+    assertThat(getRoles(assignment, joiner, segment).listPageSources(0, peer -> true))
+        .containsExactly(new FillSource(former, false));
+    assertThat(getRoles(assignment, former, segment).listPageSources(0, peer -> true))
+        .containsExactly(new FillSource(joiner, true));
   }
 
   private ByteBuf encode(List<Long> knownTopologyIds) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a reader that follow the control plane. Thread-safe; no method blocks. */
 public interface DataPlane {
@@ -17,7 +18,11 @@ public interface DataPlane {
   /** Makes the cache load the reader's share of these segments, by hits per byte. */
   CompletableFuture<Void> applyRates(List<SegmentRate> rates);
 
-  CompletableFuture<ReaderSample> takeSample(boolean isLoading);
+  /** Returns the traffic since the previous call. */
+  CompletableFuture<LoadReport> drainLoad();
+
+  /** See {@link SegmentCache#measureProgress}. */
+  CompletableFuture<LoadProgress> measureProgress(@Nullable String segment);
 
   /** {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. */
   static DataPlane of(
@@ -36,17 +41,17 @@ public interface DataPlane {
       }
 
       @Override
-      public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
+      public CompletableFuture<LoadReport> drainLoad() {
         return cache
             .drainLoad()
             .thenCombine(
                 cache.drainRangeKeys(),
-                (segments, keys) -> new LoadReport(segments, drainForwardedCounts.get(), keys))
-            .thenCombine(
-                isLoading
-                    ? cache.measureProgress()
-                    : CompletableFuture.completedFuture(LoadProgress.UNKNOWN),
-                ReaderSample::new);
+                (segments, keys) -> new LoadReport(segments, drainForwardedCounts.get(), keys));
+      }
+
+      @Override
+      public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
+        return cache.measureProgress(segment);
       }
     };
   }

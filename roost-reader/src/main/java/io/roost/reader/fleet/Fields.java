@@ -35,6 +35,11 @@ final class Fields {
     elements.forEach(elementEncoder);
   }
 
+  /** A message of release 0cd6bf2 ends before such a list, and its readers ignore it. */
+  static <T> List<T> readAddedList(ByteBuf input, Supplier<T> elementDecoder) {
+    return input.isReadable() ? readList(input, elementDecoder) : List.of();
+  }
+
   static <T> List<T> readList(ByteBuf input, Supplier<T> elementDecoder) {
     List<T> elements = new ArrayList<>();
     for (int count = input.readIntLE(); count > 0; count--) {

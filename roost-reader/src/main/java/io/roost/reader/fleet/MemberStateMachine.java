@@ -12,16 +12,17 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.MemberStatus;
 import io.roost.storage.store.StoreException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,6 @@ final class MemberStateMachine extends StateMachine {
   /** How long clients get to notice that a reader has left. */
   private static final int NOTICE_TICKS = MESSAGE_TIMEOUT_TICKS / 2;
 
-  /** Afterwards a segment's former replicas may have evicted it, or lack its current version. */
-  static final int MOVE_TICKS = 5 * MESSAGE_TIMEOUT_TICKS;
-
   /** Traffic that moves to a warm reader misses at most this much more often. */
   private static final double MAX_MISSING_SHARE = 0.001;
 
@@ -70,10 +68,10 @@ final class MemberStateMachine extends StateMachine {
   volatile @Nullable PlannerStateMachine planner;
 
   private final PlannerLocator locator = new PlannerLocator(this);
-  private final SequencedSet<Long> unreachableIncarnations = new LinkedHashSet<>();
+  private final Set<Long> unreachableIncarnations = new LinkedHashSet<>();
+  private final Set<String> loadingSegments = new LinkedHashSet<>();
 
-  /** When each segment last changed between placement by name and by range. */
-  private final Map<String, Long> moveTicksBySegment = new HashMap<>();
+  private List<Long> coldIncarnations = List.of();
 
   /** Whether the assignment comes from a planner. */
   private boolean hasPlan;
@@ -147,7 +145,7 @@ final class MemberStateMachine extends StateMachine {
     if (!hasMembers(getAssignment())) {
       long cacheBytes = environment.settings().cacheBytes();
       Placement alone = Assignment.createDefault(List.of(self), cacheBytes).serving();
-      setAssignment(Assignment.of(getAssignment().epoch() + 1, alone));
+      setAssignment(Assignment.of(getAssignment().epoch() + 1, alone), List.of());
       hasPlan = false;
     }
     advanceState(MemberState.ACTIVE);
@@ -171,41 +169,64 @@ final class MemberStateMachine extends StateMachine {
             holder ->
                 holder == null || stopped.isDone()
                     ? CompletableFuture.allOf()
-                    : createReport()
-                        .thenComposeAsync(report -> sendReport(holder, report), scheduler),
+                    : measureProgress()
+                        .thenCompose(_ -> environment.dataPlane().drainLoad())
+                        .thenComposeAsync(
+                            load -> sendReport(holder, createReport(load)), scheduler),
             scheduler);
   }
 
-  private CompletableFuture<ReportMessage> createReport() {
-    Topology target = getAssignment().target().topology();
+  /** Tests whether this reader is warm for the target's members, and for each of its new rules. */
+  private CompletableFuture<?> measureProgress() {
+    Placement serving = getAssignment().serving();
+    Placement target = getAssignment().target();
+    Topology topology = target.topology();
     // A plan can precede the reader's admission. Its empty share in that plan proves nothing.
-    boolean isAdmitted = warmTopologyId != 0 || target.findMemberIndex(self) != NO_MEMBER;
-    boolean isLoading =
-        hasPlan && isAdmitted && warmTopologyId != target.getId() && rates.hasRatesFor(target);
+    boolean isAdmitted = warmTopologyId != 0 || topology.findMemberIndex(self) != NO_MEMBER;
+    List<CompletableFuture<?>> tests = new ArrayList<>();
+    if (hasPlan
+        && isAdmitted
+        && warmTopologyId != topology.getId()
+        && rates.hasRatesFor(topology)) {
+      tests.add(runIfWarm(null, () -> warmTopologyId = topology.getId()));
+    }
+    loadingSegments.clear();
+    Stream.concat(serving.rules().keySet().stream(), target.rules().keySet().stream())
+        .filter(name -> !Objects.equals(serving.rules().get(name), target.rules().get(name)))
+        .forEach(loadingSegments::add);
+    loadingSegments.forEach(name -> tests.add(runIfWarm(name, () -> loadingSegments.remove(name))));
+    return CompletableFuture.allOf(tests.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> runIfWarm(@Nullable String segment, Runnable action) {
     return environment
         .dataPlane()
-        .takeSample(isLoading)
-        .thenApplyAsync(
-            sample -> {
-              if (isLoading && isWarm(sample.progress())) {
-                warmTopologyId = target.getId();
+        .measureProgress(segment)
+        .thenAcceptAsync(
+            progress -> {
+              if (isWarm(progress)) {
+                action.run();
               }
-              var status =
-                  new MemberStatus(
-                      self,
-                      isLeaving(),
-                      !environment.catalog().isFresh(),
-                      environment.settings().cacheBytes(),
-                      warmTopologyId,
-                      List.copyOf(unreachableIncarnations));
-              unreachableIncarnations.clear();
-              return new ReportMessage(
-                  status,
-                  sample.load().limitSegments(MAX_REPORTED_SEGMENT_COUNT),
-                  AssignmentCodec.getTopologyIds(getAssignment()),
-                  changeId);
             },
             scheduler);
+  }
+
+  private ReportMessage createReport(LoadReport load) {
+    var status =
+        new MemberStatus(
+            self,
+            isLeaving(),
+            !environment.catalog().isFresh(),
+            environment.settings().cacheBytes(),
+            warmTopologyId,
+            List.copyOf(unreachableIncarnations));
+    unreachableIncarnations.clear();
+    return new ReportMessage(
+        status,
+        load.limitSegments(MAX_REPORTED_SEGMENT_COUNT),
+        AssignmentCodec.getTopologyIds(getAssignment()),
+        changeId,
+        List.copyOf(loadingSegments));
   }
 
   private CompletableFuture<Void> sendReport(Registration holder, ReportMessage report) {
@@ -253,12 +274,15 @@ final class MemberStateMachine extends StateMachine {
     lastPlanTick = tickCount;
     // A planner of release 0cd6bf2 names no serving members until it has probed the saved ones.
     if (hasMembers(plan.assignment()) || !hasMembers(getAssignment())) {
-      setAssignment(plan.assignment());
+      setAssignment(plan.assignment(), plan.coldIncarnations());
       hasPlan = plan.assignment().target().topology().getMemberCount() > 0;
       rates.acceptPlan(plan);
     }
     if (isServing() && warmTopologyId != 0) {
       advanceState(MemberState.ACTIVE);
+    } else if (state == MemberState.JOINING && planCountInState == 1) {
+      // The planner's next tick admits this reader.
+      nextReportTick = tickCount + 1;
     }
     for (Member suspect : plan.suspects()) {
       var _ =
@@ -272,18 +296,13 @@ final class MemberStateMachine extends StateMachine {
     }
   }
 
-  private void setAssignment(Assignment next) {
+  private void setAssignment(Assignment next, List<Long> nextColdIncarnations) {
     Assignment previous = getAssignment();
-    boolean hasExpiredMoves =
-        moveTicksBySegment.values().removeIf(tick -> tickCount - tick >= MOVE_TICKS);
-    if (!hasExpiredMoves && next.equals(previous)) {
+    if (next.equals(previous) && nextColdIncarnations.equals(coldIncarnations)) {
       return;
     }
-    Placement before = hasPlan ? previous.target() : next.target();
-    Stream.concat(before.rules().keySet().stream(), next.target().rules().keySet().stream())
-        .filter(name -> before.getRule(name).isByRange() != next.target().getRule(name).isByRange())
-        .forEach(name -> moveTicksBySegment.put(name, tickCount));
-    var local = new LocalAssignment(next, self, moveTicksBySegment.keySet());
+    coldIncarnations = nextColdIncarnations;
+    var local = new LocalAssignment(next, self, coldIncarnations);
     environment.dataPlane().setAssignment(local);
     localAssignment = local;
     List<Member> members = next.serving().topology().getMembers();
@@ -294,14 +313,14 @@ final class MemberStateMachine extends StateMachine {
   }
 
   /**
-   * While other readers serve this reader's share, it must match their misses. Once it serves, its
-   * misses must only fit in its share of the store's request rate.
+   * What other readers still serve must match their misses. What this reader serves from its start
+   * has no such holder, so those misses must only fit in its share of the store's request rate.
    */
   private boolean isWarm(LoadProgress progress) {
-    boolean hasOtherHolders = !isServing() || warmTopologyId != 0;
-    return progress.missingHitRate()
-        <= Math.max(
-            MAX_MISSING_SHARE * progress.shareHitRate(), hasOtherHolders ? 0 : MAX_MISSING_RATE);
+    double maxRate = MAX_MISSING_SHARE * progress.shareHitRate();
+    return progress.missingIncomingRate() <= maxRate
+        && (warmTopologyId != 0
+            || progress.missingServedRate() <= Math.max(maxRate, MAX_MISSING_RATE));
   }
 
   private Assignment getAssignment() {

@@ -2,6 +2,7 @@ package io.roost.reader.fleet;
 
 import static io.roost.protocol.wire.Frames.readString;
 import static io.roost.protocol.wire.Frames.writeString;
+import static io.roost.reader.fleet.Fields.readAddedList;
 import static io.roost.reader.fleet.Fields.readList;
 import static io.roost.reader.fleet.Fields.writeList;
 
@@ -19,18 +20,21 @@ import java.util.List;
  * @param changeId identifies the planner's latest rate change
  * @param rateChanges the changes that the reader has not received yet
  * @param suspects members that the reader should try to reach
+ * @param coldIncarnations the members that have never been warm, in the order of their arrival
  */
 public record PlanMessage(
     Assignment assignment,
     long saveId,
     long changeId,
     List<SegmentRate> rateChanges,
-    List<Member> suspects) {
+    List<Member> suspects,
+    List<Long> coldIncarnations) {
   public byte[] encode(List<Long> knownTopologyIds) {
     return Fields.encode(output -> {
       AssignmentCodec.writeAssignment(output, assignment, knownTopologyIds);
       writeRates(output.writeLongLE(saveId).writeLongLE(changeId), rateChanges);
       writeList(output, suspects, member -> AssignmentCodec.writeMember(output, member));
+      writeList(output, coldIncarnations, output::writeLongLE);
     });
   }
 
@@ -43,7 +47,8 @@ public record PlanMessage(
                 input.readLongLE(),
                 input.readLongLE(),
                 readRates(input),
-                readList(input, () -> AssignmentCodec.readMember(input))));
+                readList(input, () -> AssignmentCodec.readMember(input)),
+                readAddedList(input, input::readLongLE)));
   }
 
   static void writeRates(ByteBuf output, List<SegmentRate> rates) {

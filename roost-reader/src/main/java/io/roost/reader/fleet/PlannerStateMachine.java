@@ -98,6 +98,7 @@ final class PlannerStateMachine extends StateMachine {
   @Nullable PlanMessage answerReport(ReportMessage report) {
     if (recordingPlanner != null) {
       recordingPlanner.recordReport(report.status(), report.load());
+      recordingPlanner.recordLoadingSegments(report.status().member(), report.loadingSegments());
     }
     if (planner == null) {
       return null;
@@ -112,7 +113,8 @@ final class PlannerStateMachine extends StateMachine {
         saveId,
         changeId,
         List.copyOf(changes.subList(firstIndex, changes.size())),
-        suspects.stream().limit(MAX_SUSPECTS_PER_REPLY).toList());
+        suspects.stream().limit(MAX_SUSPECTS_PER_REPLY).toList(),
+        planner.listColdIncarnations());
   }
 
   /**

@@ -2,6 +2,7 @@ package io.roost.reader.fleet;
 
 import static io.roost.protocol.wire.Frames.readString;
 import static io.roost.protocol.wire.Frames.writeString;
+import static io.roost.reader.fleet.Fields.readAddedList;
 import static io.roost.reader.fleet.Fields.readList;
 import static io.roost.reader.fleet.Fields.writeList;
 import static java.util.stream.Collectors.toMap;
@@ -21,9 +22,14 @@ import java.util.Map;
  *
  * @param topologyIds the topologies that the reader has, and that the reply may omit
  * @param changeId the {@link PlanMessage#changeId} of the previous reply
+ * @param loadingSegments those for whose target rule the reader is not warm yet
  */
 public record ReportMessage(
-    MemberStatus status, LoadReport load, List<Long> topologyIds, long changeId) {
+    MemberStatus status,
+    LoadReport load,
+    List<Long> topologyIds,
+    long changeId,
+    List<String> loadingSegments) {
   /** The first byte of the message. */
   static final byte MESSAGE_TYPE = 'R';
 
@@ -37,6 +43,7 @@ public record ReportMessage(
       writeList(output, topologyIds, output::writeLongLE);
       output.writeLongLE(changeId).writeIntLE(load.rangeKeys().probesPerKey());
       writeList(output, load.rangeKeys().keys(), output::writeShortLE);
+      writeList(output, loadingSegments, segment -> writeString(output, segment));
     });
   }
 
@@ -59,7 +66,8 @@ public record ReportMessage(
               status,
               new LoadReport(load.segments(), load.forwardedCounts(), readKeySample(input)),
               topologyIds,
-              changeId);
+              changeId,
+              readAddedList(input, () -> readName(input)));
         });
   }
 

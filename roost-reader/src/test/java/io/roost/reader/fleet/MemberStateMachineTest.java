@@ -85,7 +85,8 @@ final class MemberStateMachineTest {
 
   private Assignment assignment = Assignment.of(1, new Placement(TOPOLOGY, Map.of()));
   private LocalAssignment localAssignment;
-  private ReaderSample sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(0, 0));
+  private LoadReport load = LoadReport.EMPTY;
+  private LoadProgress progress = new LoadProgress(0, 0, 0);
   private ReportMessage lastReport;
 
   @BeforeEach
@@ -113,16 +114,32 @@ final class MemberStateMachineTest {
   }
 
   @Test
-  void fillsASegmentFromItsFormerReplicasForALimitedTimeAfterEachMove() {
-    setRules(Map.of("a", BY_RANGE));
-    assertThat(localAssignment.getMovedSegments()).isEmpty();
-
-    setRules(Map.of("b", BY_RANGE, "c", SegmentRule.ALL_READERS));
-    runTicks(MemberStateMachine.MOVE_TICKS * TICK.toMillis() - 1000);
-    assertThat(localAssignment.getMovedSegments()).containsExactlyInAnyOrder("a", "b");
-
+  void reportsTheSegmentsForWhoseNewRuleItIsNotWarm() {
+    assignment =
+        new Assignment(
+            1,
+            new Placement(TOPOLOGY, Map.of("removed", BY_RANGE, "unchanged", BY_RANGE)),
+            new Placement(TOPOLOGY, Map.of("added", BY_RANGE, "unchanged", BY_RANGE)),
+            0);
+    progress = new LoadProgress(0, 2, 1000);
     runTicks(1000);
-    assertThat(localAssignment.getMovedSegments()).isEmpty();
+    assertThat(lastReport.loadingSegments()).containsExactlyInAnyOrder("added", "removed");
+
+    progress = new LoadProgress(0, 1, 1000);
+    runTicks(1000);
+    assertThat(lastReport.loadingSegments()).isEmpty();
+  }
+
+  @Test
+  void itsOwnMissesDelayNoHandoverOfOtherPartitions() {
+    runTicks(2000);
+    Member joiner = new Member("joiner", new HostPort("localhost", 4), 4, "");
+    Placement grown = Assignment.createDefault(List.of(SELF, PEER, joiner), 1 << 30).target();
+    assignment = new Assignment(1, assignment.serving(), grown, 0);
+    progress = new LoadProgress(500, 0, 1000);
+    runTicks(2000);
+
+    assertThat(lastReport.status().warmTopologyId()).isEqualTo(grown.topology().getId());
   }
 
   @Test
@@ -156,7 +173,9 @@ final class MemberStateMachineTest {
             ? assignment.serving()
             : Assignment.createDefault(List.of(PEER), 1 << 30).serving();
     assignment = new Assignment(1, serving, assignment.target(), 0);
-    sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(missingHitRate, shareHitRate));
+    progress =
+        new LoadProgress(
+            isServing ? missingHitRate : 0, isServing ? 0 : missingHitRate, shareHitRate);
     runTicks(5000);
 
     assertThat(lastReport.status().warmTopologyId()).isEqualTo(isWarm ? TOPOLOGY.getId() : 0);
@@ -171,22 +190,19 @@ final class MemberStateMachineTest {
     assertThat(lastReport.status().warmTopologyId()).isZero();
 
     assignment = admitted;
-    sample = new ReaderSample(LoadReport.EMPTY, new LoadProgress(1000, 1000));
+    progress = new LoadProgress(1000, 0, 1000);
     runTicks(2000);
     assertThat(driver.isJoined()).isFalse();
   }
 
   @Test
   void aReportOfAnEarlierReleaseHasNoKeySample() {
-    sample =
-        new ReaderSample(
-            new LoadReport(List.of(), Map.of(), new KeySample(List.of(0, 65_535), 8)),
-            LoadProgress.UNKNOWN);
+    load = new LoadReport(List.of(), Map.of(), new KeySample(List.of(0, 65_535), 8));
     runTicks(100);
     byte[] bytes = lastReport.encode();
 
     assertThat(ReportMessage.decode(bytes)).isEqualTo(lastReport);
-    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 12)).load().rangeKeys())
+    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 16)).load().rangeKeys())
         .isEqualTo(KeySample.UNAVAILABLE);
   }
 
@@ -197,11 +213,6 @@ final class MemberStateMachineTest {
     runTicks(4 * REPORT_TICKS * TICK.toMillis());
     assertThat(store.readLease().join().holder()).isEqualTo(Registration.of(SELF));
     assertThat(driver.isPlanner()).isTrue();
-  }
-
-  private void setRules(Map<String, SegmentRule> rules) {
-    assignment = Assignment.of(assignment.epoch() + 1, new Placement(TOPOLOGY, rules));
-    runTicks(REPORT_TICKS * TICK.toMillis());
   }
 
   /** Runs the tasks that are due before {@code millis} have passed. */
@@ -241,7 +252,7 @@ final class MemberStateMachineTest {
         Registration peer, ReportMessage report, Assignment known) {
       lastReport = report;
       return reportError == null
-          ? completedFuture(new PlanMessage(assignment, 1, 1, List.of(), List.of()))
+          ? completedFuture(new PlanMessage(assignment, 1, 1, List.of(), List.of(), List.of()))
           : CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
     }
 
@@ -271,8 +282,13 @@ final class MemberStateMachineTest {
     }
 
     @Override
-    public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
-      return completedFuture(sample);
+    public CompletableFuture<LoadReport> drainLoad() {
+      return completedFuture(load);
+    }
+
+    @Override
+    public CompletableFuture<LoadProgress> measureProgress(String segment) {
+      return completedFuture(progress);
     }
   }
 }

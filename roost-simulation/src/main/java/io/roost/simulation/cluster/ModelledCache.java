@@ -1,5 +1,7 @@
 package io.roost.simulation.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.roost.cache.LoadProgress;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.KeySample;
@@ -9,7 +11,6 @@ import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.reader.fleet.DataPlane;
-import io.roost.reader.fleet.ReaderSample;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for a cache in a large fleet. It reports its probes and takes time to load a new share,
@@ -68,13 +70,17 @@ final class ModelledCache implements DataPlane {
   }
 
   @Override
-  public CompletableFuture<ReaderSample> takeSample(boolean isLoading) {
+  public CompletableFuture<LoadReport> drainLoad() {
     List<SegmentLoad> segments = new ArrayList<>();
     probeCounts.forEach((segment, count) -> segments.add(new SegmentLoad(segment, count, count)));
     probeCounts.clear();
-    return CompletableFuture.completedFuture(
-        new ReaderSample(
-            new LoadReport(segments, drainForwardedCounts.get(), rangeKeys.drainSample()),
-            process.getNanos() < loadedNanos ? LoadProgress.UNKNOWN : new LoadProgress(0, 0)));
+    return completedFuture(
+        new LoadReport(segments, drainForwardedCounts.get(), rangeKeys.drainSample()));
+  }
+
+  @Override
+  public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
+    boolean isLoading = segment == null && process.getNanos() < loadedNanos;
+    return completedFuture(isLoading ? LoadProgress.UNKNOWN : new LoadProgress(0, 0, 0));
   }
 }

@@ -118,7 +118,7 @@ public final class AssignmentPlanner {
         previous.standbyShare());
   }
 
-  private static Assignment createSuccessor(
+  static Assignment createSuccessor(
       Assignment previous, Placement serving, Placement target, float standbyShare) {
     int epoch = previous.epoch() + (serving.equals(previous.serving()) ? 0 : 1);
     return new Assignment(epoch, serving, target, standbyShare);

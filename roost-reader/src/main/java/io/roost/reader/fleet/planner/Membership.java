@@ -2,6 +2,7 @@ package io.roost.reader.fleet.planner;
 
 import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
+import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Topology;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fleet's one member list. Not thread-safe. */
@@ -25,8 +27,11 @@ final class Membership {
     /** Whether the member has loaded a share, so that its cache is worth waiting for. */
     boolean hasBeenWarm;
 
-    /** Null while the member does not report, and only answers probes. */
+    /** Null before the member's first report, and while it only answers probes. */
     @Nullable MemberStatus status;
+
+    boolean isOnlyProbed;
+    List<String> loadingSegments = List.of();
 
     int silentTicks;
     int staleTicks;
@@ -52,6 +57,7 @@ final class Membership {
     Entry entry = recordContact(status.member(), status.isDraining());
     entry.member = status.member();
     entry.status = status;
+    entry.isOnlyProbed = false;
     entry.hasBeenWarm = status.warmTopologyId() != 0;
     for (long incarnation : status.unreachableIncarnations()) {
       Entry suspect = entries.get(incarnation);
@@ -62,7 +68,15 @@ final class Membership {
   }
 
   void recordProbeReply(Member member, boolean isDraining) {
-    recordContact(member, isDraining).status = null;
+    // The probes of a restore precede the first reports of members that have not found the planner.
+    boolean isKnown = entries.containsKey(member.incarnation());
+    Entry entry = recordContact(member, isDraining);
+    entry.status = null;
+    entry.isOnlyProbed = isKnown;
+  }
+
+  void recordLoadingSegments(Member member, List<String> segments) {
+    requireNonNull(entries.get(member.incarnation())).loadingSegments = segments;
   }
 
   private Entry recordContact(Member member, boolean isDraining) {
@@ -135,13 +149,27 @@ final class Membership {
 
   /** Returns whether every staying member that reports and reaches the store is warm. */
   boolean isWarm(Topology target) {
+    return streamAwaitedEntries()
+        .allMatch(entry -> entry.status != null && entry.status.warmTopologyId() == target.getId());
+  }
+
+  /** Returns the segments for whose target rule such a member is not warm. */
+  List<String> listLoadingSegments() {
+    return streamAwaitedEntries().flatMap(entry -> entry.loadingSegments.stream()).toList();
+  }
+
+  private Stream<Entry> streamAwaitedEntries() {
     return entries.values().stream()
-        .allMatch(entry ->
-            entry.isDraining
-                || entry.staleTicks > 0
-                || entry.isSuspect()
-                || entry.status == null
-                || entry.status.warmTopologyId() == target.getId());
+        .filter(entry ->
+            !entry.isDraining
+                && entry.staleTicks == 0
+                && !entry.isSuspect()
+                && !entry.isOnlyProbed);
+  }
+
+  /** Returns the members that have never been warm, in the order of their arrival. */
+  List<Member> listColdMembers() {
+    return listMembers(entry -> !entry.hasBeenWarm);
   }
 
   /** Returns the smallest reported cache, or 0 before the first report. */

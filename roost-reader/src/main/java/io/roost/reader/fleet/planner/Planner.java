@@ -1,5 +1,6 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.protocol.placement.Topology.NO_MEMBER;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 
@@ -10,6 +11,7 @@ import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
 import io.roost.reader.fleet.planner.AssignmentPlanner.HotSegment;
@@ -28,13 +30,19 @@ public final class Planner {
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
 
+  /**
+   * Marks a saved member that has not started again. It keeps its slots, so that a restart moves no
+   * data, and callers find it unresponsive. Its saved incarnation could be answered: in a copy of a
+   * bucket, the saved members belong to the original.
+   */
+  private static final long ABSENT_INCARNATION = Long.MAX_VALUE;
+
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
   /** Half of the rate changes that one reply can carry. */
   private static final int MAX_UNSAVED_RATE_COUNT = 1024;
 
   private final Membership membership = new Membership();
-  private final AbsentMembers absentMembers = new AbsentMembers();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
   private final RangePlanner ranges = new RangePlanner();
   private final RateEstimator rates;
@@ -47,7 +55,13 @@ public final class Planner {
   private Placement stableTarget;
 
   private int tickCount;
+
+  // How long the target topology has been unchanged, and how long changes have been waiting.
+  private int targetTicks;
   private int warmingTicks;
+  private int ruleWaitTicks;
+
+  private List<Long> coldIncarnations = List.of();
   private long intervalStartNanos;
 
   /**
@@ -70,11 +84,9 @@ public final class Planner {
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
     if (!isSaved) {
-      Topology target = assignment.target().topology();
-      target.getMembers().stream()
-          .filter(member -> !AbsentMembers.isAbsent(member))
+      assignment.target().topology().getMembers().stream()
+          .filter(member -> !isAbsent(member))
           .forEach(membership::addMember);
-      absentMembers.addMembers(target);
     }
   }
 
@@ -85,7 +97,10 @@ public final class Planner {
    */
   public void finishRestore() {
     UnaryOperator<Member> markUnlessAlive =
-        member -> membership.isAlive(member) ? member : AbsentMembers.markAbsent(member);
+        member ->
+            membership.isAlive(member)
+                ? member
+                : new Member(member.id(), member.address(), ABSENT_INCARNATION, member.zone());
     Topology serving = assignment.serving().topology().withProcesses(markUnlessAlive);
     Topology target = assignment.target().topology().withProcesses(markUnlessAlive);
     List<Member> survivors = serving.getMembers().stream().filter(membership::isAlive).toList();
@@ -94,7 +109,6 @@ public final class Planner {
       var placement = new Placement(target, assignment.target().rules());
       assignment =
           new Assignment(assignment.epoch(), placement, placement, assignment.standbyShare());
-      absentMembers.addMembers(target);
     } else {
       assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
     }
@@ -161,6 +175,16 @@ public final class Planner {
         });
   }
 
+  /** Call it after each {@link #recordReport}. */
+  public void recordLoadingSegments(Member member, List<String> segments) {
+    membership.recordLoadingSegments(member, segments);
+  }
+
+  /** Returns the members that have never been warm, in the order of their arrival. */
+  public List<Long> listColdIncarnations() {
+    return coldIncarnations;
+  }
+
   /** Keeps a reader that answers but does not report, such as one that cannot read the lease. */
   public void recordProbeReply(Member member, boolean isDraining) {
     membership.recordProbeReply(member, isDraining);
@@ -184,6 +208,7 @@ public final class Planner {
     if (tickCount++ == 0) {
       intervalStartNanos = nowNanos;
     }
+    targetTicks++;
     membership.runTick();
     ranges.runTick();
     long cacheBytes = membership.getMinCacheBytes();
@@ -192,6 +217,7 @@ public final class Planner {
     }
     long previousTargetId = assignment.target().topology().getId();
     updateTopologies(cacheBytes);
+    coldIncarnations = membership.listColdMembers().stream().map(Member::incarnation).toList();
     if (!membership.hasDrainingMembers()) {
       stableTarget = assignment.target();
     }
@@ -202,7 +228,9 @@ public final class Planner {
     List<SegmentRate> changes =
         rates.endInterval(Math.min(MAX_INTERVAL_SECONDS, (nowNanos - intervalStartNanos) / 1e9f));
     intervalStartNanos = nowNanos;
-    changes.addAll(updateRules(cacheBytes));
+    if (tickCount % TICKS_PER_SECOND == 0) {
+      changes.addAll(updateRules(cacheBytes));
+    }
     if (startsHandover) {
       // Readers report that they are warm once they have loaded by these and the saved rates.
       rates.listUnsavedRates().stream().limit(MAX_UNSAVED_RATE_COUNT).forEach(changes::add);
@@ -212,9 +240,9 @@ public final class Planner {
 
   private void updateTopologies(long cacheBytes) {
     List<Member> staying = membership.listStayingMembers();
-    Topology serving = replaceRestarted(assignment.serving().topology(), staying);
+    Topology serving = replaceAbsent(assignment.serving().topology(), staying);
     Topology target = assignment.target().topology();
-    List<Member> members = new ArrayList<>(absentMembers.runTick(staying));
+    List<Member> members = new ArrayList<>(listAwaitedMembers(target, staying));
     members.addAll(staying);
     PartitionScheme scheme = target.getScheme().withCacheBytes(cacheBytes);
     if (staying.isEmpty()) {
@@ -224,25 +252,39 @@ public final class Planner {
       Topology base = scheme.rangeShift() == serving.getScheme().rangeShift() ? serving : target;
       target = base.withMembers(members, scheme, ranges.getBalancedLoad());
     }
+    targetTicks = target.equals(assignment.target().topology()) ? targetTicks : 0;
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
     if (warmingTicks > 0
         && (target.getId() == serving.getId()
             || !membership.hasWarmMajority(serving)
             || membership.isWarm(target)
-            || warmingTicks >= WARM_TIMEOUT_TICKS)) {
+            || targetTicks >= WARM_TIMEOUT_TICKS
+            || warmingTicks >= 2 * WARM_TIMEOUT_TICKS)) {
       serving = target;
     }
     assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
   }
 
-  /** A restarted reader takes its predecessor's slots at once: there is no holder to wait for. */
-  private Topology replaceRestarted(Topology topology, List<Member> staying) {
+  /** The wait ends when none has arrived for a while, or a new id shows that ids do not survive. */
+  private List<Member> listAwaitedMembers(Topology target, List<Member> staying) {
+    boolean hasNewId =
+        staying.stream().anyMatch(member -> target.findMemberIndex(member.id()) == NO_MEMBER);
+    return target.getMembers().stream()
+        .filter(member -> isAbsent(member) && !hasNewId && targetTicks < WARM_TIMEOUT_TICKS)
+        .toList();
+  }
+
+  private static boolean isAbsent(Member member) {
+    return member.incarnation() == ABSENT_INCARNATION;
+  }
+
+  /** An absent member's slots have no holder to wait for, so its successor takes them at once. */
+  private static Topology replaceAbsent(Topology topology, List<Member> staying) {
     Map<String, Member> successors = new HashMap<>();
     for (Member member : staying) {
       int index = topology.findMemberIndex(member.id());
-      if (index != Topology.NO_MEMBER
-          && !membership.isAlive(topology.getMember(index))
-          && membership.isAlive(member)
+      if (index != NO_MEMBER
+          && isAbsent(topology.getMember(index))
           && member.zone().equals(topology.getMember(index).zone())) {
         successors.put(member.id(), member);
       }
@@ -267,7 +309,28 @@ public final class Planner {
       assignment =
           AssignmentPlanner.planTopologies(
               assignment, topology, ranges.balanceSlots(topology, segments, replicaCount));
+      targetTicks = 0;
     }
+  }
+
+  /**
+   * A segment keeps its serving rule until its new replicas are warm. The wait is shorter than for
+   * members, because the present replicas may be too few for the load.
+   */
+  private void retainServingRules(Assignment previous) {
+    List<String> segments = membership.listLoadingSegments();
+    ruleWaitTicks = segments.isEmpty() ? 0 : ruleWaitTicks + TICKS_PER_SECOND;
+    if (ruleWaitTicks >= WARM_TIMEOUT_TICKS / 3
+        || !membership.hasWarmMajority(previous.serving().topology())) {
+      ruleWaitTicks = 0;
+      return;
+    }
+    Map<String, SegmentRule> rules = new HashMap<>(assignment.serving().rules());
+    segments.forEach(name -> rules.compute(name, (_, _) -> previous.serving().rules().get(name)));
+    var serving = new Placement(assignment.serving().topology(), Map.copyOf(rules));
+    assignment =
+        AssignmentPlanner.createSuccessor(
+            previous, serving, assignment.target(), assignment.standbyShare());
   }
 
   /** Returns the rates of the hot segments whose target rule has changed. */
@@ -294,6 +357,7 @@ public final class Planner {
         AssignmentPlanner.planRules(
             previous, new FleetLoad(readerRate, segments, forwardedCounts), cacheBytes, copyShare);
     forwardedCounts.clear();
+    retainServingRules(previous);
     balanceRangeSlots(segments);
     return hotRates.stream()
         .filter(rate ->

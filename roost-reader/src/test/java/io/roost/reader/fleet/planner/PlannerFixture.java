@@ -32,6 +32,7 @@ final class PlannerFixture {
   final List<SegmentRate> announcedRates = new ArrayList<>();
   boolean confirmsSuspects = true;
   boolean isWarm = true;
+  List<String> loadingSegments = List.of();
   long nowNanos;
   Supplier<KeySample> rangeKeys = () -> KeySample.EMPTY;
 
@@ -84,6 +85,7 @@ final class PlannerFixture {
                 getWarmTopologyId(member),
                 confirmsSuspects ? suspects : List.of()),
             load);
+        planner.recordLoadingSegments(member, loadingSegments);
         load = LoadReport.EMPTY;
       }
       nowNanos += 1_000_000_000 / TICKS_PER_SECOND;

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
   private final PlannerFixture fleet = new PlannerFixture(3, 1 << 30);
@@ -108,6 +110,51 @@ final class PlannerTest {
       assertThat(fleet.planner.getAssignmentToSave().target()).isEqualTo(stable);
     }
     assertThat(fleet.getServingMembers()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRuleServesWhenItsReplicasAreWarmOrAfterATimeout(boolean becomesWarm) {
+    fleet.addSegment("loaded", 1000, 1000);
+    fleet.addSegment("loading", 1000, 1000);
+    while (fleet.getAssignment().target().rules().isEmpty()) {
+      fleet.runSeconds(1);
+    }
+    fleet.loadingSegments = List.of("loading");
+    fleet.runSeconds(4);
+    assertThat(fleet.getAssignment().serving().rules()).containsOnlyKeys("loaded");
+
+    fleet.loadingSegments = becomesWarm ? List.of() : fleet.loadingSegments;
+    fleet.runSeconds(1);
+    assertThat(fleet.getAssignment().serving().rules()).containsOnlyKeys("loaded", "loading");
+  }
+
+  @Test
+  void aNewPlannerContinuesAHandoverUntilEveryMemberHasReported() {
+    Placement serving = createAssignment(0, 2).serving();
+    Placement target = createAssignment(0, 3).target();
+    var planner =
+        new Planner(new Assignment(1, serving, target, 0), false, _ -> null, 0.1, 1 << 20);
+    Member first = PlannerFixture.createMember(0);
+    planner.recordReport(
+        new MemberStatus(first, false, false, 1 << 30, target.topology().getId(), List.of()),
+        LoadReport.EMPTY);
+    planner.runTick(0);
+
+    assertThat(planner.getAssignment().serving()).isEqualTo(serving);
+  }
+
+  @Test
+  void aLateJoinerGetsTheWholeWarmTimeout() {
+    fleet.isWarm = false;
+    for (Member joiner : createMembers(3, 5)) {
+      fleet.reportingMembers.add(joiner);
+      fleet.runSeconds(14);
+    }
+    assertThat(fleet.getServingMembers()).hasSize(3);
+
+    fleet.runSeconds(2);
+    assertThat(fleet.getServingMembers()).hasSize(5);
   }
 
   @Test
