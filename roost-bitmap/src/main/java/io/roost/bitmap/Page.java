@@ -61,6 +61,22 @@ public final class Page {
             id & 0xFFFF);
   }
 
+  /** Returns the offset of a byte of the page that {@link #contains} is likely to read. */
+  public static long estimateOffset(MemorySegment memory, long offset, int id) {
+    int chunkIndex = findChunk(memory, offset, id >>> 16);
+    if (chunkIndex < 0) {
+      return offset;
+    }
+    int searchedBytes =
+        switch (getType(memory, offset, chunkIndex)) {
+          case BITMAP -> Chunks.BITMAP_LENGTH;
+          case ARRAY -> Character.BYTES * getCardinality(memory, offset, chunkIndex);
+          case RUN -> 0;
+        };
+    return getContainerOffset(memory, offset, chunkIndex)
+        + ((searchedBytes * (id & 0xFFFF)) >>> 16);
+  }
+
   /** Returns the index of chunk {@code key}, or {@code -(insertion index) - 1} if it is absent. */
   public static int findChunk(MemorySegment memory, long offset, int key) {
     int chunkCount = getChunkCount(memory, offset);

@@ -57,9 +57,6 @@ public final class SegmentCache {
   private volatile long memoryLimitBytes;
   private final AtomicBoolean hasNewMemoryLimit = new AtomicBoolean(true);
 
-  private static final ThreadLocal<@Nullable CachedPage[]> PAGE_BUFFERS =
-      ThreadLocal.<@Nullable CachedPage[]>withInitial(() -> new CachedPage[0]);
-
   public SegmentCache(CacheSettings settings, PageSource pageSource) {
     this(
         settings,
@@ -125,49 +122,9 @@ public final class SegmentCache {
     return result;
   }
 
-  /**
-   * Sets {@code results[i]} to the {@link #probe} of {@code ids[i]} in {@code versions[i]}. It
-   * finds all pages before it reads any, so that the DRAM misses overlap.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  public void probeAll(SegmentVersion[] versions, int[] ids, int count, byte[] results) {
-    @Nullable CachedPage[] pages = PAGE_BUFFERS.get();
-    if (pages.length < count) {
-      pages = new CachedPage[ids.length];
-      PAGE_BUFFERS.set(pages);
-    }
-    for (int start = 0, end; start < count; start = end) {
-      CachedVersion cached = index.findVersion(versions[start]);
-      // Page records miss the CPU's caches too, so they are found in a short loop of their own.
-      for (end = start; end < count && versions[end] == versions[start]; end++) {
-        pages[end] = cached == null ? null : cached.table.findPage(ids[end] >>> 16);
-      }
-      for (int i = start; i < end; i++) {
-        CachedPage page = pages[i];
-        boolean isEmptyKey =
-            page == null
-                ? cached != null && isOutsideObject(versions[i], ids[i])
-                : page.cardinality == 0;
-        results[i] = isEmptyKey ? ABSENT : NOT_CACHED;
-        boolean isCached = page != null && page.isCached();
-        if (page != null && (isEmptyKey || isCached)) {
-          probes.recordProbe(page, ids[i]);
-        }
-        if (!isCached) {
-          pages[i] = null;
-        }
-      }
-    }
-    store.probeAll(pages, ids, count, results);
-    int answeredCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (results[i] == NOT_CACHED) {
-        results[i] = probeSuccessors(index.findVersion(versions[i]), ids[i]);
-      } else {
-        answeredCount++;
-      }
-    }
-    hitCount.add(answeredCount);
+  /** Creates the scratch state for one thread's probes of many ids. */
+  public BatchProber createProber() {
+    return new BatchProber(controller, hitCount);
   }
 
   /**

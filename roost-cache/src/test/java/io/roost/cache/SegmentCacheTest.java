@@ -52,7 +52,7 @@ class SegmentCacheTest {
       int[] members = expected.toArray();
       SegmentVersion version = fixture.addObject("s" + seed % 7, seed, members);
       int[] ids =
-          IntStream.range(0, 1500)
+          IntStream.range(0, BatchProber.MAX_ID_COUNT)
               .map(i ->
                   i % 4 == 0
                       ? random.nextInt()
@@ -68,7 +68,7 @@ class SegmentCacheTest {
       var versions = new SegmentVersion[ids.length];
       Arrays.fill(versions, version);
       byte[] results = new byte[ids.length];
-      fixture.cache.probeAll(versions, ids, ids.length, results);
+      fixture.cache.createProber().probeAll(versions, ids, ids.length, results);
       for (int i = 0; i < ids.length; i++) {
         assertThat(results[i])
             .as("seed %d, id %d", seed, ids[i])

@@ -174,11 +174,14 @@ final class VersionDeriverTest {
     for (int index = 0; index < versions.size(); index++) {
       SegmentVersion version = versions.get(index);
       byte[] results = new byte[ids.length];
-      fixture.cache.probeAll(
-          Collections.nCopies(ids.length, version).toArray(SegmentVersion[]::new),
-          ids,
-          ids.length,
-          results);
+      fixture
+          .cache
+          .createProber()
+          .probeAll(
+              Collections.nCopies(ids.length, version).toArray(SegmentVersion[]::new),
+              ids,
+              ids.length,
+              results);
       for (int i = 0; i < ids.length; i++) {
         assertThat(results[i]).isEqualTo(fixture.cache.probe(version, ids[i]));
       }

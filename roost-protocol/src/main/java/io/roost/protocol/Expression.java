@@ -1,6 +1,5 @@
 package io.roost.protocol;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,31 +144,20 @@ public final class Expression {
    * @param values {@link #FALSE}, {@link #TRUE} or {@link #UNKNOWN} by segment index
    */
   public byte evaluate(byte[] values) {
-    return evaluateNode(root, values, 0);
+    return evaluateNode(root, values);
   }
 
-  /** As {@link #evaluate(byte[])}, with segment 0 at {@code values[offset]}. */
-  public byte evaluate(byte[] values, int offset) {
-    return evaluateNode(root, values, offset);
-  }
-
-  /** Sets {@code relevant[i]} to whether segment i is unknown and can still affect the result. */
-  public void markRelevantSegments(byte[] values, boolean[] relevant) {
-    Arrays.fill(relevant, 0, segments.length, false);
-    markNode(root, values, relevant);
-  }
-
-  private static byte evaluateNode(Node node, byte[] values, int offset) {
+  private static byte evaluateNode(Node node, byte[] values) {
     return node instanceof Operand operand
-        ? values[offset + operand.segmentIndex()]
-        : evaluateOperation((Operation) node, values, offset);
+        ? values[operand.segmentIndex()]
+        : evaluateOperation((Operation) node, values);
   }
 
-  private static byte evaluateOperation(Operation operation, byte[] values, int offset) {
+  private static byte evaluateOperation(Operation operation, byte[] values) {
     List<Node> operands = operation.operands();
-    byte result = evaluateNode(operands.get(0), values, offset);
+    byte result = evaluateNode(operands.get(0), values);
     for (int i = 1; i < operands.size(); i++) {
-      byte right = evaluateNode(operands.get(i), values, offset);
+      byte right = evaluateNode(operands.get(i), values);
       result = applyOperator(operation.operator(), result, right);
     }
     return result;
@@ -183,20 +171,6 @@ public final class Expression {
       case OR -> left == TRUE || right == TRUE ? TRUE : unknown ? UNKNOWN : FALSE;
       case EXCLUDING -> left == FALSE || right == TRUE ? FALSE : unknown ? UNKNOWN : TRUE;
     };
-  }
-
-  private static void markNode(Node node, byte[] values, boolean[] relevant) {
-    if (evaluateNode(node, values, 0) != UNKNOWN) {
-      return;
-    }
-    if (node instanceof Operand operand) {
-      relevant[operand.segmentIndex()] = true;
-      return;
-    }
-    List<Node> operands = ((Operation) node).operands();
-    for (int i = 0; i < operands.size(); i++) {
-      markNode(operands.get(i), values, relevant);
-    }
   }
 
   @Override

@@ -92,14 +92,6 @@ class ExpressionTest {
   }
 
   @Test
-  void marksNoSegmentOfADecidedSubexpression() {
-    boolean[] relevant = {true, true, false};
-    Expression.parse("(a OR b) AND c")
-        .markRelevantSegments(new byte[] {TRUE, UNKNOWN, UNKNOWN}, relevant);
-    assertThat(relevant).containsExactly(false, false, true);
-  }
-
-  @Test
   void mergesConstraintsOnOneName() {
     Expression expression = Expression.parse("b@>=2 OR a@7 OR b@>=5 OR a@7 OR b OR A");
     assertThat(expression.getSegmentCount()).isEqualTo(3);

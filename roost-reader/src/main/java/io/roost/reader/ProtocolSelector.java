@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.wire.Frames;
-import io.roost.query.check.Checker;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.http.HttpFrontEnd;
 import io.roost.reader.net.Connection;
@@ -20,10 +20,10 @@ final class ProtocolSelector implements Session.Factory {
   private final HttpFrontEnd httpFrontEnd;
 
   ProtocolSelector(ReaderServices services, HttpApi httpApi) {
-    Checker checker = services.checks().createChecker();
-    nativeFrontEnd = new NativeFrontEnd(services, checker);
-    respFrontEnd = new RespFrontEnd(services, checker);
-    httpFrontEnd = new HttpFrontEnd(services, httpApi, checker);
+    BatchEvaluator evaluator = services.checks().createEvaluator();
+    nativeFrontEnd = new NativeFrontEnd(services, evaluator);
+    respFrontEnd = new RespFrontEnd(services, evaluator);
+    httpFrontEnd = new HttpFrontEnd(services, httpApi, evaluator);
   }
 
   @Override

@@ -5,7 +5,10 @@ import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.connection.ConnectionOptions;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
@@ -102,7 +105,16 @@ final class HandoverTest {
       var expression = checks.prepare(version.segment());
       int[] ids = {MEMBER_ID};
       assertThat(
-              checks.check(reader, expression, RequestedVersions.NONE, ids, false).join().members())
+              checks
+                  .check(
+                      RequestContext.of(
+                          Deadline.createUnlimited(System.nanoTime()), RequestClass.BATCH),
+                      expression,
+                      RequestedVersions.NONE,
+                      ids,
+                      false)
+                  .join()
+                  .toBooleans())
           .containsExactly(true);
     }
   }

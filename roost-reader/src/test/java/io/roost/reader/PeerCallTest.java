@@ -10,10 +10,13 @@ import io.roost.bitmap.PageDirectory;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.wire.Frames;
@@ -58,6 +61,9 @@ class PeerCallTest {
   private final ConnectionPool pool =
       new ConnectionPool(eventLoops, new ConnectionOptions("", null));
   private final Peers peers = new Peers(self, () -> assignment, pool, (_, _, _) -> {});
+
+  private final RequestContext context =
+      RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.CHECK);
 
   PeerCallTest() throws IOException {}
 
@@ -115,6 +121,7 @@ class PeerCallTest {
               .createCheckRouter()
               .findPeer(version, 2)
               .checkIds(
+                  context,
                   version,
                   new int[] {2},
                   _ -> CompletableFuture.completedFuture(new boolean[] {true}));
@@ -158,7 +165,7 @@ class PeerCallTest {
     new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
         .createCheckRouter()
         .findPeer(version, 0)
-        .checkIds(version, ids, _ -> new CompletableFuture<>())
+        .checkIds(context, version, ids, _ -> new CompletableFuture<>())
         .cancel(false);
     return trackedReplies.size();
   }
@@ -211,6 +218,7 @@ class PeerCallTest {
         .createCheckRouter()
         .findPeer(VERSION, ids[0])
         .checkIds(
+            context,
             VERSION,
             ids,
             router -> {

@@ -60,6 +60,9 @@ public final class CachedVersion {
   /** Whether standby copies have been worth loading, so that the table should list them. */
   public boolean includesStandbyPages;
 
+  /** The probes of batches since the policy last reset this. Any thread adds, without locking. */
+  public int newBatchProbeCount;
+
   public int lastProbeTick;
   public int nextRatingTick;
 

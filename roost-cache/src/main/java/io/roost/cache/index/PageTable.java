@@ -31,7 +31,7 @@ public final class PageTable {
   private static final int FIELD_COUNT = 4;
   private static final int ROLE_SHIFT = 29;
   private static final Role[] ROLES = Role.values();
-  private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 6;
+  private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 8;
   private static final int PAGE_HEAP_BYTES = 80;
 
   private final CachedVersion version;
@@ -42,9 +42,7 @@ public final class PageTable {
   /** Counts the probes of empty keys, in an object of several pages. Its cardinality is 0. */
   private final @Nullable CachedPage emptyPage;
 
-  /** Entries per key in 16.16 fixed point: the exact index if all pages are equally wide. */
-  private final long entryDensity;
-
+  private final KeySearch search;
   private int recordCount;
 
   /** Creates the table that omits every page. */
@@ -57,7 +55,7 @@ public final class PageTable {
     fields[FIELD_COUNT + FIRST_KEY_FIELD] = MAX_KEY + 1;
     pages = new CachedPage[2];
     emptyPage = null;
-    entryDensity = 0;
+    search = KeySearch.create(lastKeys);
   }
 
   /** Creates the table of the {@code selected} page indexes, with the version's page records. */
@@ -83,8 +81,8 @@ public final class PageTable {
       }
       lastKeys[entry] = (char) directory.getLastKey(i);
     }
-    entryDensity = entry < 0 ? 0 : ((entry + 1L) << 16) / (lastKeys[entry] + 1);
     lastKeys[++entry] = MAX_KEY;
+    search = KeySearch.create(lastKeys);
     fields[entry * FIELD_COUNT + FIRST_KEY_FIELD] = MAX_KEY + 1;
     fields[entry * FIELD_COUNT + OFFSET_FIELD] = directory.getOffset(pageCount);
     for (CachedPage page : version.table.pages) {
@@ -110,18 +108,26 @@ public final class PageTable {
 
   /** Returns the entry whose range holds {@code key}. */
   public int findEntry(int key) {
-    char[] keys = lastKeys;
-    int guess = (int) Math.min((key * entryDensity) >>> 16, keys.length - 1);
-    if (keys[guess] >= key && (guess == 0 || keys[guess - 1] < key)) {
-      return guess;
+    return search.findEntry(lastKeys, key);
+  }
+
+  /**
+   * Sets {@code result[i]} to the record of the entry that holds {@code ids[i]}, without reading
+   * it, and returns whether every entry has a record.
+   */
+  public boolean findPages(int[] ids, int start, int end, @Nullable CachedPage[] result) {
+    boolean isComplete = true;
+    for (int i = start; i < end; i++) {
+      CachedPage page = pages[findEntry(ids[i] >>> 16)];
+      result[i] = page;
+      isComplete &= page != null;
     }
-    int low = 0;
-    for (int remaining = keys.length; remaining > 1; ) {
-      int half = remaining >>> 1;
-      low += half & ((keys[low + half - 1] - key) >> 31);
-      remaining -= half;
-    }
-    return low;
+    return isComplete;
+  }
+
+  /** Returns whether the table shows that the chunk {@code key} has no ids. */
+  public boolean isEmptyKey(int key) {
+    return key < getFirstKey(findEntry(key));
   }
 
   /** Returns whether the table omits no page of {@code firstKey..lastKey}. */

@@ -19,6 +19,18 @@ public final class ProbeBuffer {
 
   public void recordProbe(CachedPage page, int id) {
     var _ = page.recordProbe(id);
+    addPage(page);
+  }
+
+  /** Records {@code count} probes, which are distinct if the probe of {@code id} is. */
+  public void recordProbes(CachedPage page, int id, int count) {
+    boolean isDistinct = page.recordProbe(id);
+    page.newDistinctCount += isDistinct ? count - 1 : 0;
+    page.newProbeCount += count - 1;
+    addPage(page);
+  }
+
+  private void addPage(CachedPage page) {
     char currentGeneration = generation;
     if (page.bufferGeneration != currentGeneration) {
       page.bufferGeneration = currentGeneration;

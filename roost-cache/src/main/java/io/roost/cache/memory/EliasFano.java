@@ -8,7 +8,7 @@ import java.util.Arrays;
 /**
  * The cached form of a sparse page: about {@code 2 + log2(ids in range / members)} bits a member,
  * against 16 to 64 in the stored page. It exists only in memory, in native byte order. An instance
- * holds the buffers for one thread's conversions; {@link #contains} needs none.
+ * holds the buffers for one thread's conversions, and {@link EliasFanoProbes} searches the form.
  *
  * <p>A member's value is its offset from the page's first chunk. If many chunks are empty, the form
  * lists the keys of the others, and values count those chunks alone. Each value is split into low
@@ -20,10 +20,9 @@ import java.util.Arrays;
  * before every 256th bucket; the upper bits; the low bits and one spare word.
  */
 public final class EliasFano {
-  private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED;
-  private static final ValueLayout.OfChar FIELD = ValueLayout.JAVA_CHAR_UNALIGNED;
+  static final ValueLayout.OfChar FIELD = ValueLayout.JAVA_CHAR_UNALIGNED;
+  static final int SAMPLE_SHIFT = 8;
   private static final int MAX_CARDINALITY = Character.MAX_VALUE;
-  private static final int SAMPLE_SHIFT = 8;
   private static final int FIELDS_PER_WORD = 4;
 
   private final int[] values = new int[MAX_CARDINALITY];
@@ -149,85 +148,7 @@ public final class EliasFano {
     var _ = Page.encode(values, cardinality, destination);
   }
 
-  /**
-   * Tests an id inside the page's key range. On arbitrary bytes it terminates with an arbitrary
-   * result or a {@link RuntimeException}.
-   */
-  static boolean contains(MemorySegment memory, long address, int firstKey, int id) {
-    // The header is unpacked in place, so that a probe never depends on escape analysis.
-    long header = memory.get(WORD, address);
-    int lowBitCount = (char) header;
-    int keyCount = (char) (header >>> 16);
-    long upperAddress = address + (long) (char) (header >>> 32) * Long.BYTES;
-    long lowAddress = address + (header >>> 48) * Long.BYTES;
-    int chunk =
-        keyCount == 0 ? (id >>> 16) - firstKey : findKey(memory, address, keyCount, id >>> 16);
-    if (chunk < 0) {
-      return false;
-    }
-    long value = ((long) chunk << 16) | (char) id;
-    int bucket = (int) (value >>> lowBitCount);
-    int sample = bucket >>> SAMPLE_SHIFT;
-    int start =
-        (sample << SAMPLE_SHIFT)
-            + memory.get(
-                FIELD,
-                address
-                    + (long) getSampleOffset(keyCount) * Long.BYTES
-                    + (long) sample * Character.BYTES);
-    int skippedBuckets = bucket - (sample << SAMPLE_SHIFT);
-    if (skippedBuckets != 0) {
-      start = selectZero(memory, upperAddress, start, skippedBuckets - 1) + 1;
-    }
-    long expectedLow = value & ((1L << lowBitCount) - 1);
-    int first = start - bucket;
-    int last = selectZero(memory, upperAddress, start, 0) - 1 - bucket;
-    while (first <= last) {
-      int middle = first + (last - first) / 2;
-      long wordAddress = lowAddress + (long) ((middle * lowBitCount) >>> 6) * Long.BYTES;
-      long low =
-          extractBits(
-              memory.get(WORD, wordAddress),
-              memory.get(WORD, wordAddress + Long.BYTES),
-              middle * lowBitCount,
-              lowBitCount);
-      if (low == expectedLow) {
-        return true;
-      } else if (low < expectedLow) {
-        first = middle + 1;
-      } else {
-        last = middle - 1;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Returns the position of the zero bit that has {@code rank} zero bits before it from {@code
-   * start}.
-   */
-  private static int selectZero(MemorySegment memory, long address, int start, int rank) {
-    int wordIndex = start >>> 6;
-    long zeros = ~memory.get(WORD, address + (long) wordIndex * Long.BYTES) & (-1L << start);
-    int remaining = rank;
-    while (remaining >= Long.bitCount(zeros)) {
-      remaining -= Long.bitCount(zeros);
-      zeros = ~memory.get(WORD, address + (long) ++wordIndex * Long.BYTES);
-    }
-    return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(Long.expand(1L << remaining, zeros));
-  }
-
-  private static int findKey(MemorySegment memory, long address, int keyCount, int key) {
-    int low = 0;
-    for (int remaining = keyCount; remaining > 1; ) {
-      int half = remaining >>> 1;
-      low += getKey(memory, address, low + half) <= key ? half : 0;
-      remaining -= half;
-    }
-    return getKey(memory, address, low) == key ? low : -1;
-  }
-
-  private static int getKey(MemorySegment memory, long address, int chunk) {
+  static int getKey(MemorySegment memory, long address, int chunk) {
     return memory.get(FIELD, address + Long.BYTES + (long) chunk * Character.BYTES);
   }
 
@@ -235,7 +156,7 @@ public final class EliasFano {
     return ((word >>> position) | (nextWord << 1 << ~position)) & ((1L << bitCount) - 1);
   }
 
-  private static int getSampleOffset(int keyCount) {
+  static int getSampleOffset(int keyCount) {
     return 1 + (keyCount + FIELDS_PER_WORD - 1) / FIELDS_PER_WORD;
   }
 }

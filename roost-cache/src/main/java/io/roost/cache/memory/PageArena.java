@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageArena implements PageStore {
   private static final int ADDRESS_BITS = 40;
-  private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+  static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
   /** Set in every location, so that none equals {@link StoredPage#NO_LOCATION}. */
   private static final long VALID_LOCATION_BIT = Long.MIN_VALUE;
@@ -62,8 +62,8 @@ public final class PageArena implements PageStore {
   }
 
   private static final ThreadLocal<EliasFano> DECODERS = ThreadLocal.withInitial(EliasFano::new);
-  private static final ThreadLocal<long[]> PROBE_BUFFERS =
-      ThreadLocal.withInitial(() -> new long[0]);
+  private static final ThreadLocal<StagedProbes> STAGED_PROBES =
+      ThreadLocal.withInitial(StagedProbes::new);
 
   private final EliasFano encoder = new EliasFano();
   private final MemorySegment memory;
@@ -94,7 +94,7 @@ public final class PageArena implements PageStore {
         Math.clamp(byteCount / TARGET_REGION_COUNT, MIN_REGION_BYTES, MAX_REGION_BYTES);
     regions = new Region[(int) (byteCount / nominalBytes)];
     regionBytes = (int) (byteCount / regions.length) & -Long.BYTES;
-    memory = OffHeapMemory.allocate(Arena.ofAuto(), byteCount);
+    memory = OffHeapMemory.allocate(Arena.ofAuto(), byteCount + EliasFanoProbes.PADDING_BYTES);
     for (int i = 0; i < regions.length; i++) {
       regions[i] = new Region((long) i * regionBytes);
     }
@@ -226,41 +226,39 @@ public final class PageArena implements PageStore {
     return NOT_CACHED;
   }
 
-  /**
-   * Reads the bitmap pages in a loop of their own. It is short enough for the CPU to have dozens of
-   * DRAM reads in flight, which a loop over {@link #probe} is not.
-   */
   @Override
-  public void probeAll(@Nullable StoredPage[] pages, int[] ids, int count, byte[] results) {
-    long[] scratch = PROBE_BUFFERS.get();
-    if (scratch.length < 2 * count) {
-      scratch = new long[2 * ids.length];
-      PROBE_BUFFERS.set(scratch);
+  public void probeAll(
+      @Nullable StoredPage[] pages, int[] ids, int start, int end, byte[] results) {
+    StagedProbes probes = STAGED_PROBES.get();
+    long[] locations = probes.locatePages(pages, ids, start, end, results);
+    try {
+      probes.probePages(memory, ids, results);
+    } catch (RuntimeException _) {
+      // Memory was recycled. A failure with another cause recurs in the single probes.
+      PageStore.super.probeAll(pages, ids, start, end, results);
+      return;
     }
-    // The first count elements are byte addresses, and the next count the locations they came from.
-    for (int i = 0; i < count; i++) {
+    VarHandle.acquireFence();
+    for (int i = start; i < end; i++) {
       StoredPage page = pages[i];
-      long location = page == null ? NO_LOCATION : page.location;
-      if (page == null || location == NO_LOCATION || page.bitmapOffset == 0) {
-        scratch[i] = 0;
-        scratch[count + i] = NO_LOCATION;
-      } else {
-        scratch[i] = getBitmapByteAddress(page, location & ADDRESS_MASK, ids[i]);
-        scratch[count + i] = location;
+      if (page != null && page.location != locations[i - start]) {
+        PageStore.super.probeAll(pages, ids, i, i + 1, results);
       }
     }
-    for (int i = 0; i < count; i++) {
-      scratch[i] = memory.get(JAVA_BYTE, scratch[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      StoredPage page = pages[i];
-      if (page != null) {
-        long location = scratch[count + i];
-        results[i] =
-            location != NO_LOCATION && isStillAt(page, location)
-                ? selectBit((byte) scratch[i], ids[i])
-                : probe(page, ids[i]);
-      }
+  }
+
+  @Override
+  public boolean probeChunk(StoredPage page, int[] ids, int start, int end, byte[] results) {
+    long location = page.location;
+    try {
+      return location != NO_LOCATION
+          && STAGED_PROBES
+              .get()
+              .chunkProbes
+              .probeChunk(memory, page, location & ADDRESS_MASK, ids, start, end, results)
+          && isStillAt(page, location);
+    } catch (RuntimeException _) {
+      return false;
     }
   }
 
@@ -279,21 +277,13 @@ public final class PageArena implements PageStore {
     return false;
   }
 
-  private static long getBitmapByteAddress(StoredPage page, long address, int id) {
-    return address + page.bitmapOffset + ((id - (page.firstKey << 16)) >>> 3);
-  }
-
-  private static byte selectBit(byte bits, int id) {
-    return (byte) ((bits >> (id & 7)) & 1);
-  }
-
   private byte probeAt(StoredPage page, long address, int id) {
     if (page.bitmapOffset != 0) {
-      return selectBit(memory.get(JAVA_BYTE, getBitmapByteAddress(page, address, id)), id);
+      return (byte) (memory.get(JAVA_BYTE, page.getBitmapByteAddress(address, id)) >> (id & 7) & 1);
     }
     boolean isMember =
         page.isEliasFano()
-            ? EliasFano.contains(memory, address, page.firstKey, id)
+            ? EliasFanoProbes.contains(memory, address, page.firstKey, id)
             : Page.contains(memory, address, id);
     return isMember ? PRESENT : ABSENT;
   }

@@ -13,6 +13,9 @@ public interface PageStore {
   byte PRESENT = 1;
   byte NOT_CACHED = 2;
 
+  /** The cache lines that this many probes load fit into a core's second-level cache. */
+  int MAX_PROBE_COUNT = 1024;
+
   /** Returns the largest sum of {@link StoredPage#getCachedLength} that the store can hold. */
   long getCapacityBytes();
 
@@ -46,14 +49,26 @@ public interface PageStore {
   /** Returns one of the three constants for an id inside the page's key range. */
   byte probe(StoredPage page, int id);
 
-  /** Sets {@code results[i]} as {@link #probe} does, for each non-null {@code pages[i]}. */
-  default void probeAll(@Nullable StoredPage[] pages, int[] ids, int count, byte[] results) {
-    for (int i = 0; i < count; i++) {
+  /**
+   * Sets {@code results[i]} as {@link #probe} does, for each non-null {@code pages[i]} of at most
+   * {@link #MAX_PROBE_COUNT} indexes. An id below its page's first key is {@link #ABSENT}.
+   */
+  default void probeAll(
+      @Nullable StoredPage[] pages, int[] ids, int start, int end, byte[] results) {
+    for (int i = start; i < end; i++) {
       StoredPage page = pages[i];
       if (page != null) {
-        results[i] = probe(page, ids[i]);
+        results[i] = ids[i] >>> 16 < page.firstKey ? ABSENT : probe(page, ids[i]);
       }
     }
+  }
+
+  /**
+   * As {@link #probeAll}, for ids of one chunk of {@code page}. Returns false, with arbitrary
+   * results, if they must be probed in another way.
+   */
+  default boolean probeChunk(StoredPage page, int[] ids, int start, int end, byte[] results) {
+    return false;
   }
 
   /** Writes the page in its stored form. Returns false if it is not cached. */

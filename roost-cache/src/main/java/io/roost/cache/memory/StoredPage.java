@@ -61,6 +61,11 @@ public class StoredPage {
         && cardinality == other.cardinality;
   }
 
+  /** Returns the address of the byte with the bit of {@code id}, if the page is all bitmaps. */
+  final long getBitmapByteAddress(long pageAddress, int id) {
+    return pageAddress + bitmapOffset + ((id - (firstKey << 16)) >>> 3);
+  }
+
   final boolean isEliasFano() {
     return cachedLength < storedLength;
   }

@@ -125,23 +125,39 @@ class PageArenaTest {
         .sum();
   }
 
+  /** Probes singly, in batches over all pages, and in runs of one chunk. */
   private static void verifyReads(PageArena arena, List<Sample> samples, long seed) {
     var random = new SplittableRandom(seed);
     MemorySegment copy = MemorySegment.ofArray(new byte[Page.MAX_LENGTH]);
-    byte[] results = new byte[1];
-    for (int hitCount = 0; hitCount < 1_000_000; ) {
+    int[] ids = new int[PageStore.MAX_PROBE_COUNT];
+    var probed = new Sample[ids.length];
+    var pages = new StoredPage[ids.length];
+    byte[] results = new byte[ids.length];
+    for (int round = 0, hitCount = 0; hitCount < 3_000_000; round++) {
       Sample sample = samples.get(random.nextInt(samples.size()));
-      int id = random.nextInt(ID_COUNT);
-      if (random.nextBoolean()) {
-        results[0] = arena.probe(sample.page, id);
-      } else {
-        arena.probeAll(new StoredPage[] {sample.page}, new int[] {id}, 1, results);
+      boolean isRun = round % 3 == 0;
+      int firstId = random.nextInt(ID_COUNT) & -4096;
+      for (int i = 0; i < ids.length; i++) {
+        probed[i] = isRun ? sample : samples.get(random.nextInt(samples.size()));
+        pages[i] = probed[i].page;
+        ids[i] = isRun ? firstId + random.nextInt(4096) : random.nextInt(ID_COUNT);
       }
-      if (results[0] == PageStore.NOT_CACHED) {
-        continue;
+      if (round % 3 == 1) {
+        arena.probeAll(pages, ids, 0, ids.length, results);
+      } else if (!isRun || !arena.probeChunk(sample.page, ids, 0, ids.length, results)) {
+        for (int i = 0; i < ids.length; i++) {
+          results[i] = arena.probe(pages[i], ids[i]);
+        }
       }
-      assertThat(results[0] == PageStore.PRESENT).isEqualTo(id % sample.divisor == 0);
-      if (++hitCount % 200 == 0 && arena.copyPage(sample.page, copy)) {
+      for (int i = 0; i < ids.length; i++) {
+        if (results[i] != PageStore.NOT_CACHED) {
+          hitCount++;
+          if ((results[i] == PageStore.PRESENT) != (ids[i] % probed[i].divisor == 0)) {
+            throw new AssertionError("wrong answer in round " + round + " of kind " + round % 3);
+          }
+        }
+      }
+      if (arena.copyPage(sample.page, copy)) {
         assertThat(copy.asSlice(0, sample.bytes.byteSize()).mismatch(sample.bytes)).isEqualTo(-1);
       }
     }

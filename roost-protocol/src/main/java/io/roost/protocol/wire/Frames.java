@@ -31,6 +31,9 @@ public final class Frames {
   /** The second half of the request's versions are the tags of the first. */
   static final int REQUEST_TAGS_FLAG = 16;
 
+  /** The ids are independent single checks. */
+  static final int MERGED_CHECKS_FLAG = 32;
+
   /** The flags from this bit on hold the request's class, or 0 for the default of its type. */
   static final int CLASS_SHIFT = 8;
 

@@ -111,6 +111,27 @@ public final class ReplyWriter {
     Frames.endFrame(output, frameOffset);
   }
 
+  /** Answers CONTAINS with the first {@code count} bits of {@code members}. */
+  public void writeContains(
+      ByteBuf output, int requestId, ReplyVersions versions, long[] members, int count) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    int endOffset = output.writerIndex() + count;
+    for (int index = 0; index < count; index += Byte.SIZE) {
+      // Byte i keeps bit i of a copy of eight members, and the addition carries it to bit 7.
+      long copies = ((members[index >>> 6] >>> index) & 0xFF) * 0x0101_0101_0101_0101L;
+      long topBits = (copies & 0x8040_2010_0804_0201L) + 0x7F7F_7F7F_7F7F_7F7FL;
+      output.writeLongLE((topBits >>> 7) & 0x0101_0101_0101_0101L);
+    }
+    Frames.endFrame(output.writerIndex(endOffset), frameOffset);
+  }
+
+  /** Answers merged checks. A result is 0, 1, or 2 if a reply of its own will follow. */
+  public void writeContains(
+      ByteBuf output, int requestId, ReplyVersions versions, byte[] results, int count) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    Frames.endFrame(output.writeBytes(results, 0, count), frameOffset);
+  }
+
   public void writeExplain(
       ByteBuf output,
       int requestId,

@@ -16,6 +16,8 @@ import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -182,6 +184,11 @@ public final class RequestFrame {
     return (Frames.getFlags(buffer, frameOffset) & Frames.ACKNOWLEDGEMENT_FLAG) != 0;
   }
 
+  /** Returns whether each id of CONTAINS is a single check that may be answered separately. */
+  public boolean hasMergedChecks() {
+    return (Frames.getFlags(buffer, frameOffset) & Frames.MERGED_CHECKS_FLAG) != 0;
+  }
+
   public boolean requestsTags() {
     return (Frames.getFlags(buffer, frameOffset) & Frames.REPLY_TAGS_FLAG) != 0;
   }
@@ -232,9 +239,20 @@ public final class RequestFrame {
     return buffer.getIntLE(bodyOffset + index * Integer.BYTES);
   }
 
+  /** Writes the ids to the start of {@code ids}. */
+  public void readIds(int[] ids) {
+    int count = getIdCount();
+    if (count == 1) {
+      ids[0] = getId(0);
+    } else {
+      ByteBuffer body = buffer.nioBuffer(bodyOffset, count * Integer.BYTES);
+      body.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(ids, 0, count);
+    }
+  }
+
   public int[] copyIds() {
     int[] ids = new int[getIdCount()];
-    Arrays.setAll(ids, this::getId);
+    readIds(ids);
     return ids;
   }
 

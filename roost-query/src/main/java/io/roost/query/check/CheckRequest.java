@@ -1,6 +1,7 @@
 package io.roost.query.check;
 
-import io.roost.protocol.Expression;
+import io.roost.protocol.RequestContext;
+import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.ResolvedVersions;
 
 /**
@@ -10,17 +11,17 @@ import io.roost.query.version.ResolvedVersions;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and ids is never modified.
 record CheckRequest(
-    Object client,
+    RequestContext context,
     boolean isContinuation,
     PeerRouter router,
-    Expression expression,
+    PreparedExpression prepared,
     ResolvedVersions versions,
     int[] ids) {
-  boolean isBatch() {
-    return ids.length > 1;
+  int getCellCount() {
+    return ids.length * versions.getSegmentCount();
   }
 
-  int getCellCount() {
-    return ids.length * expression.getSegmentCount();
+  OperandCells createCells() {
+    return new OperandCells(versions.getSegmentCount(), ids.length);
   }
 }

@@ -33,7 +33,7 @@ final class ExpressionCache {
   /** The estimated heap of an entry with its resolution, and of each operand in it. */
   private static final int ENTRY_BYTES = 200;
 
-  private static final int OPERAND_BYTES = 200;
+  private static final int OPERAND_BYTES = 240;
 
   @SuppressWarnings("ArrayRecordComponent") // Instances are compared by identity.
   private record Entry(int hash, byte[] text, PreparedExpression prepared, int weight) {}

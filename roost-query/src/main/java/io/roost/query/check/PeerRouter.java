@@ -1,5 +1,6 @@
 package io.roost.query.check;
 
+import io.roost.protocol.RequestContext;
 import io.roost.storage.SegmentVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ public interface PeerRouter {
      * @param retry checks the same ids on this reader through another router, if the peers fail
      */
     CompletableFuture<boolean[]> checkIds(
+        RequestContext context,
         SegmentVersion version,
         int[] ids,
         Function<PeerRouter, CompletableFuture<boolean[]>> retry);

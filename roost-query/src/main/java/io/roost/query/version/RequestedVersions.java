@@ -7,6 +7,7 @@ import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.VersionGaps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -44,6 +45,14 @@ public final class RequestedVersions {
    */
   public RequestedVersions withTags(long... versionTags) {
     return new RequestedVersions(versions, versionTags, isExact);
+  }
+
+  /** Returns the constraints of the first {@code segmentCount} segments, in arrays of their own. */
+  public RequestedVersions copy(int segmentCount) {
+    return new RequestedVersions(
+        Arrays.copyOf(versions, Math.min(versions.length, segmentCount)),
+        Arrays.copyOf(tags, Math.min(tags.length, segmentCount)),
+        isExact);
   }
 
   /** Returns whether this or {@code expression} names an exact version of one segment. */

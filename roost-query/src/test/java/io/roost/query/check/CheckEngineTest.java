@@ -4,16 +4,18 @@ import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.StorePageSource;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
@@ -23,6 +25,7 @@ import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.ResolverFixture;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.publish.LoadOptions;
@@ -30,7 +33,6 @@ import io.roost.storage.store.InterceptingObjectStore;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,8 +40,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,7 +83,10 @@ class CheckEngineTest {
           fixture.resolver.getTimeSource()::nanoTime);
   private final CheckEngine engine =
       new CheckEngine(fixture.resolver, cache, fleet, admission, 4 << 20);
-  private final Checker checker = engine.createChecker();
+  private final BatchEvaluator evaluator = engine.createEvaluator();
+  private final Deadline deadline = Deadline.createUnlimited(fixture.nanoTime());
+  private final RequestContext context = RequestContext.of(deadline, RequestClass.CHECK);
+  private final RequestContext batchContext = RequestContext.of(deadline, RequestClass.BATCH);
 
   @BeforeEach
   void publishSegments() {
@@ -116,9 +119,9 @@ class CheckEngineTest {
       fixture.publishIds("s" + i, members.toArray());
       if (i % 2 == 0) {
         assignOwner(
-            "s" + i, (_, ids, _) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
+            "s" + i, (_, _, ids, _) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
       } else if (i % 4 == 1) {
-        assignOwner("s" + i, (_, _, retry) -> retry.apply(PeerRouter.LOCAL));
+        assignOwner("s" + i, (_, _, _, retry) -> retry.apply(PeerRouter.LOCAL));
       }
     }
     fixture.resolver.pollCatalog();
@@ -139,15 +142,17 @@ class CheckEngineTest {
   void checkThatTheCacheDecidesNeedsNoAdmission() {
     var prepared = engine.prepare("a EXCLUDING b");
     int[] ids = {1, 2};
-    waitUntil(() -> checker.check(this, prepared, RequestedVersions.NONE, ids, 2, true) == null);
+    Supplier<RequestContext> contextSupplier = () -> context;
+    waitUntil(() ->
+        evaluator.check(contextSupplier, prepared, RequestedVersions.NONE, ids, 2, true) == null);
     Budget budget = admission.getCheckBudget();
     waitUntil(() -> budget.getUsedBytes() == 0);
 
     try (var _ = budget.reserveBytes("other client", budget.getLimitBytes())) {
-      assertThat(engine.check(this, prepared, 1).resultNow().members()).containsExactly(true);
-      assertThat(engine.check(this, prepared, ids).resultNow().members())
+      assertThat(engine.check(context, prepared, 1).resultNow().toBooleans()).containsExactly(true);
+      assertThat(engine.check(context, prepared, ids).resultNow().toBooleans())
           .containsExactly(true, false);
-      assertThat(engine.explain(this, prepared, RequestedVersions.NONE, 2).resultNow().member())
+      assertThat(engine.explain(context, prepared, RequestedVersions.NONE, 2).resultNow().member())
           .isFalse();
     }
   }
@@ -176,7 +181,7 @@ class CheckEngineTest {
       fixture.publishIds(segment, 1);
       assignOwner(
           segment,
-          (version, ids, _) -> {
+          (_, version, ids, _) -> {
             requestedSegments.add(version.segment());
             if (requestedSegments.size() == segments.size()) {
               allRequested.complete(true);
@@ -188,8 +193,8 @@ class CheckEngineTest {
     int[] ids = IntStream.range(0, 10_000).toArray();
     assertThat(
             engine
-                .check(this, engine.prepare(String.join(" OR ", segments)), ids)
-                .thenApply(CheckResult::members))
+                .check(batchContext, engine.prepare(String.join(" OR ", segments)), ids)
+                .thenApply(CheckResult::toBooleans))
         .succeedsWithin(Duration.ofMinutes(1))
         .isEqualTo(testIds(RoaringBitmap.bitmapOf(1), ids));
   }
@@ -207,15 +212,16 @@ class CheckEngineTest {
     PreparedExpression prepared = engine.prepare("a EXCLUDING b");
     RequestedVersions lastSeen = RequestedVersions.atLeast(1, 1).withTags(tags);
     int[] ids = {1, 2};
-    assertThat(checker.check(this, prepared, lastSeen, ids, 2, true)).isNull();
-    assertThat(checker.getMembers()).startsWith(true, false);
-    assertThat(checker.getVersions().toVersionNumbers()).containsExactly(2, 1);
+    Supplier<RequestContext> contextSupplier = () -> context;
+    assertThat(evaluator.check(contextSupplier, prepared, lastSeen, ids, 2, true)).isNull();
+    assertThat(evaluator.getMembers()).startsWith(0b01);
+    assertThat(evaluator.getVersions().toVersionNumbers()).containsExactly(2, 1);
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
     int checkCount = 100_000;
     for (int i = 0; i < checkCount; i++) {
-      var _ = checker.check(this, prepared, lastSeen, ids, 2, true);
+      var _ = evaluator.check(contextSupplier, prepared, lastSeen, ids, 2, true);
     }
     assertThat((threads.getCurrentThreadAllocatedBytes() - allocatedBefore) / checkCount)
         .as("bytes per check; an object takes at least 8")
@@ -244,12 +250,15 @@ class CheckEngineTest {
             .toArray(PreparedExpression[]::new);
     int[] ids = IntStream.range(0, count).map(i -> idCycle[i % 6]).toArray();
     byte[] results = new byte[count];
+    var versions = new ResolvedVersions[count];
 
-    checker.checkAll(expressions, ids, count, results);
+    evaluator.resolveAll(expressions, count, versions);
+    evaluator.checkAll(expressions, versions, ids, count, results);
     IntStream.range(0, count).forEach(i -> assertThat(results[i]).isEqualTo(expected[i % 6]));
 
     fixture.advanceMillis(2000);
-    checker.checkAll(expressions, ids, count, results);
+    evaluator.resolveAll(expressions, count, versions);
+    evaluator.checkAll(expressions, versions, ids, count, results);
     assertThat(results).containsOnly(Expression.UNKNOWN);
   }
 
@@ -266,7 +275,7 @@ class CheckEngineTest {
   void countsACheckWithTwoPeerRequestsAsForwardedOnce() {
     for (String segment : List.of("a", "b")) {
       assignOwner(
-          segment, (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+          segment, (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     }
     checkIds("a OR b", 4);
     assertThat(engine.getStatistics().peerRequestCount()).isEqualTo(2);
@@ -279,7 +288,7 @@ class CheckEngineTest {
   @Test
   void answersAsSoonAsAPeerDecidesWhileTheStoreIsSlow() {
     storeAvailability = new CompletableFuture<>();
-    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("a AND b", 1)).containsExactly(false);
     assertThat(engine.getStatistics().pendingBytes()).as("retained by the fetch").isPositive();
   }
@@ -288,52 +297,56 @@ class CheckEngineTest {
   void cancellationReachesPeersAndStoreReads() {
     storeAvailability = new CompletableFuture<>();
     var peerReply = new CompletableFuture<boolean[]>();
-    assignOwner("b", (_, _, _) -> peerReply);
-    engine.check(this, engine.prepare("a AND b"), 1, 2).cancel(false);
+    assignOwner("b", (_, _, _, _) -> peerReply);
+    engine.check(context, engine.prepare("a AND b"), 1, 2).cancel(false);
     assertThat(peerReply).isCancelled();
 
     assertThat(admission.getRootBudget().getUsedBytes()).isZero();
   }
 
   @Test
-  void coldBatchSendsNoRequestUntilItsReadsAreAdmitted() {
-    var reservations =
-        IntStream.range(0, 384)
-            .mapToObj(client -> admission.admitBatchReads(client, 1, 0, false).resultNow())
-            .toList();
-    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
-    var batch = engine.check(this, engine.prepare("a OR b"), 1, 9);
+  void coldBatchSendsNoRequestUntilItIsAdmitted() {
+    Budget budget = admission.getCheckBudget();
+    var reservation = budget.reserveBytes("other client", budget.getLimitBytes());
+    assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    var batch = engine.check(batchContext, engine.prepare("a OR b"), 1, 9);
     assertThat(engine.getStatistics().peerRequestCount()).isZero();
     assertThat(cache.getStatistics().missCount()).isZero();
-    assertThat(checkIds("a", 1)).as("a single check").containsExactly(true);
-    var forwarded =
-        engine.check(this, engine.prepare("b"), RequestedVersions.NONE, new int[] {1, 2}, false);
-    assertThat(forwarded.join().members()).as("a peer's part").containsExactly(false, true);
-    reservations.forEach(Budget.Reservation::close);
-    assertThat(batch.join().members()).containsExactly(true, false);
+    reservation.close();
+    assertThat(batch.join().toBooleans()).containsExactly(true, false);
+  }
+
+  @Test
+  void refusesABatchBeforeProbingItWhileAnEventLoopIsSaturated() {
+    checkIds("a", 1, 2);
+    long hitCount = cache.getStatistics().hitCount();
+    admission.reportSaturation();
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1, 2));
+    assertThat(cache.getStatistics().hitCount()).isEqualTo(hitCount);
+    assertThat(checkIds("a", 1)).containsExactly(true);
   }
 
   @Test
   void admitsFewMissesForOneSecondAfterSaturation() {
     storeAvailability = new CompletableFuture<>();
     admission.reportSaturation();
-    assertThat(engine.check(this, engine.prepare("a"), 1)).isNotDone();
+    assertThat(engine.check(context, engine.prepare("a"), 1)).isNotDone();
     for (int i = 0; i < 100; i++) {
-      var _ = engine.check(this, engine.prepare("a"), 1);
+      var _ = engine.check(context, engine.prepare("a"), 1);
     }
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
     fixture.advanceMillis(1000);
-    assertThat(engine.check(this, engine.prepare("a"), 1)).isNotDone();
+    assertThat(engine.check(context, engine.prepare("a"), 1)).isNotDone();
   }
 
   @Test
   void shedsMissesBeforeChecksThatAPeerCanAnswer() {
     storeAvailability = new CompletableFuture<>();
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(this, engine.prepare("a"), 1);
+      var _ = engine.check(context, engine.prepare("a"), 1);
     }
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
-    assignOwner("b", (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
+    assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("b", 1)).containsExactly(false);
   }
 
@@ -342,11 +355,12 @@ class CheckEngineTest {
   void answersFromAPeerInAnyOperandOrderWhileMissesAreRefused(String text) {
     storeAvailability = new CompletableFuture<>();
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(this, engine.prepare("a"), 1);
+      var _ = engine.check(context, engine.prepare("a"), 1);
     }
     assignOwner(
         "b",
-        (_, ids, _) -> CompletableFuture.completedFuture(testIds(RoaringBitmap.bitmapOf(2), ids)));
+        (_, _, ids, _) ->
+            CompletableFuture.completedFuture(testIds(RoaringBitmap.bitmapOf(2), ids)));
     assertThat(checkIds(text, 1)).containsExactly(false);
     assertThat(checkIds(text, new int[1000])).hasSize(1000).containsOnly(false);
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds(text, 2));
@@ -363,13 +377,14 @@ class CheckEngineTest {
   @Test
   void retriesAnOperandOnTheSameVersion() {
     var ownerFailure = new CompletableFuture<Boolean>();
-    assignOwner("a", (_, _, retry) -> ownerFailure.thenCompose(_ -> retry.apply(PeerRouter.LOCAL)));
-    CompletableFuture<CheckResult> check = engine.check(this, engine.prepare("a"), 1);
+    assignOwner(
+        "a", (_, _, _, retry) -> ownerFailure.thenCompose(_ -> retry.apply(PeerRouter.LOCAL)));
+    CompletableFuture<CheckResult> check = engine.check(context, engine.prepare("a"), 1);
     fixture.publishIds("a", 9);
     fixture.resolver.pollCatalog();
     ownerFailure.complete(true);
 
-    assertThat(check.join().members()).containsExactly(true);
+    assertThat(check.join().toBooleans()).containsExactly(true);
     assertThat(check.join().versions().toVersionNumbers()).containsExactly(1);
   }
 
@@ -390,20 +405,20 @@ class CheckEngineTest {
   @Test
   void cancellingTheFirstWaiterOfASharedFetchLeavesTheOthers() {
     storeAvailability = new CompletableFuture<>();
-    CompletableFuture<CheckResult> first = engine.check(this, engine.prepare("a"), 1);
-    CompletableFuture<CheckResult> second = engine.check(this, engine.prepare("a"), 2);
+    CompletableFuture<CheckResult> first = engine.check(context, engine.prepare("a"), 1);
+    CompletableFuture<CheckResult> second = engine.check(context, engine.prepare("a"), 2);
     first.cancel(true);
     storeAvailability.complete(true);
-    assertThat(second.join().members()).containsExactly(true);
+    assertThat(second.join().toBooleans()).containsExactly(true);
   }
 
   @Test
   void refusesWaitingChecksBeyondTheBudgetButStillAnswersHits() {
     checkIds("a", 1);
     CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
-    assignOwner("b", (_, _, _) -> ownerReply);
+    assignOwner("b", (_, _, _, _) -> ownerReply);
     for (int i = 0; i < 20_000; i++) {
-      var _ = engine.check(this, engine.prepare("b"), 1);
+      var _ = engine.check(context, engine.prepare("b"), 1);
     }
     assertThat(assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("b", 1)).getRetryAfterMillis())
         .isPositive();
@@ -446,93 +461,25 @@ class CheckEngineTest {
   }
 
   @Test
-  void largeBatchSendsARefusedPartAgain() {
-    int[] ids = IntStream.range(0, 1001).toArray();
-    var members = RoaringBitmap.bitmapOf(1, 2, 3);
-    assignOwner(
-        "a",
-        createRefusingPeer(
-            (_, peerIds, _) -> CompletableFuture.completedFuture(testIds(members, peerIds))));
-
-    assertThat(checkIds("a", ids)).isEqualTo(testIds(members, ids));
-  }
-
-  @Test
-  void smallBatchReportsTheFirstRefusalOfAPart() {
-    assignOwner("a", createRefusingPeer(createFailingPeer(ErrorCode.INTERNAL)));
-    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1000]));
-  }
-
-  @Test
-  void largeBatchSendsAPartAgainUntilFortySeconds() {
-    Peer refusingPeer =
-        createRefusingPeer(
-            (_, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
-    var delayMillis = new AtomicInteger(39_999);
-    assignOwner(
-        "a",
-        (version, ids, retry) -> {
-          fixture.advanceMillis(delayMillis.getAndSet(0));
-          fixture.resolver.pollCatalog();
-          return refusingPeer.checkIds(version, ids, retry);
-        });
-    assertThat(checkIds("a", new int[1001])).hasSize(1001);
-  }
-
-  @Test
-  void largeBatchReportsARefusalAfterFortySeconds() {
-    Peer refusingPeer = createRefusingPeer(createFailingPeer(ErrorCode.INTERNAL));
-    assignOwner(
-        "a",
-        (version, ids, retry) -> {
-          fixture.advanceMillis(40_000);
-          return refusingPeer.checkIds(version, ids, retry);
-        });
-    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", new int[1001]));
-  }
-
-  /** A known issue: the inner assertion is the promise. */
-  @Test
-  void expectedFailureSmallBatchThatHasQueuedEndsWithinTheCheckTimeout() {
-    var reservations =
-        IntStream.range(0, 384)
-            .mapToObj(client -> admission.admitBatchReads(client, 1, 0, false).resultNow())
-            .toList();
-    assignOwner("b", (_, _, _) -> new CompletableFuture<>());
-    var batch = engine.check(this, engine.prepare("a XOR b"), 1, 9);
-    fixture.advanceMillis(1900);
-    fixture.resolver.pollCatalog();
-    reservations.forEach(Budget.Reservation::close);
-    waitUntil(() -> engine.getStatistics().peerRequestCount() == 1);
-    // The peer may queue the part for 2 s in each of two queues.
-    fixture.advanceMillis(3100);
-    boolean wasPending = batch.cancel(false);
-
-    assertThatThrownBy(() -> assertThat(wasPending).isFalse()).isInstanceOf(AssertionError.class);
-  }
-
-  /** Returns a peer that refuses its first request, and passes later ones to {@code delegate}. */
-  private static Peer createRefusingPeer(Peer delegate) {
-    var hasRefused = new AtomicBoolean();
-    return (version, ids, retry) ->
-        (hasRefused.getAndSet(true) ? delegate : createFailingPeer(ErrorCode.OVERLOADED))
-            .checkIds(version, ids, retry);
-  }
-
-  @Test
   void explainsEveryOperandEvenIfTheFirstDecides() {
     Explanation explanation =
-        engine.explain(this, engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
+        engine.explain(context, engine.prepare("a AND b"), RequestedVersions.NONE, 4).join();
     assertThat(explanation.member()).isFalse();
     assertThat(explanation.segmentMembers()).containsExactly(false, true);
   }
 
   private boolean[] checkIds(String text, int... ids) {
     var pending =
-        checker.check(this, engine.prepare(text), RequestedVersions.NONE, ids, ids.length, true);
+        evaluator.check(
+            () -> ids.length > 1 ? batchContext : context,
+            engine.prepare(text),
+            RequestedVersions.NONE,
+            ids,
+            ids.length,
+            true);
     return pending == null
-        ? Arrays.copyOf(checker.getMembers(), ids.length)
-        : pending.orTimeout(2, TimeUnit.MINUTES).join().members();
+        ? new CheckResult(evaluator.getVersions(), ids.length, evaluator.getMembers()).toBooleans()
+        : pending.orTimeout(2, TimeUnit.MINUTES).join().toBooleans();
   }
 
   private void assignCache(LocalAssignment assignment) {
@@ -545,7 +492,7 @@ class CheckEngineTest {
   }
 
   private static Peer createFailingPeer(ErrorCode code) {
-    return (_, _, _) ->
+    return (_, _, _, _) ->
         CompletableFuture.failedFuture(new RoostException(code, "injected failure"));
   }
 

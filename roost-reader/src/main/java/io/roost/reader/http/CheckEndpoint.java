@@ -1,9 +1,10 @@
 package io.roost.reader.http;
 
 import io.roost.protocol.Ids;
+import io.roost.protocol.RequestClass;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.check.CheckResult;
-import io.roost.query.check.Checker;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
@@ -15,12 +16,12 @@ import java.util.function.IntPredicate;
 /** Answers {@code /v1/contains}. One event loop owns an instance. */
 final class CheckEndpoint {
   private final CheckEngine engine;
-  private final Checker checker;
+  private final BatchEvaluator evaluator;
   private final CheckResponseEncoder encoder = new CheckResponseEncoder();
 
-  CheckEndpoint(CheckEngine engine, Checker checker) {
+  CheckEndpoint(CheckEngine engine, BatchEvaluator evaluator) {
     this.engine = engine;
-    this.checker = checker;
+    this.evaluator = evaluator;
   }
 
   void checkId(QueryParameters parameters, Exchange exchange) {
@@ -42,21 +43,20 @@ final class CheckEndpoint {
   private void answerCheck(
       PreparedExpression prepared, int[] ids, boolean isBatch, Exchange exchange) {
     CompletableFuture<CheckResult> pending =
-        checker.check(exchange, prepared, RequestedVersions.NONE, ids, ids.length, true);
+        evaluator.check(
+            () -> exchange.createContext(ids.length > 1 ? RequestClass.BATCH : RequestClass.CHECK),
+            prepared,
+            RequestedVersions.NONE,
+            ids,
+            ids.length,
+            true);
     if (pending == null) {
-      boolean[] members = checker.getMembers();
-      sendAnswer(index -> members[index], ids.length, isBatch, checker.getVersions(), exchange);
+      sendAnswer(evaluator::isMember, ids.length, isBatch, evaluator.getVersions(), exchange);
     } else {
       exchange.awaitResult(
           Operation.CHECK,
           pending,
-          result ->
-              sendAnswer(
-                  index -> result.members()[index],
-                  ids.length,
-                  isBatch,
-                  result.versions(),
-                  exchange));
+          result -> sendAnswer(result::isMember, ids.length, isBatch, result.versions(), exchange));
     }
   }
 

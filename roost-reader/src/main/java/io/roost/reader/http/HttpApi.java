@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
 import io.roost.query.version.PreparedExpression;
@@ -157,7 +158,10 @@ public final class HttpApi {
     PreparedExpression prepared = services.checks().prepare(expression);
     exchange.sendJson(
         Operation.OTHER,
-        services.checks().explain(exchange, prepared, RequestedVersions.NONE, id),
+        services
+            .checks()
+            .explain(
+                exchange.createContext(RequestClass.CHECK), prepared, RequestedVersions.NONE, id),
         (result, json) -> {
           json.writeBooleanProperty("member", result.member());
           json.writeObjectPropertyStart("operands");

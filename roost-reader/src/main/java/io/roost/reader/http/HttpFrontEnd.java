@@ -1,6 +1,6 @@
 package io.roost.reader.http;
 
-import io.roost.query.check.Checker;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
@@ -17,10 +17,10 @@ public final class HttpFrontEnd {
   final CheckEndpoint checkEndpoint;
   private @Nullable RequestDecoder spareDecoder;
 
-  public HttpFrontEnd(ReaderServices services, HttpApi api, Checker checker) {
+  public HttpFrontEnd(ReaderServices services, HttpApi api, BatchEvaluator evaluator) {
     this.services = services;
     this.api = api;
-    this.checkEndpoint = new CheckEndpoint(services.checks(), checker);
+    this.checkEndpoint = new CheckEndpoint(services.checks(), evaluator);
   }
 
   public Session createSession(Connection connection) {

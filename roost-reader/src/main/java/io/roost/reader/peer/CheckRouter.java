@@ -5,10 +5,10 @@ import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall.Fallback;
 import io.roost.client.rpc.ReplicaSelector;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Requests;
-import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.PeerRouter;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
@@ -73,6 +73,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
    * The ids of several partitions have no common next choice, so the fallback routes them again.
    */
   private CompletableFuture<boolean[]> startCall(
+      RequestContext context,
       Endpoint endpoint,
       SegmentVersion version,
       int[] ids,
@@ -89,7 +90,8 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
             retry.apply(
                 isOnePartition ? LOCAL : new CheckRouter(peers, addFailedEndpoints(failed)));
     var call =
-        new PeerCall<>(peers, List.of(version), Requests.createContains(query, ids), fallback) {
+        new PeerCall<>(
+            peers, context, List.of(version), Requests.createContains(query, ids), fallback) {
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return isOnePartition
@@ -106,7 +108,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
 
   /** Each of the id count, the page count and the chunk count bounds the part's page reads. */
   private static boolean needsFewReads(SegmentVersion version, int[] ids) {
-    if (ids.length > AdmissionController.MAX_SMALL_BATCH_PROBE_COUNT) {
+    if (ids.length > 1000) {
       return false;
     }
     return ids.length <= MAX_TRACKED_READ_COUNT
@@ -129,10 +131,11 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
   private record RemoteReader(CheckRouter router, Endpoint endpoint) implements Peer {
     @Override
     public CompletableFuture<boolean[]> checkIds(
+        RequestContext context,
         SegmentVersion version,
         int[] ids,
         Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
-      return router.startCall(endpoint, version, ids, retry);
+      return router.startCall(context, endpoint, version, ids, retry);
     }
   }
 }

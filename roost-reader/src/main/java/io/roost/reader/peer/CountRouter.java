@@ -2,8 +2,11 @@ package io.roost.reader.peer;
 
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.ReplicaSelector.Scope;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Requests;
@@ -36,8 +39,9 @@ record CountRouter(Peers peers) implements ScanFleet {
     String text = query.expression().formatWithConstraints(_ -> "");
     var peerQuery = Query.forPeer(text, query.getVersionNumbers());
     var request = Requests.createCount(peerQuery, ranges);
+    var context = RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.SCAN);
     var call =
-        new PeerCall<>(peers, query.versions(), request, _ -> retry.get()) {
+        new PeerCall<>(peers, context, query.versions(), request, _ -> retry.get()) {
           // The ranges have no common next choice, so {@code retry} partitions them again.
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {

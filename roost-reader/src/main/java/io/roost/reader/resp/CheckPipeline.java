@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckEngine;
-import io.roost.query.check.Checker;
 import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.net.Connection;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RequestMetrics.Operation;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the single-id checks of pipelines, from any connections of one event loop, and answers
@@ -24,9 +27,10 @@ final class CheckPipeline {
   private static final String REPLY_TEMPLATE = ":0\r\n";
 
   private final CheckEngine engine;
-  private final Checker checker;
+  private final BatchEvaluator evaluator;
   private final RequestMetrics metrics;
   private final PreparedExpression[] expressions = new PreparedExpression[CAPACITY];
+  private final @Nullable ResolvedVersions[] versions = new ResolvedVersions[CAPACITY];
   private final int[] ids = new int[CAPACITY];
   private final byte[] results = new byte[CAPACITY];
   private final byte[] replyBytes = REPLY_TEMPLATE.repeat(CAPACITY).getBytes(UTF_8);
@@ -38,10 +42,10 @@ final class CheckPipeline {
   private final int[] runEnds = new int[CAPACITY];
   private int runCount;
 
-  CheckPipeline(ReaderServices services, Checker checker) {
+  CheckPipeline(ReaderServices services, BatchEvaluator evaluator) {
     this.engine = services.checks();
     this.metrics = services.requestMetrics();
-    this.checker = checker;
+    this.evaluator = evaluator;
   }
 
   /**
@@ -103,7 +107,8 @@ final class CheckPipeline {
     }
     try {
       long startNanos = System.nanoTime();
-      checker.checkAll(expressions, ids, count, results);
+      evaluator.resolveAll(expressions, count, versions);
+      evaluator.checkAll(expressions, versions, ids, count, results);
       int hitCount = 0;
       for (int run = 0; run < runCount; run++) {
         hitCount += answerRun(runReplies[run], run == 0 ? 0 : runEnds[run - 1], runEnds[run]);
@@ -128,8 +133,8 @@ final class CheckPipeline {
       if (results[index] == Expression.UNKNOWN) {
         replies.addPendingReply(
             Operation.CHECK,
-            engine.check(replies, expressions[index], ids[index]),
-            result -> RespEncoding.encodeInteger(result.members()[0] ? 1 : 0));
+            engine.check(replies.createContext(RequestClass.CHECK), expressions[index], ids[index]),
+            result -> RespEncoding.encodeInteger(result.isMember(0) ? 1 : 0));
       } else {
         replies.addMember(results[index] == Expression.TRUE);
         hitCount++;

@@ -8,28 +8,34 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckResult;
 import io.roost.query.version.PreparedExpression;
+import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.reader.service.ScanRunner;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The RESP queries that {@link CheckPipeline} does not answer. */
 final class QueryCommands {
   private final ReaderServices services;
+  private final BatchEvaluator evaluator;
+  private final int[] ids = new int[Ids.MAX_BATCH_SIZE];
 
-  QueryCommands(ReaderServices services) {
+  QueryCommands(ReaderServices services, BatchEvaluator evaluator) {
     this.services = services;
+    this.evaluator = evaluator;
   }
 
   /** Starts a membership command, or returns false for any other command. */
@@ -37,19 +43,14 @@ final class QueryCommands {
     switch (command.getKeyword(0)) {
       // CheckPipeline answers these unless the argument count is wrong.
       case "GETBIT", "SISMEMBER" -> command.checkArgumentCount(2, 2);
-      case "SMISMEMBER" ->
-          replies.addPendingReply(
-              Operation.CHECK,
-              checkIds(command, replies, false),
-              result -> encodeMembers(result.members()));
+      case "SMISMEMBER" -> checkIds(command, replies, false, (members, _) -> members);
       case "ROOST.CONTAINS" -> {
         boolean hasTags = requestsTags(command);
-        replies.addPendingReply(
-            Operation.CHECK,
-            checkIds(command, replies, hasTags),
-            result ->
-                appendVersions(
-                    encodeMembers(result.members()), result.versions(), hasTags, protocolVersion));
+        checkIds(
+            command,
+            replies,
+            hasTags,
+            (members, versions) -> appendVersions(members, versions, hasTags, protocolVersion));
       }
       default -> {
         return false;
@@ -107,13 +108,38 @@ final class QueryCommands {
     return lastIndex > 1 && command.getKeyword(lastIndex).equals("WITHTAGS");
   }
 
-  private CompletableFuture<CheckResult> checkIds(
-      RespCommand command, ReplyQueue replies, boolean hasOption) {
+  private void checkIds(
+      RespCommand command,
+      ReplyQueue replies,
+      boolean hasOption,
+      BiFunction<byte[], ResolvedVersions, byte[]> replyEncoder) {
+    long startNanos = System.nanoTime();
     int optionCount = hasOption ? 1 : 0;
     command.checkArgumentCount(2 + optionCount, 1 + Ids.MAX_BATCH_SIZE + optionCount);
-    int[] ids = new int[command.getArgumentCount() - 2 - optionCount];
-    Arrays.setAll(ids, index -> CheckPipeline.parseId(command, index + 2));
-    return services.checks().check(replies, prepareKey(command, 1), ids);
+    int idCount = command.getArgumentCount() - 2 - optionCount;
+    for (int index = 0; index < idCount; index++) {
+      ids[index] = CheckPipeline.parseId(command, index + 2);
+    }
+    RequestClass requestClass = idCount > 1 ? RequestClass.BATCH : RequestClass.CHECK;
+    CompletableFuture<CheckResult> pending =
+        evaluator.check(
+            () -> replies.createContext(requestClass),
+            prepareKey(command, 1),
+            RequestedVersions.NONE,
+            ids,
+            idCount,
+            true);
+    if (pending == null) {
+      byte[] members = encodeMembers(evaluator.getMembers(), idCount);
+      replies.addAnswer(replyEncoder.apply(members, evaluator.getVersions()));
+      services.requestMetrics().recordLatency(Operation.CHECK, startNanos, 1);
+    } else {
+      replies.addPendingReply(
+          Operation.CHECK,
+          pending,
+          result ->
+              replyEncoder.apply(encodeMembers(result.members(), idCount), result.versions()));
+    }
   }
 
   private CompletableFuture<ScanRunner.Result<Long>> countMembers(
@@ -180,7 +206,7 @@ final class QueryCommands {
       CompletableFuture<Long> existing =
           services
               .checks()
-              .check(replies, prepareKey(command, index))
+              .check(replies.createContext(RequestClass.CHECK), prepareKey(command, index))
               .handle((_, failure) -> {
                 if (failure != null
                     && RoostException.from(failure).getCode() != ErrorCode.SEGMENT_NOT_FOUND) {

@@ -1,5 +1,8 @@
 package io.roost.reader.resp;
 
+import io.roost.protocol.Deadline;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.net.Connection;
@@ -56,6 +59,12 @@ final class ReplyQueue {
     return connection;
   }
 
+  /** RESP has no deadlines, so a command ends only with its reply or its connection. */
+  RequestContext createContext(RequestClass requestClass) {
+    return new RequestContext(
+        Deadline.createUnlimited(System.nanoTime()), requestClass, connection.getClientNumber());
+  }
+
   int getSize() {
     return queue == null ? 0 : queue.size();
   }
@@ -66,6 +75,10 @@ final class ReplyQueue {
 
   void addReply(byte[] bytes) {
     addEntry(new Reply(bytes, false, null));
+  }
+
+  void addAnswer(byte[] bytes) {
+    addEntry(new Reply(bytes, true, null));
   }
 
   void addMember(boolean member) {

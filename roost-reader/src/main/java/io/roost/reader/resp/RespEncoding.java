@@ -5,11 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.io.ByteArrayOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes RESP values. */
 final class RespEncoding {
   static final String ERROR_PREFIX = "-ROOSTERR ";
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int ZERO_REPLY = ':' | '0' << 8 | '\r' << 16 | '\n' << 24;
 
   private RespEncoding() {}
 
@@ -39,12 +47,15 @@ final class RespEncoding {
     return concatenate(protocolVersion == 3 ? "%" + (size / 2) : "*" + size, keysAndValues);
   }
 
-  static byte[] encodeMembers(boolean[] members) {
-    var lines = new StringBuilder(4 * members.length + 8).append('*').append(members.length);
-    for (boolean member : members) {
-      lines.append(member ? "\r\n:1" : "\r\n:0");
+  /** Encodes the first {@code count} bits of {@code members} as an array of integers. */
+  static byte[] encodeMembers(long[] members, int count) {
+    byte[] header = encodeLine("*" + count);
+    byte[] bytes = Arrays.copyOf(header, header.length + Integer.BYTES * count);
+    for (int index = 0; index < count; index++) {
+      int bit = (int) (members[index >>> 6] >>> index) & 1;
+      INTS.set(bytes, header.length + Integer.BYTES * index, ZERO_REPLY + (bit << Byte.SIZE));
     }
-    return encodeLine(lines.toString());
+    return bytes;
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.roost.reader.resp;
 
 import io.netty.buffer.ByteBuf;
-import io.roost.query.check.Checker;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
@@ -14,10 +14,10 @@ public final class RespFrontEnd {
   final QueryCommands queries;
   private byte[] inputCopy = new byte[0];
 
-  public RespFrontEnd(ReaderServices services, Checker checker) {
+  public RespFrontEnd(ReaderServices services, BatchEvaluator evaluator) {
     this.services = services;
-    this.pipeline = new CheckPipeline(services, checker);
-    this.queries = new QueryCommands(services);
+    this.pipeline = new CheckPipeline(services, evaluator);
+    this.queries = new QueryCommands(services, evaluator);
   }
 
   public Session createSession(Connection connection) {

@@ -3,10 +3,11 @@ package io.roost.reader.wire;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.Ids;
 import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
-import io.roost.query.check.Checker;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.reader.net.Connection;
@@ -19,11 +20,12 @@ public final class NativeFrontEnd {
   static final int MAX_PENDING_REPLIES = 8192;
 
   final ReaderServices services;
-  final Checker checker;
+  final BatchEvaluator evaluator;
   final ReplyWriter replies;
   final ReplyWriter repliesWithTags;
   final RequestFrame frame = new RequestFrame();
-  final int[] singleId = new int[1];
+  final int[] ids = new int[Ids.MAX_BATCH_SIZE];
+  final byte[] results = new byte[Ids.MAX_BATCH_SIZE];
 
   /** Bounds the replies that are complete but wait for this event loop, as well as running ones. */
   final Semaphore pendingReplies = new Semaphore(MAX_PENDING_REPLIES);
@@ -36,9 +38,9 @@ public final class NativeFrontEnd {
   private final RequestedVersions minimumVersions =
       RequestedVersions.atLeast(versions).withTags(tags);
 
-  public NativeFrontEnd(ReaderServices services, Checker checker) {
+  public NativeFrontEnd(ReaderServices services, BatchEvaluator evaluator) {
     this.services = services;
-    this.checker = checker;
+    this.evaluator = evaluator;
     this.replies = new ReplyWriter(() -> services.fleet().getAssignment().getAssignment().epoch());
     this.repliesWithTags = replies.withTags();
   }

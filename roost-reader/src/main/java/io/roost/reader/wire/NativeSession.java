@@ -3,18 +3,22 @@ package io.roost.reader.wire;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
+import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckResult;
-import io.roost.query.check.Checker;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.fill.FillSession;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
@@ -23,11 +27,11 @@ import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.reader.service.ScanRunner;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,7 @@ final class NativeSession implements Session {
   private final ReaderServices services;
   private final ReplyWriter replies;
   private final PendingWork pendingWork = new PendingWork();
+  private final Supplier<RequestContext> contextReader = this::readContext;
   private AccessToken.@Nullable Grant grant;
   private @Nullable FillSession fillSession;
   private long decodeStartNanos;
@@ -200,47 +205,87 @@ final class NativeSession implements Session {
     return frame.requestsTags() ? frontEnd.repliesWithTags : replies;
   }
 
+  private RequestContext readContext() {
+    return frontEnd.frame.readContext(decodeStartNanos, connection.getClientNumber());
+  }
+
   private void checkIds(RequestFrame frame, PreparedExpression prepared) {
     int requestId = frame.getRequestId();
+    int idCount = frame.getIdCount();
     ReplyWriter writer = selectWriter(frame);
-    int[] ids = frontEnd.singleId;
-    if (frame.getIdCount() == 1) {
-      ids[0] = frame.getId(0);
-    } else {
-      ids = frame.copyIds();
-    }
-    Checker checker = frontEnd.checker;
-    CompletableFuture<CheckResult> pending =
-        checker.check(
-            this,
-            prepared,
-            frontEnd.readVersions(prepared),
-            ids,
-            ids.length,
-            frame.isForwardingAllowed());
-    if (pending != null) {
-      if (frame.requestsAcknowledgement() && !pending.isDone()) {
-        replies.writeAcknowledgement(connection.getOutput(), frame);
-      }
-      replyLater(
-          requestId,
-          Operation.CHECK,
-          pending,
-          (output, result) ->
-              writer.writeContains(output, requestId, result.versions(), result.members()));
+    RequestedVersions requested = frontEnd.readVersions(prepared);
+    frame.readIds(frontEnd.ids);
+    if (frame.hasMergedChecks() && tryCheckMergedIds(frame, prepared, requested)) {
       return;
     }
-    hitCount++;
-    if (ids.length == 1) {
-      writer.writeContains(
-          connection.getOutput(), requestId, checker.getVersions(), checker.getMembers()[0]);
-    } else {
+    BatchEvaluator evaluator = frontEnd.evaluator;
+    CompletableFuture<CheckResult> pending =
+        evaluator.check(
+            contextReader, prepared, requested, frontEnd.ids, idCount, frame.isForwardingAllowed());
+    if (pending == null) {
+      hitCount++;
       writer.writeContains(
           connection.getOutput(),
           requestId,
-          checker.getVersions(),
-          Arrays.copyOf(checker.getMembers(), ids.length));
+          evaluator.getVersions(),
+          evaluator.getMembers(),
+          idCount);
+      return;
     }
+    if (frame.requestsAcknowledgement() && !pending.isDone()) {
+      replies.writeAcknowledgement(connection.getOutput(), frame);
+    }
+    replyToCheck(requestId, writer, pending);
+  }
+
+  /** Returns false if the checks must wait together, as a batch. */
+  private boolean tryCheckMergedIds(
+      RequestFrame frame, PreparedExpression prepared, RequestedVersions requested) {
+    int idCount = frame.getIdCount();
+    ResolvedVersions versions = frontEnd.evaluator.tryResolve(prepared, requested);
+    if (versions == null
+        || idCount * versions.getSegmentCount() > BatchEvaluator.MAX_SLICE_CELL_COUNT) {
+      return false;
+    }
+    ReplyWriter writer = selectWriter(frame);
+    byte[] results = frontEnd.results;
+    frontEnd.evaluator.checkEach(prepared, versions, frontEnd.ids, 0, idCount, results);
+    writer.writeContains(connection.getOutput(), frame.getRequestId(), versions, results, idCount);
+    for (int index = 0; index < idCount; index++) {
+      if (results[index] != Expression.UNKNOWN) {
+        hitCount++;
+        continue;
+      }
+      int requestId = frame.getRequestId() + 1 + index;
+      RequestContext context = readContext();
+      try {
+        replyToCheck(
+            requestId,
+            writer,
+            services
+                .checks()
+                .checkResolved(
+                    new RequestContext(context.deadline(), RequestClass.CHECK, context.client()),
+                    prepared,
+                    versions,
+                    frontEnd.ids[index],
+                    frame.isForwardingAllowed()));
+      } catch (RoostException refusal) {
+        writeError(requestId, refusal);
+      }
+    }
+    return true;
+  }
+
+  private void replyToCheck(
+      int requestId, ReplyWriter writer, CompletableFuture<CheckResult> pending) {
+    replyLater(
+        requestId,
+        Operation.CHECK,
+        pending,
+        (output, result) ->
+            writer.writeContains(
+                output, requestId, result.versions(), result.members(), result.idCount()));
   }
 
   private void explainId(RequestFrame frame, PreparedExpression prepared) {
@@ -249,7 +294,9 @@ final class NativeSession implements Session {
     replyLater(
         requestId,
         Operation.OTHER,
-        services.checks().explain(this, prepared, frontEnd.readVersions(prepared), frame.getId(0)),
+        services
+            .checks()
+            .explain(readContext(), prepared, frontEnd.readVersions(prepared), frame.getId(0)),
         (output, result) ->
             writer.writeExplain(
                 output, requestId, result.versions(), result.member(), result.segmentMembers()));

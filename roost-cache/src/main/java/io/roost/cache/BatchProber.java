@@ -1,0 +1,183 @@
+package io.roost.cache;
+
+import static io.roost.cache.memory.PageStore.ABSENT;
+import static io.roost.cache.memory.PageStore.NOT_CACHED;
+
+import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.index.PageTable;
+import io.roost.cache.memory.PageStore;
+import io.roost.storage.SegmentVersion;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the results of {@link SegmentCache#probe} for up to {@link #MAX_ID_COUNT} ids at a time. It
+ * takes no lock and allocates nothing. One thread owns an instance.
+ */
+public final class BatchProber {
+  public static final int MAX_ID_COUNT = PageStore.MAX_PROBE_COUNT;
+
+  /** This many consecutive ids of one chunk share their lookup of the page and the container. */
+  private static final int MIN_RUN_LENGTH = 8;
+
+  /**
+   * Counting a probe writes to a record that all cores read, so the probes of a busy version are
+   * sampled, down to this rate for its average page.
+   */
+  private static final int MIN_PAGE_SAMPLES_PER_SECOND = 2;
+
+  private static final int MAX_SAMPLE_INTERVAL = 256;
+
+  private final CacheController controller;
+  private final LongAdder hitCount;
+  private final @Nullable CachedPage[] pages = new CachedPage[MAX_ID_COUNT];
+
+  BatchProber(CacheController controller, LongAdder hitCount) {
+    this.controller = controller;
+    this.hitCount = hitCount;
+  }
+
+  /**
+   * Probes {@code ids} in one version.
+   *
+   * @param isBatch false if each id is a check of its own
+   */
+  public void probeIds(
+      SegmentVersion version, int[] ids, int count, byte[] results, boolean isBatch) {
+    CachedVersion cached = controller.index.findVersion(version);
+    if (cached == null) {
+      Arrays.fill(results, 0, count, NOT_CACHED);
+      return;
+    }
+    PageTable table = cached.table;
+    int start = 0;
+    for (int next = 0; next + MIN_RUN_LENGTH <= count; ) {
+      int runEnd = findRunEnd(ids, next, count);
+      if (runEnd - next >= MIN_RUN_LENGTH && probeRun(table, ids, next, runEnd, results)) {
+        probeScatteredIds(cached, ids, start, next, results);
+        start = runEnd;
+      }
+      next = Math.max(runEnd, next + MIN_RUN_LENGTH);
+    }
+    probeScatteredIds(cached, ids, start, count, results);
+    if (cached.successor != null) {
+      probeSuccessors(cached, ids, 0, count, results);
+    }
+    int answeredCount = countHits(results, count);
+    if (isBatch) {
+      cached.newBatchProbeCount += answeredCount;
+    }
+  }
+
+  /** Probes {@code ids[i]} in {@code versions[i]}, for independent checks. */
+  @SuppressWarnings("ReferenceEquality")
+  public void probeAll(SegmentVersion[] versions, int[] ids, int count, byte[] results) {
+    for (int start = 0, end = 0; start < count; start = end) {
+      while (end < count && versions[end] == versions[start]) {
+        end++;
+      }
+      CachedVersion cached = controller.index.findVersion(versions[start]);
+      if (cached == null) {
+        Arrays.fill(pages, start, end, null);
+        Arrays.fill(results, start, end, NOT_CACHED);
+      } else {
+        findPages(cached, ids, start, end, results);
+      }
+    }
+    controller.store.probeAll(pages, ids, 0, count, results);
+    for (int i = 0; i < count; i++) {
+      CachedVersion cached =
+          results[i] == NOT_CACHED ? controller.index.findVersion(versions[i]) : null;
+      if (cached != null) {
+        probeSuccessors(cached, ids, i, i + 1, results);
+      }
+    }
+    Arrays.fill(pages, 0, count, null);
+    var _ = countHits(results, count);
+  }
+
+  /** Returns the end of the ids from {@code start} that share a chunk, or less if they are few. */
+  private static int findRunEnd(int[] ids, int start, int count) {
+    int end = start;
+    if ((ids[start] ^ ids[start + MIN_RUN_LENGTH - 1]) >>> 16 == 0) {
+      while (end < count && (ids[start] ^ ids[end]) >>> 16 == 0) {
+        end++;
+      }
+    }
+    return end;
+  }
+
+  /** Returns whether it has answered the ids. */
+  private boolean probeRun(PageTable table, int[] ids, int start, int end, byte[] results) {
+    int key = ids[start] >>> 16;
+    CachedPage page = table.findPage(key);
+    if (table.isEmptyKey(key)) {
+      Arrays.fill(results, start, end, ABSENT);
+    } else if (page == null || !controller.store.probeChunk(page, ids, start, end, results)) {
+      return false;
+    }
+    if (page != null) {
+      // The second call counts distinct ids only if the first and the last id differ.
+      controller.probes.recordProbe(page, ids[start]);
+      controller.probes.recordProbes(page, ids[end - 1], end - start - 1);
+    }
+    return true;
+  }
+
+  private void probeScatteredIds(
+      CachedVersion cached, int[] ids, int start, int end, byte[] results) {
+    if (start < end) {
+      findPages(cached, ids, start, end, results);
+      controller.store.probeAll(pages, ids, start, end, results);
+      // The records refer to their version's table, which must not outlive its budget.
+      Arrays.fill(pages, start, end, null);
+    }
+  }
+
+  /** Fills {@link #pages}, sets the result of each id without a record, and counts the probes. */
+  private void findPages(CachedVersion cached, int[] ids, int start, int end, byte[] results) {
+    PageTable table = cached.table;
+    if (!table.findPages(ids, start, end, pages)) {
+      for (int i = start; i < end; i++) {
+        if (pages[i] == null) {
+          results[i] = table.isEmptyKey(ids[i] >>> 16) ? ABSENT : NOT_CACHED;
+        }
+      }
+    }
+    // A stale rate only changes the variance of the counts.
+    float pageRate = cached.history.hitRate / Math.max(table.getEntryCount(), 1);
+    int interval =
+        Math.clamp(
+            (long) pageRate / MIN_PAGE_SAMPLES_PER_SECOND,
+            1,
+            Math.min(end - start, MAX_SAMPLE_INTERVAL));
+    int offset = interval == 1 ? 0 : ThreadLocalRandom.current().nextInt(interval);
+    for (int i = start + offset; i < end; i += interval) {
+      CachedPage page = table.findPage(ids[i] >>> 16);
+      if (page != null && (page.isCached() || page.cardinality == 0)) {
+        controller.probes.recordProbes(page, ids[i], interval);
+      }
+    }
+  }
+
+  private void probeSuccessors(
+      CachedVersion cached, int[] ids, int start, int end, byte[] results) {
+    for (int i = start; i < end; i++) {
+      if (results[i] == NOT_CACHED) {
+        results[i] = controller.derivedPages.probe(cached, ids[i]);
+      }
+    }
+  }
+
+  private int countHits(byte[] results, int count) {
+    int answeredCount = count;
+    for (int i = 0; i < count; i++) {
+      answeredCount -= results[i] >> 1;
+    }
+    hitCount.add(answeredCount);
+    return answeredCount;
+  }
+}

@@ -1,0 +1,111 @@
+package io.roost.query.check;
+
+import io.roost.bitmap.PageDirectory;
+import io.roost.cache.SegmentCache;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.load.ReadCost;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestContext;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.Budget.Reservation;
+import io.roost.query.admission.Cancellation;
+import io.roost.query.admission.Price;
+import io.roost.query.version.VersionResolver;
+import io.roost.storage.SegmentVersion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the checks that must wait, and loads what they miss. Thread-safe; no method blocks. */
+final class MissLoader {
+  private final VersionResolver resolver;
+  private final SegmentCache cache;
+  private final AdmissionController admission;
+
+  MissLoader(VersionResolver resolver, SegmentCache cache, AdmissionController admission) {
+    this.resolver = resolver;
+    this.cache = cache;
+    this.admission = admission;
+  }
+
+  /** Returns why a batch must be refused before it is probed, or null. */
+  @Nullable RoostException findBatchRefusal(RequestContext context, int probeCount) {
+    return admission.findBatchRefusal(context, probeCount);
+  }
+
+  /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */
+  CompletableFuture<Reservation> admitWait(
+      RequestContext context, long heapBytes, int probeCount, boolean isContinuation) {
+    return admission.admit(context, new Price(heapBytes, probeCount, 0, 0, isContinuation));
+  }
+
+  /** Admits a probed request for the reads of all {@code lookups}, before it starts any. */
+  CompletableFuture<Reservation> admitLoads(
+      CheckRequest request, long heapBytes, List<Lookup> lookups) {
+    int storeReadCount = 0;
+    int diskReadCount = 0;
+    for (Lookup lookup : lookups) {
+      SegmentVersion version = request.versions().getVersion(lookup.segmentIndex);
+      int maxStoreReadCount = storeReadCount + getPageCount(version);
+      for (int i = 0, previousKey = -1; i < lookup.getRowCount(); i++) {
+        int id = request.ids()[lookup.getRow(i)];
+        ReadCost cost = id >>> 16 == previousKey ? ReadCost.NONE : cache.getReadCost(version, id);
+        storeReadCount += cost == ReadCost.STORE && storeReadCount < maxStoreReadCount ? 1 : 0;
+        diskReadCount += cost == ReadCost.DISK ? 1 : 0;
+        previousKey = id >>> 16;
+      }
+    }
+    return admission.admit(
+        request.context(),
+        new Price(
+            heapBytes,
+            request.getCellCount(),
+            storeReadCount,
+            diskReadCount,
+            request.isContinuation()));
+  }
+
+  /** Answers the ids of {@code lookup}, in the order of its rows, which it sorts first. */
+  CompletableFuture<boolean[]> loadIds(CheckRequest request, Lookup lookup) {
+    SegmentVersion version = request.versions().getVersion(lookup.segmentIndex);
+    lookup.sortRows(request.ids());
+    int[] ids = lookup.selectIds(request.ids());
+    RoostException refusal = findOutageRefusal(version, ids);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    if (request.ids().length > 1) {
+      return cache.loadAll(version, ids, request.context());
+    }
+    CompletableFuture<Boolean> load = cache.load(version, ids[0], request.context());
+    return Cancellation.linkSource(load.thenApply(isMember -> new boolean[] {isMember}), load);
+  }
+
+  private static int getPageCount(SegmentVersion version) {
+    return CachedVersion.isReadWhole(version)
+        ? 1
+        : version.object().directoryLength() / PageDirectory.ENTRY_LENGTH;
+  }
+
+  /**
+   * Readers stop and resume at different instants around a store outage. One that loaded what a
+   * replica then refuses would read from the store what that replica has cached.
+   */
+  private @Nullable RoostException findOutageRefusal(SegmentVersion version, int[] ids) {
+    LocalAssignment assignment = cache.getAssignment();
+    if (assignment == null || !resolver.isNearOutage()) {
+      return null;
+    }
+    var roles = assignment.getRoles(version.segment(), version.chooseLayout());
+    for (int id : ids) {
+      if (roles.getRole(id >>> 16, id >>> 16) != LocalAssignment.Role.REPLICA) {
+        return new RoostException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "the readers that cache " + version.segment() + " are affected by a store outage");
+      }
+    }
+    return null;
+  }
+}
