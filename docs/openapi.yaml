@@ -214,6 +214,42 @@ paths:
                   versions: {$ref: "#/components/schemas/Versions"}
                   version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/warm:
+    post:
+      tags: [reader]
+      operationId: warmOperands
+      summary: Announce a send, and wait up to 20 s until its segments are cached
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [q]
+              properties:
+                q: {type: string, description: The expression that the send will check.}
+                seconds:
+                  description: How long its segments count as being checked.
+                  type: integer
+                  minimum: 1
+                  maximum: 3600
+                  default: 600
+      responses:
+        "200":
+          description: The share of the segments' bytes that their replicas hold, and whether more will follow.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [cached_share, loading, versions, version_tags]
+                properties:
+                  cached_share: {type: number, minimum: 0, maximum: 1}
+                  loading: {type: boolean}
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/segments:
     get:
       tags: [reader]

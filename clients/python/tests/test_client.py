@@ -27,6 +27,7 @@ def test_queries_read_the_clients_own_publishes(client: roost.Client) -> None:
     )
     assert client.count("a", last_id=5).value == 1
     assert client.explain("a XOR 1", 2).value == roost.Explanation(False, {"a": True, "1": True})
+    assert client.warm("a OR 1", seconds=5).value == roost.WarmStatus(1.0, loading=False)
     assert client.get_segment("1") == roost.SegmentVersion("1", 1, 1)
     with pytest.raises(roost.SegmentNotFoundError):
         client.contains("a EXCLUDING misspelt", 7)

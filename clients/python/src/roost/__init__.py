@@ -11,7 +11,16 @@ from .errors import (
     VersionExpiredError,
 )
 from .options import LoadOptions
-from .results import Explanation, HistoryEntry, Page, Part, Policy, Result, SegmentVersion
+from .results import (
+    Explanation,
+    HistoryEntry,
+    Page,
+    Part,
+    Policy,
+    Result,
+    SegmentVersion,
+    WarmStatus,
+)
 
 __all__ = [
     "AsyncClient",
@@ -30,4 +39,5 @@ __all__ = [
     "SegmentNotFoundError",
     "SegmentVersion",
     "VersionExpiredError",
+    "WarmStatus",
 ]

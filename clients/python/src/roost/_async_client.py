@@ -77,6 +77,7 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
     explain = _bind_call(_queries.explain)
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
+    warm = _bind_call(_queries.warm)
     iterate_pages = _bind_pager(_queries.Pager)
     get_segment = _bind_call(_queries.get_segment)
     publish_ids = _bind_load(_segments.publish_ids)

@@ -68,6 +68,7 @@ class Client(BaseClient[BlockingPool]):
     explain = _bind_call(_queries.explain)
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
+    warm = _bind_call(_queries.warm)
     iterate_pages = _bind_pager(_queries.Pager)
     get_segment = _bind_call(_queries.get_segment)
     publish_ids = _bind_load(_segments.publish_ids)

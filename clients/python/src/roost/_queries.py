@@ -8,7 +8,7 @@ from typing import Any, SupportsIndex, TypeVar
 from ._call import Call, parse_value
 from ._ids import MAX_ID, check_ids
 from ._versions import SavedVersion, SavedVersions, check_segment_name
-from .results import Explanation, Page, Part, Result, SegmentVersion
+from .results import Explanation, Page, Part, Result, SegmentVersion, WarmStatus
 
 T = TypeVar("T")
 
@@ -46,6 +46,12 @@ def count(expression: str, *, first_id: int = 0, last_id: int = MAX_ID) -> Call[
     """Count the members in the inclusive id range."""
     call = _create_query("count", expression, lambda body: parse_value(int, body["count"]))
     return replace(call, parameters={"from": first_id, "to": last_id})
+
+
+def warm(expression: str, *, seconds: int = 600) -> Call[Result[WarmStatus]]:
+    """Announce a send, and wait up to 20 s until the readers have cached its segments."""
+    call = _create_query("warm", expression, lambda body: parse_value(WarmStatus, body))
+    return replace(call, method="POST", json={"seconds": seconds})
 
 
 def get_segment(segment: str) -> Call[SegmentVersion]:

@@ -40,6 +40,14 @@ class Part:
 
 
 @dataclass(frozen=True)
+class WarmStatus:
+    """The share of an expression's bytes that readers have cached, and whether more will follow."""
+
+    cached_share: float
+    loading: bool
+
+
+@dataclass(frozen=True)
 class Page:
     """Ascending ids. `next_cursor` resumes after them, and is None on the last page."""
 

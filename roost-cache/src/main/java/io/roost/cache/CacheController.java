@@ -215,6 +215,7 @@ final class CacheController {
     batchLoader.removeEndedLoads();
     pageLoader.cancelAbandonedReads();
     directoryLoader.removeCancelledWaiters();
+    CacheWarmer.runTick(this);
     versions.retireVersions();
     sweeper.sweepNextVersions();
     versions.enforceMetadataBudget();

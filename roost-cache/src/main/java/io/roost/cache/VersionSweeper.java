@@ -59,7 +59,10 @@ final class VersionSweeper {
     } else {
       versions.prefetcher.considerVersion(cached);
     }
-    if (cached.history.hitCount == 0 && cached.pinCount == 0 && cached.isRetired) {
+    if (cached.history.hitCount == 0
+        && cached.pinCount == 0
+        && !cached.isAnnounced
+        && cached.isRetired) {
       versions.removeVersion(cached);
     }
   }

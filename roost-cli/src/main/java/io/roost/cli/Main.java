@@ -52,7 +52,14 @@ public final class Main {
           new CommandGroup("io.roost.cli.service", "reader", "writer", "store"),
           new CommandGroup("io.roost.cli.publish", "publish", "publish-all"),
           new CommandGroup(
-              "io.roost.cli.query", "contains", "count", "export", "explain", "split", "status"),
+              "io.roost.cli.query",
+              "contains",
+              "count",
+              "export",
+              "explain",
+              "split",
+              "warm",
+              "status"),
           new CommandGroup(
               "io.roost.cli.admin",
               "list",

@@ -84,6 +84,12 @@ class QueryCommandTest {
   }
 
   @Test
+  void warmPrintsTheCachedShare() {
+    assertThat(runCommand(0, "warm", "vip", "--for", "90s")).isEqualTo("100% cached");
+    assertThat(runCommand(2, "warm", "vip", "--for", "2h")).isEmpty();
+  }
+
+  @Test
   void splitPrintsRangesThatCoverAllIds() {
     assertThat(runCommand(0, "split", "vip EXCLUDING eu:out.2", "2"))
         .matches("0\t\\d+\t2\\R\\d+\t4294967295\t2");

@@ -12,6 +12,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.WarmStatus;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReaderStatus;
 import io.roost.protocol.wire.Requests;
@@ -151,6 +152,21 @@ public final class RoostClient implements AutoCloseable {
     TrackedExpression tracked = tracker.prepareExpression(expression);
     var request = Requests.createSplit(tracked.createQuery(), range, partCount);
     return dispatcher.sendCount(tracked, request, Function.identity());
+  }
+
+  /**
+   * Announces checks of {@code expression}, whose segments then count as being checked for {@code
+   * duration}. It returns when the readers have cached what fits, or after 20 s. It is only a hint.
+   */
+  public QueryResult<WarmStatus> warm(String expression, Duration duration) {
+    return awaitResult(warmAsync(expression, duration));
+  }
+
+  public CompletableFuture<QueryResult<WarmStatus>> warmAsync(
+      String expression, Duration duration) {
+    int seconds = WarmStatus.checkSeconds(duration.toSeconds());
+    TrackedExpression tracked = tracker.prepareExpression(expression);
+    return dispatcher.sendToAnyReader(tracked, Requests.createWarm(tracked.createQuery(), seconds));
   }
 
   /** Returns the result's ids in ascending order. Blocks until the first page has arrived. */

@@ -2,6 +2,7 @@ package io.roost.reader;
 
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.CacheSettings;
+import io.roost.cache.CacheWarmer;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.VersionDeriver;
 import io.roost.cache.disk.DiskSettings;
@@ -41,6 +42,7 @@ import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
+import io.roost.reader.service.WarmService;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
@@ -252,11 +254,13 @@ public final class ReaderServer implements AutoCloseable {
             resolver::listLatestVersions, fleet::getAssignment, cache::getProbeRate));
     Catalog catalog = Catalog.of(resolver);
     fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));
+    var scanRunner = new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher);
     return new ReaderServices(
         resolver,
         cache,
         checks,
-        new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher),
+        scanRunner,
+        new WarmService(new CacheWarmer(cache), scanRunner, fleet, peerConnections),
         admission,
         fills,
         fleet,

@@ -8,6 +8,7 @@ import io.roost.bench.workload.Dataset;
 import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.client.RoostClient;
+import io.roost.protocol.WarmStatus;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
@@ -60,6 +61,8 @@ final class ColdCampaigns {
 
   /** Returns the share of the checks that waited in each second, once all have ended. */
   String runScenario(RunContext run, RoostClient client, Scenario scenario) {
+    String warmNote =
+        scenario.kind() == Scenario.Kind.WARMED_CAMPAIGNS ? warmAudiences(run, client) : "";
     long startNanos = run.clock.getNanos();
     int secondCount = scenario.durationSeconds();
     int rate = (int) Math.ceil(RATE_SHARE * run.settings.traffic().checksPerSecond());
@@ -90,11 +93,28 @@ final class ColdCampaigns {
     String note =
         IntStream.range(0, secondCount)
             .mapToObj(second -> Formats.formatDecimal(100.0 * waitedCounts.get(second) / rate, 2))
-            .collect(joining(" ", rate + " checks/s; % that waited, by second: ", ""));
+            .collect(joining(" ", warmNote + rate + " checks/s; % that waited, by second: ", ""));
     String name = Formats.formatName(scenario.kind());
     int startSecond = RunClock.toSecond(startNanos);
     run.recorder.recordWindow(new Window(name, startSecond, startSecond + secondCount, note));
     return "Ended " + name + ": " + note;
+  }
+
+  private String warmAudiences(RunContext run, RoostClient client) {
+    long startNanos = run.clock.getNanos();
+    var calls =
+        queries.stream()
+            .map(query -> client.warmAsync(query.expression(), WarmStatus.DEFAULT_DURATION))
+            .toList();
+    double minShare =
+        calls.stream()
+            .mapToDouble(call -> call.join().getValue().cachedShare())
+            .min()
+            .orElseThrow();
+    return "warmed at least %s in %s s; "
+        .formatted(
+            Formats.formatPercent(minShare),
+            Formats.formatDecimal((run.clock.getNanos() - startNanos) / 1e9, 2));
   }
 
   private static SyntheticSegment getAudience(Query query) {

@@ -145,7 +145,7 @@ public final class LoadDriver implements AutoCloseable {
                           CheckClient.wrapClient(countClient),
                           traffic.getDataset(),
                           scenario));
-              case COLD_CAMPAIGNS ->
+              case COLD_CAMPAIGNS, WARMED_CAMPAIGNS ->
                   progress.accept(
                       requireNonNull(coldCampaigns.get(scenario))
                           .runScenario(run, countClient, scenario));

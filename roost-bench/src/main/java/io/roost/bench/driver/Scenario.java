@@ -49,6 +49,8 @@ public record Scenario(
     COLD_COUNTS,
     /** Runs six shuffled campaigns on uncached audiences for the duration. */
     COLD_CAMPAIGNS,
+    /** As above, after {@code roost warm}. */
+    WARMED_CAMPAIGNS,
     /** Sends the requests of a {@link SidePattern} for the duration. */
     SIDE_TRAFFIC,
     /** Overloads the fleet with the requests of an {@link OverloadKind}, in four steps. */
@@ -64,7 +66,7 @@ public record Scenario(
     }
 
     boolean startsCampaigns() {
-      return this == COLD_CAMPAIGNS;
+      return this == COLD_CAMPAIGNS || this == WARMED_CAMPAIGNS;
     }
 
     boolean needsColdSegments() {

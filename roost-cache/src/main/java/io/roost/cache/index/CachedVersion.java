@@ -63,6 +63,12 @@ public final class CachedVersion {
   /** The probes of batches since the policy last reset this. Any thread adds, without locking. */
   public int newBatchProbeCount;
 
+  /** Whether it is an operand of an announced send. */
+  public boolean isAnnounced;
+
+  /** The announcement's budget covers the replica pages that start below this chunk key. */
+  public int announcedKeyCount;
+
   public int lastProbeTick;
   public int nextRatingTick;
 

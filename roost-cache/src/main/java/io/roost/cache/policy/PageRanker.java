@@ -18,6 +18,7 @@ import java.lang.foreign.MemorySegment;
 public final class PageRanker {
   private static final int MAX_RATING_INTERVAL_TICKS = 90 * CacheClock.TICKS_PER_SECOND;
 
+  public final Announcements announcements;
   private final CacheSettings settings;
   private final CacheClock clock;
   private final VersionIndex index;
@@ -36,6 +37,7 @@ public final class PageRanker {
     this.index = index;
     this.popularity = popularity;
     this.queue = queue;
+    announcements = new Announcements(clock, queue);
     prefetchesPopularPages = settings.isEnabled(Feature.PREFETCH);
   }
 
@@ -47,7 +49,7 @@ public final class PageRanker {
       page.setCachedLength(
           getCachedLength(version.table, entry, Page.getChunkCount(source, offset)));
       queue.offerPage(page, getRank(version, entry), isStandbyCopy(page, entry), source, offset);
-      version.cachedHitRate += page.isCached() ? (float) popularity.getHitRate(version, entry) : 0;
+      version.cachedHitRate += page.isCached() ? (float) getHitRate(version, entry) : 0;
       version.table.removePageIfUnused(entry);
       index.updateHeapBytes(version);
     }
@@ -56,6 +58,10 @@ public final class PageRanker {
   /** Estimates the version again, and sets the ranks of its pages and its prefetch ranks. */
   public void rateVersion(CachedVersion version) {
     popularity.updateEstimate(version);
+    announcements.updateVersion(
+        version,
+        entry -> popularity.getHitRate(version, entry),
+        entry -> estimateCachedLength(version, entry));
     version.setPrefetchRank(Role.REPLICA, 0);
     version.setPrefetchRank(Role.STANDBY, 0);
     PageTable table = version.table;
@@ -67,7 +73,7 @@ public final class PageRanker {
       Role role = table.getRole(entry);
       boolean isFallback = role != Role.REPLICA && table.getHitCount(entry) > 0;
       isTransient |= isFallback;
-      double hitRate = popularity.getHitRate(version, entry);
+      double hitRate = getHitRate(version, entry);
       totalHitRate += role == Role.REPLICA || isFallback ? hitRate : 0;
       if (page != null && page.isCached()) {
         cachedHitRate += hitRate;
@@ -101,14 +107,20 @@ public final class PageRanker {
       return 0;
     } else if (needsDirectoryOnly(version, entry)) {
       return EvictionQueue.getRank(
-          popularity.getHitRate(version, entry) / version.version.object().directoryLength());
+          getHitRate(version, entry) / version.version.object().directoryLength());
     }
-    return popularity.isPrefetchEligible(version, entry) ? getRank(version, entry) : 0;
+    return isPrefetchEligible(version, entry) ? getRank(version, entry) : 0;
   }
 
   /** Returns the estimated probes per second of an entry of the version's table. */
   public double getHitRate(CachedVersion version, int entry) {
-    return popularity.getHitRate(version, entry);
+    return Math.max(
+        popularity.getHitRate(version, entry), Announcements.getHitRate(version, entry));
+  }
+
+  private boolean isPrefetchEligible(CachedVersion version, int entry) {
+    return popularity.isPrefetchEligible(version, entry)
+        || Announcements.getHitRate(version, entry) > 0;
   }
 
   /** Returns the hit rate of an uncached replica entry that prefetch loads at {@code minRank}. */
@@ -118,9 +130,9 @@ public final class PageRanker {
         prefetchesPopularPages
             && version.table.getRole(entry) == Role.REPLICA
             && (page == null || !page.isCached())
-            && popularity.isPrefetchEligible(version, entry)
+            && isPrefetchEligible(version, entry)
             && getRank(version, entry) >= minRank;
-    return isMissing ? popularity.getHitRate(version, entry) : 0;
+    return isMissing ? getHitRate(version, entry) : 0;
   }
 
   /** Returns whether the entry is an omitted range whose directory entries are worth holding. */
@@ -154,13 +166,18 @@ public final class PageRanker {
     if (page != null && page.pinCount > 0) {
       return EvictionQueue.MAX_RANK;
     }
-    int length =
-        page != null && page.getCachedLength() != 0
-            ? page.getCachedLength()
-            : table.isPage(entry)
-                ? getCachedLength(table, entry, table.getKeySpan(entry))
-                : estimateOmittedLength(version, entry);
-    return EvictionQueue.getRank(popularity.getHitRate(version, entry) / length);
+    return EvictionQueue.getRank(getHitRate(version, entry) / estimateCachedLength(version, entry));
+  }
+
+  private int estimateCachedLength(CachedVersion version, int entry) {
+    PageTable table = version.table;
+    CachedPage page = table.getPage(entry);
+    if (page != null && page.getCachedLength() != 0) {
+      return page.getCachedLength();
+    }
+    return table.isPage(entry)
+        ? getCachedLength(table, entry, table.getKeySpan(entry))
+        : estimateOmittedLength(version, entry);
   }
 
   private int getCachedLength(PageTable table, int entry, int chunkCount) {

@@ -19,5 +19,7 @@ public enum FrameType {
   /** Opaque bytes between readers. */
   PEER_MESSAGE,
   /** Pages or a directory from another reader. */
-  FILL
+  FILL,
+  /** Announces a send. */
+  WARM
 }

@@ -5,6 +5,7 @@ import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.StoreIds;
+import io.roost.protocol.WarmStatus;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.util.List;
@@ -164,6 +165,12 @@ public final class ReplyWriter {
       Frames.writeRange(output, part.range());
       output.writeLongLE(part.count());
     }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  public void writeWarm(ByteBuf output, int requestId, ReplyVersions versions, WarmStatus status) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    output.writeDoubleLE(status.cachedShare()).writeBoolean(status.isLoading());
     Frames.endFrame(output, frameOffset);
   }
 

@@ -66,7 +66,7 @@ public final class RequestFrame {
   public void validatePayload() {
     switch (type) {
       case CONTAINS -> validateQuery(Integer.BYTES, 0, Ids.MAX_BATCH_SIZE);
-      case EXPLAIN -> validateQuery(Integer.BYTES, 1, 1);
+      case EXPLAIN, WARM -> validateQuery(Integer.BYTES, 1, 1);
       case COUNT -> validateQuery(Frames.RANGE_LENGTH, 0, Frames.MAX_RANGE_COUNT);
       case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
@@ -169,7 +169,7 @@ public final class RequestFrame {
     }
     return switch (type) {
       case CONTAINS, EXPLAIN -> getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
-      case COUNT, PAGE, SPLIT -> RequestClass.SCAN;
+      case COUNT, PAGE, SPLIT, WARM -> RequestClass.SCAN;
       case FILL -> RequestClass.BACKGROUND;
       default -> RequestClass.CONTROL;
     };
@@ -278,6 +278,11 @@ public final class RequestFrame {
   /** Returns the unvalidated id limit of PAGE or part count of SPLIT. */
   public int getLimit() {
     return buffer.getIntLE(bodyOffset + Frames.RANGE_LENGTH);
+  }
+
+  /** Returns the unvalidated duration of WARM. */
+  public int getSeconds() {
+    return buffer.getIntLE(bodyOffset);
   }
 
   /** Returns the unvalidated byte limit of PAGE. */

@@ -12,6 +12,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.WarmStatus;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.nio.ByteBuffer;
@@ -158,6 +159,21 @@ public final class Requests {
       List<ResultPart> readValue(ByteBuf payload) {
         return readList(
             payload, input -> new ResultPart(Frames.readRange(input), input.readLongLE()));
+      }
+    };
+  }
+
+  /** Returns a request that announces a send of {@code seconds}, and waits for its operands. */
+  public static Request<Reply<WarmStatus>> createWarm(Query query, int seconds) {
+    return new QueryRequest<>(FrameType.WARM, query) {
+      @Override
+      void writeBody(ByteBuf output) {
+        output.writeIntLE(seconds);
+      }
+
+      @Override
+      WarmStatus readValue(ByteBuf payload) {
+        return new WarmStatus(payload.readDoubleLE(), payload.readBoolean());
       }
     };
   }

@@ -29,7 +29,8 @@ class ProtocolFuzzTest {
           Requests.createExplain(QUERY, 1),
           Requests.createCount(QUERY, List.of(IdRange.ALL)),
           Requests.createPage(QUERY, IdRange.ALL, 10, 10_000),
-          Requests.createSplit(QUERY, IdRange.ALL, 4));
+          Requests.createSplit(QUERY, IdRange.ALL, 4),
+          Requests.createWarm(QUERY, 60));
 
   @MethodSource("createExpressionSeeds")
   @FuzzTest(maxDuration = "1m")
@@ -85,6 +86,7 @@ class ProtocolFuzzTest {
       case COUNT -> List.of(frame.copyVersions(), frame.getRanges());
       case PAGE -> List.of(frame.getRange(), frame.getLimit(), frame.getMaxBytes());
       case SPLIT -> List.of(frame.getRange(), frame.getLimit());
+      case WARM -> List.of(frame.copyVersions(), frame.getSeconds());
       default -> List.of(frame.getToken(), frame.copyPeerMessage());
     };
   }

@@ -13,7 +13,7 @@ import tools.jackson.core.json.JsonFactory;
 /** The body of {@code POST /v1/contains} or {@code POST /v1/explain}. */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 record ContainsBody(String expression, int[] ids) {
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
 
   /** Parses {@code {"q": EXPR, "ids": [...]}}, or throws {@code invalid_argument}. */

@@ -104,6 +104,9 @@ public final class HttpApi {
             "from",
             "to"));
     routes.put(
+        "POST /v1/warm",
+        new Route((_, body, exchange) -> new WarmEndpoint(services).warmOperands(body, exchange)));
+    routes.put(
         "GET /v1/segments",
         new Route(
             (query, _, exchange) -> listSegments(query, exchange), "prefix", "limit", "cursor"));

@@ -22,6 +22,7 @@ public record ReaderServices(
     SegmentCache cache,
     CheckEngine checks,
     ScanRunner scans,
+    WarmService warming,
     AdmissionController admission,
     PeerFills fills,
     FleetDriver fleet,

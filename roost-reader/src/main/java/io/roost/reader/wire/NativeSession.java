@@ -25,6 +25,7 @@ import io.roost.reader.net.Session;
 import io.roost.reader.service.ReaderServices;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.reader.service.ScanRunner;
+import io.roost.reader.service.WarmService;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
 import java.util.List;
@@ -167,6 +168,7 @@ final class NativeSession implements Session {
       case COUNT -> countRanges(frame, prepareQuery(input));
       case PAGE -> readPage(frame, prepareQuery(input));
       case SPLIT -> splitRange(frame, prepareQuery(input));
+      case WARM -> warmOperands(frame, prepareQuery(input));
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
@@ -181,10 +183,13 @@ final class NativeSession implements Session {
               0);
       case PEER_MESSAGE -> {
         isPeer = true;
+        byte[] payload = frame.copyPeerMessage();
         registerReply(
             requestId,
             Operation.OTHER,
-            services.fleet().handlePeerMessage(frame.copyPeerMessage()),
+            WarmService.isWarmMessage(payload)
+                ? services.warming().handleMessage(this, payload)
+                : services.fleet().handlePeerMessage(payload),
             (output, message) -> replies.writePeerMessage(output, requestId, message),
             0);
       }
@@ -350,6 +355,23 @@ final class NativeSession implements Session {
         (scans, query) -> scans.split(query, range, partCount),
         (output, result) ->
             writer.writeSplit(output, requestId, result.versions(), result.value()));
+  }
+
+  private void warmOperands(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
+    replyLater(
+        requestId,
+        Operation.OTHER,
+        services
+            .warming()
+            .warmOperands(
+                this,
+                prepared.getExpression(),
+                frontEnd.readVersions(prepared),
+                frame.getSeconds(),
+                frame.readContext(decodeStartNanos, RequestContext.NO_CLIENT).deadline()),
+        (output, result) -> writer.writeWarm(output, requestId, result.versions(), result.value()));
   }
 
   private <T> void startScan(
