@@ -5,7 +5,6 @@ import io.roost.client.rpc.HedgedCall;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.client.rpc.Router;
 import io.roost.protocol.Deadline;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Reply;
@@ -50,14 +49,7 @@ final class PendingQuery<V, T> extends HedgedCall<Reply<V>, QueryResult<T>> {
 
   @Override
   protected QueryResult<T> convertReply(Reply<V> reply, Endpoint source, int epoch) {
-    dispatcher.router.recordEpoch(source, epoch);
-    int expectedCount = tracked.expression.getSegmentCount();
-    if (reply.getSegmentCount() != expectedCount) {
-      throw new RoostException(
-          ErrorCode.INTERNAL,
-          "reply has " + reply.getSegmentCount() + " versions, expected " + expectedCount);
-    }
-    tracked.recordVersions(reply);
+    dispatcher.recordReply(tracked, reply, source, epoch);
     return new QueryResult<>(tracked.expression, reply, valueMapper.apply(reply.getValue()));
   }
 

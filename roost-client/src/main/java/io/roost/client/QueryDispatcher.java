@@ -1,13 +1,17 @@
 package io.roost.client;
 
 import io.roost.client.BatchSplitter.Part;
+import io.roost.client.connection.ReaderEndpoint;
+import io.roost.client.connection.SingleCheck;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.Router;
 import io.roost.client.rpc.Router.Route;
 import io.roost.protocol.Deadline;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
@@ -46,8 +50,20 @@ final class QueryDispatcher {
     this.context = new CallContext(settings.attemptListener, checkTimeoutNanos);
   }
 
-  /** Sends {@code request} to a reader that holds the most operands for {@code id}. */
-  <V, T> CompletableFuture<QueryResult<T>> sendCheck(
+  /** Queues a check for a reader that holds the most operands for {@code id}. */
+  CompletableFuture<QueryResult<Boolean>> sendCheck(TrackedExpression tracked, int id) {
+    long nowNanos = getStartNanos();
+    var check = new SingleCheck<>(tracked.getChecks(this), id, nowNanos + checkTimeoutNanos);
+    var reader =
+        (ReaderEndpoint)
+            router.selectFirstEndpoint(new Route(tracked::locateOperands, id), nowNanos);
+    context.attemptListener.onAttempt(reader.getAddress(), AttemptListener.Kind.FIRST);
+    reader.submitCheck(check);
+    return check;
+  }
+
+  /** Sends {@code request} to the reader that a check of {@code id} would go to. */
+  <V, T> CompletableFuture<QueryResult<T>> sendToReplica(
       TrackedExpression tracked, int id, Request<Reply<V>> request, Function<V, T> valueMapper) {
     var route = new Route(tracked::locateOperands, id);
     return startQuery(tracked, route, request, valueMapper, RequestClass.CHECK, checkTimeoutNanos);
@@ -120,6 +136,18 @@ final class QueryDispatcher {
             this, tracked, request, valueMapper, route, requestContext, requestContext.deadline());
     query.start(router.selectFirstEndpoint(route, nowNanos));
     return query;
+  }
+
+  /** Records what {@code reply} reveals, or throws {@code internal} if it fits another query. */
+  void recordReply(TrackedExpression tracked, Reply<?> reply, Endpoint reader, int epoch) {
+    router.recordEpoch(reader, epoch);
+    int expectedCount = tracked.expression.getSegmentCount();
+    if (reply.getSegmentCount() != expectedCount) {
+      throw new RoostException(
+          ErrorCode.INTERNAL,
+          "reply has " + reply.getSegmentCount() + " versions, expected " + expectedCount);
+    }
+    tracked.recordVersions(reply);
   }
 
   /** Returns the present instant, or throws if no query may start. */

@@ -90,9 +90,7 @@ public final class RoostClient implements AutoCloseable {
 
   public CompletableFuture<QueryResult<Boolean>> containsAsync(String expression, long id) {
     int unsignedId = Ids.checkId("id", id);
-    TrackedExpression tracked = tracker.prepareExpression(expression);
-    var request = Requests.createContains(tracked.createQuery().withAcknowledgement(), unsignedId);
-    return dispatcher.sendCheck(tracked, unsignedId, request, members -> members[0]);
+    return dispatcher.sendCheck(tracker.prepareExpression(expression), unsignedId);
   }
 
   /** Returns the membership of up to {@link Ids#MAX_BATCH_SIZE} ids, all on the same versions. */
@@ -115,7 +113,7 @@ public final class RoostClient implements AutoCloseable {
     int unsignedId = Ids.checkId("id", id);
     TrackedExpression tracked = tracker.prepareExpression(expression);
     var request = Requests.createExplain(tracked.createQuery(), unsignedId);
-    return dispatcher.sendCheck(
+    return dispatcher.sendToReplica(
         tracked, unsignedId, request, answers -> Explanation.from(tracked.expression, answers));
   }
 

@@ -27,8 +27,12 @@ final class SegmentTracker {
     volatile int layout = PartitionScheme.SINGLE_PARTITION;
 
     void recordVersion(long number, long tag, int seenLayout) {
-      if (number > version.number()) {
+      long knownNumber = version.number();
+      if (number > knownNumber) {
         raiseVersion(new TaggedVersion(number, tag), seenLayout);
+      } else if (number == knownNumber && seenLayout != layout) {
+        // Readers of different releases encode the same version's layout differently.
+        layout = seenLayout;
       }
     }
 

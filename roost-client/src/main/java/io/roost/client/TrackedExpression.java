@@ -22,10 +22,22 @@ final class TrackedExpression {
 
   private final AtomicReferenceArray<@Nullable SegmentState> states;
 
+  /** Threads may race to create it, which only keeps their first checks from merging. */
+  private @Nullable ExpressionChecks checks;
+
   TrackedExpression(SegmentTracker tracker, Expression expression) {
     this.tracker = tracker;
     this.expression = expression;
     this.states = new AtomicReferenceArray<>(expression.getSegmentCount());
+  }
+
+  ExpressionChecks getChecks(QueryDispatcher dispatcher) {
+    ExpressionChecks known = checks;
+    if (known == null) {
+      known = new ExpressionChecks(dispatcher, this);
+      checks = known;
+    }
+    return known;
   }
 
   /** Returns a query with the versions that the client has seen so far. */

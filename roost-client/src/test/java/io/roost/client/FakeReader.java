@@ -21,10 +21,11 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -42,9 +43,30 @@ final class FakeReader implements AutoCloseable {
 
   record ReceivedCheck(int firstId, List<Long> versions) {}
 
+  /** A check whose reply the test sends. */
+  record DeferredCheck(int id, int requestId, Channel channel, ReplyWriter replies) {
+    void sendAnswer(long version) {
+      ByteBuf output = channel.alloc().buffer();
+      var versions = new Reply<>(new long[] {version}, new byte[1], true);
+      replies.writeContains(output, requestId, versions, id % 2 == 0);
+      var unused = channel.writeAndFlush(output);
+    }
+
+    void sendError(RoostException error) {
+      ByteBuf output = channel.alloc().buffer();
+      replies.writeError(output, requestId, error);
+      var unused = channel.writeAndFlush(output);
+    }
+  }
+
   final Member member;
   final BlockingQueue<ReceivedCheck> checks = new LinkedBlockingQueue<>();
-  final Semaphore cancellations = new Semaphore(0);
+
+  /** A merged check of one of these ids waits for {@link #deferredChecks}'s consumer. */
+  final Set<Integer> uncachedIds = ConcurrentHashMap.newKeySet();
+
+  final BlockingQueue<DeferredCheck> deferredChecks = new LinkedBlockingQueue<>();
+  final BlockingQueue<Integer> cancelledRequestIds = new LinkedBlockingQueue<>();
   final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
   final AtomicInteger connectionCount = new AtomicInteger();
   volatile Fault fault = Fault.NONE;
@@ -104,7 +126,7 @@ final class FakeReader implements AutoCloseable {
       while (fault != Fault.PAUSED && frame.readFrom(input)) {
         frame.validatePayload();
         try {
-          answerRequest(output);
+          answerRequest(output, context.channel());
         } catch (RoostException error) {
           replies.writeError(output, frame.getRequestId(), error);
         }
@@ -112,7 +134,7 @@ final class FakeReader implements AutoCloseable {
       var unused = context.writeAndFlush(output);
     }
 
-    private void answerRequest(ByteBuf output) {
+    private void answerRequest(ByteBuf output, Channel channel) {
       switch (frame.getType()) {
         case HELLO -> {
           if (!frame.getToken().equals(token)) {
@@ -124,14 +146,14 @@ final class FakeReader implements AutoCloseable {
             replies.writeHello(output, frame.getRequestId(), storeIds);
           }
         }
-        case CANCEL -> cancellations.release();
+        case CANCEL -> cancelledRequestIds.add(frame.getRequestId());
         case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);
-        case CONTAINS -> answerCheck(output);
+        case CONTAINS -> answerCheck(output, channel);
         default -> replies.writeEmpty(output, frame.getRequestId());
       }
     }
 
-    private void answerCheck(ByteBuf output) {
+    private void answerCheck(ByteBuf output, Channel channel) {
       boolean isStalled = fault == Fault.STALLED;
       checks.add(
           new ReceivedCheck(frame.getId(0), Arrays.stream(frame.copyVersions()).boxed().toList()));
@@ -145,15 +167,26 @@ final class FakeReader implements AutoCloseable {
         versions[i] =
             expression.getPinnedVersion(i) != 0 ? expression.getPinnedVersion(i) : version;
       }
-      boolean[] members = new boolean[fault == Fault.TRUNCATES_REPLIES ? 0 : frame.getIdCount()];
-      for (int i = 0; i < members.length; i++) {
-        members[i] = frame.getId(i) % 2 == 0;
+      byte[] answers = new byte[fault == Fault.TRUNCATES_REPLIES ? 0 : frame.getIdCount()];
+      for (int i = 0; i < answers.length; i++) {
+        int id = frame.getId(i);
+        answers[i] = id % 2 == 0 ? Expression.TRUE : Expression.FALSE;
+        if (uncachedIds.contains(id)) {
+          answers[i] = Expression.UNKNOWN;
+          isStalled |= !frame.hasMergedChecks();
+          int requestId = frame.getRequestId() + (frame.hasMergedChecks() ? 1 + i : 0);
+          deferredChecks.add(new DeferredCheck(id, requestId, channel, replies));
+        }
       }
       if (isStalled) {
         replies.writeAcknowledgement(output, frame);
       } else {
         replies.writeContains(
-            output, frame.getRequestId(), new Reply<>(versions, layouts, true), members);
+            output,
+            frame.getRequestId(),
+            new Reply<>(versions, layouts, true),
+            answers,
+            answers.length);
       }
     }
   }

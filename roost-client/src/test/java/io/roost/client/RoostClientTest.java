@@ -129,7 +129,7 @@ class RoostClientTest {
     try (var shortTimeoutClient =
         reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(2)).connect()) {
       assertThatThrownBy(() -> shortTimeoutClient.contains("a", 0)).hasMessageContaining("timeout");
-      reader.cancellations.acquire();
+      reader.cancelledRequestIds.take();
     }
   }
 
@@ -184,7 +184,7 @@ class RoostClientTest {
     // The first request can overtake the cancellation; the second cannot.
     client.contains("a", 2);
     client.contains("a", 4);
-    assertThat(reader.cancellations.availablePermits()).isOne();
+    assertThat(reader.cancelledRequestIds).hasSize(1);
   }
 
   @Test

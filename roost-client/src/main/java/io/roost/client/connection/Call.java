@@ -7,7 +7,7 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.wire.Request;
 
 /** One request on one connection. */
-final class Call<T> implements Endpoint.Cancellable {
+final class Call<T> implements Endpoint.Cancellable, ConnectionScheduler.Submission {
   final ReaderConnection connection;
   final Request<T> request;
   final RequestContext context;
@@ -29,6 +29,25 @@ final class Call<T> implements Endpoint.Cancellable {
     this.request = request;
     this.context = context;
     this.listener = listener;
+  }
+
+  @Override
+  public void send(long nowNanos) {
+    if (isCancelled) {
+      return;
+    }
+    if (context.deadline().isExpired(nowNanos)) {
+      listener.onFailure(
+          connection.createError(
+              "was not sent the request, whose timeout expired in the client's send queue"));
+    } else {
+      connection.send(this, nowNanos);
+    }
+  }
+
+  @Override
+  public void failAsClosed() {
+    listener.onFailure(connection.createClosedError());
   }
 
   @Override

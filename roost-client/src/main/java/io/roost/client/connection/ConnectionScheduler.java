@@ -26,10 +26,18 @@ final class ConnectionScheduler {
   /** Bounds the time between two socket reads while callers keep submitting. */
   private static final int MAX_BATCH_SIZE = 1024;
 
+  /** Requests that wait for the event loop. */
+  interface Submission {
+    void send(long nowNanos);
+
+    /** May run on any thread. */
+    void failAsClosed();
+  }
+
   final EventLoop eventLoop;
   final FleetLatency fleetLatency;
 
-  private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
+  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final Runnable sendTask = this::sendBatch;
   private final List<ReaderConnection> unflushedConnections = new ArrayList<>();
@@ -43,10 +51,10 @@ final class ConnectionScheduler {
     this.fleetLatency = fleetLatency;
   }
 
-  void submit(Call<?> call) {
-    submittedCalls.add(call);
+  void submit(Submission submission) {
+    submissions.add(submission);
     if (isClosed) {
-      failSubmittedCalls();
+      failSubmissions();
     } else {
       scheduleSend();
     }
@@ -57,7 +65,7 @@ final class ConnectionScheduler {
       eventLoop.execute(task);
     } catch (RejectedExecutionException shutDown) {
       isClosed = true;
-      failSubmittedCalls();
+      failSubmissions();
     }
   }
 
@@ -96,7 +104,7 @@ final class ConnectionScheduler {
 
   void close() {
     isClosed = true;
-    failSubmittedCalls();
+    failSubmissions();
     execute(() -> monitoredConnections.forEach(ReaderConnection::close));
   }
 
@@ -108,20 +116,14 @@ final class ConnectionScheduler {
 
   private void sendBatch() {
     long nowNanos = System.nanoTime();
-    Call<?> call;
-    for (int i = 0; i < MAX_BATCH_SIZE && (call = submittedCalls.poll()) != null; i++) {
-      if (!call.context.deadline().isExpired(nowNanos) || call.isCancelled) {
-        call.connection.send(call, nowNanos);
-      } else {
-        call.listener.onFailure(
-            call.connection.createError(
-                "was not sent the request, whose timeout expired in the client's send queue"));
-      }
+    Submission submission;
+    for (int i = 0; i < MAX_BATCH_SIZE && (submission = submissions.poll()) != null; i++) {
+      submission.send(nowNanos);
     }
     unflushedConnections.forEach(ReaderConnection::flush);
     unflushedConnections.clear();
     isSendScheduled.set(false);
-    if (!submittedCalls.isEmpty()) {
+    if (!submissions.isEmpty()) {
       // A scheduled task runs after the next socket poll, whereas execute could precede it.
       isSendScheduled.set(true);
       var unused = schedule(sendTask, 0);
@@ -150,10 +152,10 @@ final class ConnectionScheduler {
     }
   }
 
-  private void failSubmittedCalls() {
-    Call<?> call;
-    while ((call = submittedCalls.poll()) != null) {
-      call.listener.onFailure(call.connection.createClosedError());
+  private void failSubmissions() {
+    Submission submission;
+    while ((submission = submissions.poll()) != null) {
+      submission.failAsClosed();
     }
   }
 }

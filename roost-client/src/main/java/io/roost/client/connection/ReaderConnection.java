@@ -47,13 +47,14 @@ final class ReaderConnection {
 
   private static final int MAX_IDLE_CAPACITY = 256;
 
-  /** Odd, so ids repeat only after 2^32 calls. Consecutive ids would cluster in the hash map. */
-  private static final int REQUEST_ID_STEP = 0x9E3779B9;
+  /** A frame costs a reader as much as this many more ids in it. */
+  private static final int IDS_PER_FRAME = 16;
 
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
 
   final AddressOrder addressOrder = new AddressOrder();
+  final CheckQueue checkQueue = new CheckQueue(this);
 
   private IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
   private int peakCallCount;
@@ -63,6 +64,7 @@ final class ReaderConnection {
   private Queue<Call<?>> recentChecks = new ArrayDeque<>(2);
 
   private @Nullable FrameSocket socket;
+  private int unacknowledgedLoad;
   private int lastRequestId;
   private boolean isMonitored;
 
@@ -92,14 +94,27 @@ final class ReaderConnection {
     return pendingCalls.size();
   }
 
+  /** Returns the work, in ids, that the reader has not begun. May be called from any thread. */
+  int estimateBacklog() {
+    return unacknowledgedLoad + checkQueue.estimateLength();
+  }
+
+  private static int getLoad(Call<?> call) {
+    return IDS_PER_FRAME + call.request.getIdCount();
+  }
+
   void send(Call<?> call, long nowNanos) {
-    if (call.isCancelled) {
-      return;
-    }
     if (socket != null && socket.getUnsentByteCount() > MAX_UNSENT_BYTES) {
       String message = "more than " + MAX_UNSENT_BYTES + " bytes are queued for reader " + endpoint;
       call.listener.onFailure(new RoostException(ErrorCode.OVERLOADED, message));
       return;
+    }
+    call.requestId = allocateRequestId(call.request.getIdCount());
+    if (Frames.requestsAcknowledgement(call.request)) {
+      call.sentNanos = nowNanos;
+      call.isUnacknowledged = true;
+      recentChecks.add(call);
+      unacknowledgedLoad += getLoad(call);
     }
     registerCall(call, nowNanos);
     if (socket == null) {
@@ -114,6 +129,31 @@ final class ReaderConnection {
     write(call.requestId, call.request, call.context);
   }
 
+  /** Returns an unused request id that {@code followerCount} more, all reserved, may follow. */
+  private int allocateRequestId(int followerCount) {
+    int requestId;
+    do {
+      requestId = lastRequestId + 1;
+      lastRequestId = requestId + followerCount;
+    } while ((requestId <= CONTROL_REQUEST_ID && lastRequestId >= CONTROL_REQUEST_ID)
+        || pendingCalls.containsKey(toKey(requestId)));
+    return requestId;
+  }
+
+  /** Scatters request ids, which would cluster in the hash map. No two have the same key. */
+  private static int toKey(int requestId) {
+    return Integer.reverseBytes(requestId * 0x9E3779B9);
+  }
+
+  /** Awaits the separate reply to a merged check. Throws if an old call still has that id. */
+  void registerDeferredCall(Call<?> call, int requestId) {
+    if (pendingCalls.containsKey(toKey(requestId))) {
+      throw new IllegalStateException("request id " + requestId + " is still in use");
+    }
+    call.requestId = requestId;
+    registerCall(call, idleStartNanos);
+  }
+
   private void registerCall(Call<?> call, long nowNanos) {
     if (pendingCalls.isEmpty()) {
       idleStartNanos = nowNanos;
@@ -121,17 +161,8 @@ final class ReaderConnection {
     if (pendingCalls.isEmpty() || call.context.deadline().isExpired(nextDeadlineNanos)) {
       nextDeadlineNanos = call.context.deadline().nanos();
     }
-    do {
-      lastRequestId += REQUEST_ID_STEP;
-    } while (lastRequestId == CONTROL_REQUEST_ID || pendingCalls.containsKey(lastRequestId));
-    call.requestId = lastRequestId;
-    pendingCalls.put(lastRequestId, call);
+    pendingCalls.put(toKey(call.requestId), call);
     peakCallCount = Math.max(peakCallCount, pendingCalls.size());
-    if (Frames.requestsAcknowledgement(call.request)) {
-      call.sentNanos = nowNanos;
-      call.isUnacknowledged = true;
-      recentChecks.add(call);
-    }
     if (!isMonitored) {
       isMonitored = true;
       scheduler.startMonitoring(this);
@@ -165,7 +196,7 @@ final class ReaderConnection {
 
   /** Abandons {@code call}, and returns whether it was in flight. */
   boolean cancel(Call<?> call) {
-    boolean wasPending = !call.isCancelled && pendingCalls.containsKey(call.requestId);
+    boolean wasPending = !call.isCancelled && call.equals(pendingCalls.get(toKey(call.requestId)));
     call.isCancelled = true;
     if (wasPending && !call.isUnacknowledged) {
       sendCancellation(call);
@@ -174,7 +205,7 @@ final class ReaderConnection {
   }
 
   private void sendCancellation(Call<?> call) {
-    pendingCalls.remove(call.requestId);
+    pendingCalls.remove(toKey(call.requestId));
     if (socket != null && !socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
@@ -193,7 +224,7 @@ final class ReaderConnection {
     if (type != FrameType.REPLY && type != FrameType.ERROR) {
       throw new IllegalStateException("frame type " + type + " is not a reply");
     }
-    Call<?> call = pendingCalls.get(requestId);
+    Call<?> call = pendingCalls.get(toKey(requestId));
     if (call != null) {
       handleResponse(call, input, frameOffset);
     } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
@@ -222,6 +253,7 @@ final class ReaderConnection {
   private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {
     if (call.isUnacknowledged) {
       call.isUnacknowledged = false;
+      unacknowledgedLoad -= getLoad(call);
       // Responses arrive in order, so the call is the first in its queue.
       if (!overdueChecks.remove(call)) {
         recentChecks.remove(call);
@@ -231,6 +263,8 @@ final class ReaderConnection {
     if (Frames.isAcknowledgement(input, frameOffset)) {
       if (call.isCancelled) {
         sendCancellation(call);
+      } else {
+        call.listener.onAcknowledged();
       }
       return;
     }
@@ -245,7 +279,7 @@ final class ReaderConnection {
       call.decodeReply(input, Frames.getEpoch(input, frameOffset));
     }
     // Removed last, so that a malformed reply fails its call together with the connection.
-    pendingCalls.remove(call.requestId);
+    pendingCalls.remove(toKey(call.requestId));
   }
 
   /**
@@ -417,6 +451,7 @@ final class ReaderConnection {
       pendingCalls.clear();
       overdueChecks.clear();
       recentChecks.clear();
+      unacknowledgedLoad = 0;
       endpoint.markUnresponsive();
       calls.forEach(call -> call.listener.onFailure(error));
     }

@@ -11,18 +11,27 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections to one reader. It connects on first use, with one socket for each event loop that
- * calls it, so that a reply arrives on the caller's own loop. Thread-safe.
+ * The connections to one reader, which are opened on first use. Thread-safe.
+ *
+ * <p>A reader has one to a peer for each of its event loops, so that a reply arrives on the calling
+ * loop. A client uses the first one without a backlog. So its requests share packets and frames
+ * while one event loop of the reader keeps up, and spread over more loops when it does not.
  */
 public final class ReaderEndpoint implements Endpoint {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
   private static final int MIN_PROBE_DELAY_MILLIS = 25;
   private static final int MAX_PROBE_DELAY_MILLIS = 500;
+
+  /** Under 1 ms of a reader's event loop. */
+  private static final int MAX_BACKLOG_ID_COUNT = 4096;
+
+  private static final int MIN_CLIENT_CONNECTION_COUNT = 8;
 
   final ConnectionOptions options;
   final long incarnation;
@@ -30,7 +39,9 @@ public final class ReaderEndpoint implements Endpoint {
 
   private final HostPort address;
   private final ReaderConnection[] connections;
-  private final int defaultConnectionIndex;
+
+  /** An estimate, since threads may race. */
+  private int usedConnectionCount;
 
   /** Exactly one probe is in flight or scheduled while it says unresponsive, until retirement. */
   private final FailureDetector failureDetector;
@@ -44,17 +55,20 @@ public final class ReaderEndpoint implements Endpoint {
       @Nullable StoreBinding storeBinding,
       FailureDetector failureDetector,
       List<ConnectionScheduler> schedulers,
-      int defaultConnectionIndex) {
+      int firstSchedulerIndex) {
     this.address = address;
     this.incarnation = incarnation;
     this.options = options;
     this.storeBinding = storeBinding;
     this.failureDetector = failureDetector;
-    this.defaultConnectionIndex = defaultConnectionIndex;
-    this.connections =
-        schedulers.stream()
-            .map(scheduler -> new ReaderConnection(this, scheduler))
-            .toArray(ReaderConnection[]::new);
+    int count = Math.max(schedulers.size(), isClient() ? MIN_CLIENT_CONNECTION_COUNT : 1);
+    connections = new ReaderConnection[count];
+    Arrays.setAll(
+        connections,
+        i ->
+            new ReaderConnection(
+                this, schedulers.get((firstSchedulerIndex + i) % schedulers.size())));
+    usedConnectionCount = isClient() ? 1 : count;
   }
 
   @Override
@@ -70,8 +84,8 @@ public final class ReaderEndpoint implements Endpoint {
   @Override
   public int getPendingCount() {
     int pendingCount = 0;
-    for (ReaderConnection connection : connections) {
-      pendingCount += connection.estimatePendingCount();
+    for (int i = 0; i < usedConnectionCount; i++) {
+      pendingCount += connections[i].estimatePendingCount();
     }
     return pendingCount;
   }
@@ -79,7 +93,7 @@ public final class ReaderEndpoint implements Endpoint {
   @Override
   public <R> Cancellable startCall(
       Request<R> request, RequestContext context, CallListener<R> listener) {
-    var call = new Call<>(getConnection(), request, context, listener);
+    var call = new Call<>(selectConnection(), request, context, listener);
     call.connection.scheduler.submit(call);
     return call;
   }
@@ -116,16 +130,43 @@ public final class ReaderEndpoint implements Endpoint {
     return new ReplyFuture<T>(false).start(request, createControlContext(timeout));
   }
 
-  ReaderConnection getConnection() {
+  /** Sends {@code check} together with those that are queued beside it. */
+  public void submitCheck(SingleCheck<?> check) {
+    selectConnection().checkQueue.add(check);
+  }
+
+  private ReaderConnection selectConnection() {
+    if (isClient()) {
+      return selectByBacklog();
+    }
     for (ReaderConnection connection : connections) {
       if (connection.scheduler.eventLoop.inEventLoop()) {
         return connection;
       }
     }
-    return connections[defaultConnectionIndex];
+    return connections[0];
   }
 
-  /** Called on the event loop of the connection that failed, which then carries the probes. */
+  private ReaderConnection selectByBacklog() {
+    int bestIndex = 0;
+    int bestBacklog = connections[0].estimateBacklog();
+    for (int i = 1; i < connections.length && bestBacklog >= MAX_BACKLOG_ID_COUNT; i++) {
+      int backlog = connections[i].estimateBacklog();
+      if (backlog < bestBacklog) {
+        bestIndex = i;
+        bestBacklog = backlog;
+      }
+    }
+    if (bestIndex >= usedConnectionCount) {
+      usedConnectionCount = bestIndex + 1;
+    }
+    return connections[bestIndex];
+  }
+
+  private boolean isClient() {
+    return storeBinding != null;
+  }
+
   void markUnresponsive() {
     if (failureDetector.setResponsive(false)) {
       sendProbe(MIN_PROBE_DELAY_MILLIS);
@@ -147,7 +188,7 @@ public final class ReaderEndpoint implements Endpoint {
     if (isRetired) {
       return;
     }
-    ConnectionScheduler scheduler = getConnection().scheduler;
+    ConnectionScheduler scheduler = selectConnection().scheduler;
     int nextDelayMillis = Math.min(2 * retryDelayMillis, MAX_PROBE_DELAY_MILLIS);
     var unused =
         send(Requests.PING, DEFAULT_TIMEOUT)

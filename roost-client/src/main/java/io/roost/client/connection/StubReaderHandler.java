@@ -44,6 +44,7 @@ public final class StubReaderHandler extends ByteToMessageDecoder {
     long[] versions = new long[Expression.parse(frame.getExpressionText()).getSegmentCount()];
     Arrays.fill(versions, 1);
     var reply = new Reply<>(versions, new byte[versions.length], false);
-    replies.writeContains(output, frame.getRequestId(), reply, false);
+    int idCount = frame.getIdCount();
+    replies.writeContains(output, frame.getRequestId(), reply, new byte[idCount], idCount);
   }
 }

@@ -13,7 +13,7 @@ import java.util.function.ObjLongConsumer;
 
 /** What the {@link HedgedCall}s of one process share. Thread-safe. */
 public final class CallContext {
-  final AttemptListener attemptListener;
+  public final AttemptListener attemptListener;
   final long maxOutageNanos;
   final LongAdder failureCount = new LongAdder();
 
@@ -57,6 +57,11 @@ public final class CallContext {
 
   RetryBudget getBudget(RequestClass requestClass) {
     return Objects.requireNonNull(budgets.get(requestClass));
+  }
+
+  /** Credits the budget with replies that no {@link HedgedCall} has received. */
+  public void recordReplies(RequestClass requestClass, int count) {
+    getBudget(requestClass).recordReplies(count);
   }
 
   public long getNowNanos() {

@@ -12,6 +12,9 @@ public interface CallListener<R> {
 
   void onFailure(RoostException failure);
 
+  /** Reports that the reader has begun a check whose reply has to wait. */
+  default void onAcknowledged() {}
+
   /** Reports that a check was neither answered nor acknowledged within the hedge delay. */
   default void onOverdue() {}
 

@@ -114,6 +114,19 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     startAttempt(endpoint, Kind.FIRST);
   }
 
+  /** Instead of {@link #start}, takes over an attempt in flight, and returns its listener. */
+  public final CallListener<R> adoptAttempt(Endpoint endpoint, Endpoint.Cancellable call) {
+    Attempt attempt = addAttempt(endpoint);
+    attempt.setCall(call);
+    return attempt;
+  }
+
+  /** Completes with {@code result} and cancels the attempts in flight. */
+  public final void completeCall(T result) {
+    complete(result);
+    cancelAttempts();
+  }
+
   /** Adds an attempt within {@code scope} if the budget allows it, and returns whether it did. */
   public final boolean startHedge(Scope scope) {
     return tryAlternative(scope, Kind.HEDGE, MAX_ATTEMPTS_AFTER_ERROR, budget::tryAcquireHedge);
@@ -161,8 +174,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       var unused =
           result.whenComplete((value, failure) -> {
             if (failure == null) {
-              complete(value);
-              cancelAttempts();
+              completeCall(value);
             } else {
               handleFallbackFailure(attempt, RoostException.from(failure));
             }
@@ -452,8 +464,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         hasRetried = false;
       }
       endpoint.getFailureDetector().recordAnswer();
-      complete(result);
-      cancelAttempts();
+      completeCall(result);
       budget.recordReplies(1);
       if (wasRetried) {
         budget.recordAnsweredRetry();

@@ -69,6 +69,10 @@ public final class Query {
     return new Query(expression, versions, flags | Frames.ACKNOWLEDGEMENT_FLAG);
   }
 
+  Query withMergedChecks() {
+    return new Query(expression, versions, flags | Frames.MERGED_CHECKS_FLAG);
+  }
+
   int getFlags() {
     return flags;
   }

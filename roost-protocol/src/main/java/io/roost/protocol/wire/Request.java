@@ -10,6 +10,11 @@ public interface Request<T> {
     return 0;
   }
 
+  /** Returns the number of ids that the request checks. */
+  default int getIdCount() {
+    return 0;
+  }
+
   void writePayload(ByteBuf output);
 
   /** Decodes the readable bytes of {@code payload}. The result must not refer to the buffer. */

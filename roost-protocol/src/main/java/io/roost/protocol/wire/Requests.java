@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
 import io.roost.protocol.Member;
@@ -70,23 +71,31 @@ public final class Requests {
 
   /** Returns a request for the membership of each unsigned id. */
   public static Request<Reply<boolean[]>> createContains(Query query, int... ids) {
-    Ids.checkBatchSize(ids.length);
-    return new QueryRequest<>(FrameType.CONTAINS, query) {
+    return new ContainsRequest<>(query, ids, Expression.TRUE) {
       @Override
-      void writeBody(ByteBuf output) {
-        writeIds(output, ids, ids.length);
-      }
-
-      @Override
-      boolean[] readValue(ByteBuf payload) {
-        checkValueLength(payload, ids.length);
-        byte[] answers = new byte[ids.length];
-        payload.readBytes(answers);
+      boolean[] convertAnswers(byte[] answers) {
         boolean[] members = new boolean[answers.length];
         for (int i = 0; i < members.length; i++) {
-          members[i] = answers[i] != 0;
+          members[i] = answers[i] != Expression.FALSE;
         }
         return members;
+      }
+    };
+  }
+
+  /**
+   * Returns a request for a single check of each id. An answer of {@link Expression#UNKNOWN} at
+   * index i announces a separate reply, whose request id is higher by i + 1.
+   */
+  public static Request<Reply<byte[]>> createMergedChecks(Query query, int... ids) {
+    boolean isMerged = ids.length > 1;
+    return new ContainsRequest<>(
+        isMerged ? query.withMergedChecks() : query,
+        ids,
+        isMerged ? Expression.UNKNOWN : Expression.TRUE) {
+      @Override
+      byte[] convertAnswers(byte[] answers) {
+        return answers;
       }
     };
   }
@@ -213,13 +222,6 @@ public final class Requests {
     return List.copyOf(elements);
   }
 
-  private static void writeIds(ByteBuf output, int[] ids, int idCount) {
-    int length = idCount * Integer.BYTES;
-    ByteBuffer destination = output.ensureWritable(length).nioBuffer(output.writerIndex(), length);
-    destination.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(ids, 0, idCount);
-    output.writerIndex(output.writerIndex() + length);
-  }
-
   private static void checkValueLength(ByteBuf payload, int expectedLength) {
     Arguments.checkRange("value length", payload.readableBytes(), expectedLength, expectedLength);
   }
@@ -286,6 +288,51 @@ public final class Requests {
         }
       }
       return new Reply<>(versions, layouts, tags, readValue(payload));
+    }
+  }
+
+  private abstract static class ContainsRequest<T> extends QueryRequest<T> {
+    private final int[] ids;
+    private final byte maxAnswer;
+
+    ContainsRequest(Query query, int[] ids, byte maxAnswer) {
+      super(FrameType.CONTAINS, query);
+      Ids.checkBatchSize(ids.length);
+      this.ids = ids;
+      this.maxAnswer = maxAnswer;
+    }
+
+    abstract T convertAnswers(byte[] answers);
+
+    @Override
+    public int getIdCount() {
+      return ids.length;
+    }
+
+    @Override
+    void writeBody(ByteBuf output) {
+      if (ids.length == 1) {
+        output.writeIntLE(ids[0]);
+        return;
+      }
+      int length = ids.length * Integer.BYTES;
+      ByteBuffer destination =
+          output.ensureWritable(length).nioBuffer(output.writerIndex(), length);
+      destination.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(ids);
+      output.writerIndex(output.writerIndex() + length);
+    }
+
+    @Override
+    T readValue(ByteBuf payload) {
+      checkValueLength(payload, ids.length);
+      byte[] answers = new byte[ids.length];
+      payload.readBytes(answers);
+      int highestAnswer = 0;
+      for (byte answer : answers) {
+        highestAnswer = Math.max(highestAnswer, answer & 0xFF);
+      }
+      Arguments.checkRange("answer", highestAnswer, Expression.FALSE, maxAnswer);
+      return convertAnswers(answers);
     }
   }
 }
