@@ -15,6 +15,7 @@ public final class QueryGenerator {
   static final List<Formula> FORMULAS = List.of(Formula.values());
   private static final int EXPRESSION_COUNT = 2000;
   private static final long CHUNK_IDS = 65_536;
+  private static final int RUN_LENGTH = 32;
 
   /**
    * The shares of queries that are expensive for a reader.
@@ -34,13 +35,21 @@ public final class QueryGenerator {
     /** Two operands name one segment, each with its own constraint. */
     REPEATED_SEGMENT,
     /** A batch has 10,000 ids. */
-    LARGEST_BATCH
+    LARGEST_BATCH,
+    /**
+     * A batch spans 2^31, where every partitioned segment has a boundary, so a client splits it.
+     */
+    SPANNING_BATCH,
+    /** Runs of queries have the same segments, so a client merges those that it sends together. */
+    REPEATED_EXPRESSION
   }
 
   private final SplittableRandom random;
   private final List<Query.Kind> kinds;
   private final Mix mix;
   private final AtomicLongArray publishedVersions;
+  private long queryCount;
+  private long runSeed;
 
   QueryGenerator(
       SplittableRandom random, List<Query.Kind> kinds, Mix mix, AtomicLongArray publishedVersions) {
@@ -52,7 +61,12 @@ public final class QueryGenerator {
 
   /** Returns a query whose unconstrained operands come from {@code defaultOperand}. */
   Query generateQuery(Function<Segment, Operand> defaultOperand) {
-    var expressionRandom = new SplittableRandom(random.nextInt(EXPRESSION_COUNT));
+    SplittableRandom segmentRandom = random;
+    if (mix.variant() == Variant.REPEATED_EXPRESSION) {
+      runSeed = queryCount++ % RUN_LENGTH == 0 ? random.nextLong() : runSeed;
+      segmentRandom = new SplittableRandom(runSeed);
+    }
+    var expressionRandom = new SplittableRandom(segmentRandom.nextInt(EXPRESSION_COUNT));
     Formula formula =
         expressionRandom.nextBoolean()
             ? Formula.SINGLE
@@ -62,8 +76,8 @@ public final class QueryGenerator {
       formula = FORMULAS.get(random.nextInt(1, FORMULAS.size()));
     }
     List<Segment> segments = new ArrayList<>();
-    if (random.nextDouble() < mix.coldShare()) {
-      segments.add(Segment.ALL.get(random.nextInt(Segment.HOT_COUNT, Segment.ALL.size())));
+    if (segmentRandom.nextDouble() < mix.coldShare()) {
+      segments.add(Segment.ALL.get(segmentRandom.nextInt(Segment.HOT_COUNT, Segment.ALL.size())));
     }
     while (segments.size() < formula.getOperandCount()) {
       // Cubing skews the popularity, and the multiplier spreads the ranks over both sizes.
@@ -102,6 +116,22 @@ public final class QueryGenerator {
   private Query chooseIds(Query.Kind kind, Formula formula, List<Operand> operands) {
     // One more chunk than the segment has, so that some ids lie outside it.
     long radius = (operands.getFirst().segment().chunkRadius() + 1) * CHUNK_IDS;
+    if (mix.variant() == Variant.SPANNING_BATCH) {
+      // The narrowest operand has ids on both sides, so its version shows in every part.
+      long minRadius =
+          operands.stream()
+              .mapToLong(operand -> operand.segment().chunkRadius())
+              .min()
+              .orElseThrow();
+      long distance = random.nextLong(CHUNK_IDS, Math.min(minRadius, 8) * CHUNK_IDS);
+      return new Query(
+          kind,
+          formula,
+          operands,
+          (1L << 31) - distance,
+          (1L << 31) + distance,
+          random.nextInt(2, 40));
+    }
     long center = random.nextBoolean() ? 0 : 1L << 31;
     long offset =
         random.nextInt(100) == 0 ? random.nextInt(-1, 1) : random.nextLong(-radius, radius);

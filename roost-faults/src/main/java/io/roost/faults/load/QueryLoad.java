@@ -158,6 +158,15 @@ public final class QueryLoad {
     }
   }
 
+  /** Starts batches that the Java client splits, and single checks that it merges. */
+  public void startSplitAndMergedChecks(TaskGroup tasks) {
+    // Without last-seen versions, the parts of a batch meet different versions more often.
+    var spanning = new QueryGenerator.Mix(1, 0, QueryGenerator.Variant.SPANNING_BATCH);
+    startClient(tasks, connectToFleet(false), List.of(Query.Kind.BATCH), spanning, 50, 256);
+    var repeated = new QueryGenerator.Mix(0.05, 0, QueryGenerator.Variant.REPEATED_EXPRESSION);
+    startClient(tasks, connectToFleet(true), List.of(Query.Kind.CHECK), repeated, 600, 2048);
+  }
+
   /** Starts so many connections with batches of 10,000 ids that they exceed a reader's buffers. */
   public void startBatchFlood(TaskGroup tasks, int readerIndex) {
     var mix = new QueryGenerator.Mix(0, 0, QueryGenerator.Variant.LARGEST_BATCH);

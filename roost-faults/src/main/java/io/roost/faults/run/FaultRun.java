@@ -166,6 +166,7 @@ public final class FaultRun {
     queries.startChecks(load, settings.checksPerSecond(), new QueryGenerator.Mix(0.01, 0.03));
     queries.startScans(load, MAX_PAGE_PAUSE.dividedBy(clockSpeed));
     queries.startRepeatedSegments(load);
+    queries.startSplitAndMergedChecks(load);
     publishes.startOverlappingRepeats(load, queries);
     runUpdates(() -> injectMixedFaults(load, firstPointerFault, pointerRandom));
   }
