@@ -48,7 +48,7 @@ final class BatchSplitter {
       return List.of();
     }
     // Read first, so that a concurrent change leaves a table that the next batch replaces.
-    int[] layouts = tracked.getRoutedLayouts();
+    int[] layouts = tracked.getLayouts();
     SegmentPlacement[] operands = tracked.locateOperands(placement);
     if (getLastKey(operands, 0) == KEY_COUNT - 1) {
       return List.of();

@@ -2,7 +2,9 @@ package io.roost.client;
 
 import io.roost.protocol.Expression;
 import io.roost.protocol.TaggedVersion;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +51,7 @@ final class SegmentTracker {
   private final Map<String, SegmentState> states = new ConcurrentHashMap<>();
   private final Map<String, TrackedExpression> expressions = new ConcurrentHashMap<>();
   private final AtomicLong cachedBytes = new AtomicLong();
+  private volatile OperandCache operandCache = new OperandCache(Assignment.EMPTY.serving());
 
   SegmentTracker(boolean sendsLastSeenVersions) {
     this.sendsLastSeenVersions = sendsLastSeenVersions;
@@ -67,6 +70,16 @@ final class SegmentTracker {
       expressions.put(text, expression);
     }
     return expression;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing the rules would cost more than a check.
+  OperandCache getOperandCache(Placement placement) {
+    OperandCache cache = operandCache;
+    if (cache.placement != placement) {
+      cache = new OperandCache(placement);
+      operandCache = cache;
+    }
+    return cache;
   }
 
   @Nullable SegmentState findState(String segment) {

@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression linked to its segments' states, so that a check needs one map look-up. */
 final class TrackedExpression {
-  /** Routing is quadratic in the operand count, and gains little for long expressions. */
-  private static final int MAX_ROUTED_OPERANDS = 8;
-
   final SegmentTracker tracker;
   final Expression expression;
+  final int textHash;
 
   private final AtomicReferenceArray<@Nullable SegmentState> states;
 
@@ -28,6 +26,7 @@ final class TrackedExpression {
   TrackedExpression(SegmentTracker tracker, Expression expression) {
     this.tracker = tracker;
     this.expression = expression;
+    this.textHash = expression.hashCode();
     this.states = new AtomicReferenceArray<>(expression.getSegmentCount());
   }
 
@@ -68,18 +67,22 @@ final class TrackedExpression {
   }
 
   SegmentPlacement[] locateOperands(Placement placement) {
-    var operands = new SegmentPlacement[Math.min(states.length(), MAX_ROUTED_OPERANDS)];
-    for (int i = 0; i < operands.length; i++) {
-      operands[i] = placement.locateSegment(expression.getSegment(i), getLayout(i));
-    }
-    return operands;
+    return tracker.getOperandCache(placement).locateOperands(this);
   }
 
-  /** Returns the layouts that {@link #locateOperands} depends on. */
-  int[] getRoutedLayouts() {
-    int[] layouts = new int[Math.min(states.length(), MAX_ROUTED_OPERANDS)];
+  int[] getLayouts() {
+    int[] layouts = new int[states.length()];
     Arrays.setAll(layouts, this::getLayout);
     return layouts;
+  }
+
+  boolean hasLayouts(int[] layouts) {
+    for (int i = 0; i < layouts.length; i++) {
+      if (getLayout(i) != layouts[i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int getLayout(int segmentIndex) {

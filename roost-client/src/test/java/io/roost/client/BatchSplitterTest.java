@@ -10,19 +10,17 @@ import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.wire.Reply;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchSplitterTest {
-  private static final Map<String, SegmentRule> RULES =
-      Map.of(
-          "all", SegmentRule.ALL_READERS,
-          "hot", new SegmentRule(true, 3),
-          "warm", new SegmentRule(true, 2));
+  private static final Map<String, SegmentRule> RULES = createRules();
 
   private final int[] ids = new Random(1).ints(10_000).toArray();
   private final SegmentTracker tracker = new SegmentTracker(true);
@@ -31,13 +29,25 @@ class BatchSplitterTest {
   private final BatchSplitter splitter = new BatchSplitter(router);
 
   @ParameterizedTest
-  @ValueSource(strings = {"hot", "hot AND warm EXCLUDING all", "all AND cold"})
+  @ValueSource(
+      strings = {
+        "hot",
+        "hot AND warm EXCLUDING all",
+        "all AND cold",
+        "h0 OR h1 OR h2 OR h3 OR h4 OR h5 OR h6 OR h7 OR warm"
+      })
   void sendsEachIdOnceToAReaderThatHoldsEveryOperand(String text) {
     TrackedExpression tracked = tracker.prepareExpression(text);
     // The second layout must replace the table of the first.
     for (int layout : new int[] {4, 9}) {
       recordLayout(tracked, layout);
-      SegmentPlacement[] operands = tracked.locateOperands(router.getRoutedPlacement());
+      List<SegmentPlacement> operands =
+          IntStream.range(0, tracked.expression.getSegmentCount())
+              .mapToObj(i ->
+                  router
+                      .getRoutedPlacement()
+                      .locateSegment(tracked.expression.getSegment(i), layout))
+              .toList();
       int[] assembled = new int[ids.length];
       List<Part> parts = splitter.splitBatch(tracked, ids, 0);
       for (Part part : parts) {
@@ -73,6 +83,15 @@ class BatchSplitterTest {
   @ValueSource(strings = {"all", "small"})
   void keepsABatchWholeThatOneReaderHolds(String text) {
     assertThat(splitter.splitBatch(tracker.prepareExpression(text), ids, 0)).isEmpty();
+  }
+
+  private static Map<String, SegmentRule> createRules() {
+    Map<String, SegmentRule> rules = new HashMap<>();
+    rules.put("all", SegmentRule.ALL_READERS);
+    rules.put("hot", new SegmentRule(true, 3));
+    rules.put("warm", new SegmentRule(true, 2));
+    IntStream.range(0, 8).forEach(i -> rules.put("h" + i, new SegmentRule(true, 3)));
+    return rules;
   }
 
   private static void recordLayout(TrackedExpression tracked, int layout) {

@@ -5,6 +5,7 @@ import static io.roost.protocol.placement.Topology.NO_MEMBER;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaSelector {
   /** Of a partition with more replicas than this, a random sample is compared. */
   private static final int MAX_CANDIDATE_COUNT = 12;
+
+  /** Selection is quadratic in the operand count, and gains little from more. */
+  private static final int MAX_DECIDING_OPERAND_COUNT = 8;
 
   // A candidate's cost is one number. These are the positions of its fields above the tie-breaker.
   private static final int PENDING_SHIFT = 16;
@@ -131,6 +135,33 @@ public final class ReplicaSelector {
   }
 
   /**
+   * Returns at least one of {@code operands}, without those that do not narrow the choice. Every
+   * reader holds an operand with as many replicas, and operands by range rank the readers alike.
+   */
+  public static SegmentPlacement[] selectDecidingOperands(SegmentPlacement[] operands) {
+    List<SegmentPlacement> deciding = new ArrayList<>();
+    int rangeIndex = -1;
+    for (SegmentPlacement operand : operands) {
+      if (operand.getReplicaCount() == operand.getTopology().getMemberCount()) {
+        continue;
+      }
+      if (!operand.getRule().isByRange()) {
+        if (deciding.size() < MAX_DECIDING_OPERAND_COUNT) {
+          deciding.add(operand);
+        }
+      } else if (rangeIndex < 0) {
+        rangeIndex = deciding.size();
+        deciding.add(operand);
+      } else if (operand.getReplicaCount() < deciding.get(rangeIndex).getReplicaCount()) {
+        deciding.set(rangeIndex, operand);
+      }
+    }
+    return deciding.isEmpty()
+        ? new SegmentPlacement[] {operands[0]}
+        : deciding.toArray(new SegmentPlacement[0]);
+  }
+
+  /**
    * Returns the members that {@link #selectEndpoint} compares for {@code id}, with what it knows of
    * them from the placement. A reader that it selects for one id suits all ids with an equal list.
    */
@@ -199,6 +230,9 @@ public final class ReplicaSelector {
   /** Returns the operand whose first replica holds the most others, with the fewest replicas. */
   private static SegmentPlacement choosePrimaryOperand(SegmentPlacement[] operands, int id) {
     SegmentPlacement best = operands[0];
+    if (operands.length == 1) {
+      return best;
+    }
     long bestCost = Long.MAX_VALUE;
     for (SegmentPlacement operand : operands) {
       long missingCount = countMissingOperands(operands, operand, id, operand.getChoice(id, 0));
