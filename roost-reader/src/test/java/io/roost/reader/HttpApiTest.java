@@ -246,6 +246,18 @@ class HttpApiTest {
   }
 
   @Test
+  void letsAnUpgradedConnectionChooseItsProtocolAgain() throws Exception {
+    try (var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText(
+          "GET /readyz HTTP/1.1\r\nUpgrade: roost\r\n\r\n"
+              + "GET /readyz HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: roost\r\n\r\n".repeat(2)
+              + TextSocket.encodeCommand("QUIT"));
+      assertThat(socket.readRemainingLines())
+          .matches("HTTP/1.1 200 [^}]*} (HTTP/1.1 101 [^/]*upgrade: roost  ){2}\\+OK");
+    }
+  }
+
+  @Test
   void validatesTheTimeoutOfEveryRequest() throws Exception {
     String check = "GET /v1/contains?q=even&id=2 HTTP/1.1\r\nRoost-Timeout-Ms: %s\r\n\r\n";
     try (var socket = new TextSocket(reader.getAddress())) {

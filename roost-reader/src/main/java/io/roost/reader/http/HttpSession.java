@@ -1,10 +1,12 @@
 package io.roost.reader.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -60,12 +62,32 @@ final class HttpSession implements Session {
       if (request == null) {
         return;
       }
+      if (isUpgrade(request.head())) {
+        switchProtocol();
+        return;
+      }
       head = new RequestHead(request.head());
       if (isRequestStart && !HttpUtil.is100ContinueExpected(request.head())) {
         matcher.recordRequest(input.readerIndex() - start, head);
       }
       frontEnd.api.handleRequest(request, startExchange(head));
     }
+  }
+
+  /** A client finds out in valid HTTP whether its URL leads to a reader or to an HTTP proxy. */
+  private boolean isUpgrade(HttpRequest request) {
+    return request.uri().equals("/readyz")
+        && request.headers().contains(HttpHeaderNames.UPGRADE, "roost", true)
+        && request.headers().containsValue(HttpHeaderNames.CONNECTION, "upgrade", true)
+        && frontEnd.services.monitor().isReady();
+  }
+
+  private void switchProtocol() {
+    connection.getChannel().pipeline().remove(ResponseEncoder.class);
+    ByteBufUtil.writeAscii(
+        connection.getOutput(),
+        "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: roost\r\n\r\n");
+    connection.resetSession();
   }
 
   /** Answers one liveness probe, because its failure would get a working reader restarted. */

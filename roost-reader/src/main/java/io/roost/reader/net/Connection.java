@@ -111,6 +111,12 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     var _ = channel.write(message, channel.voidPromise());
   }
 
+  /** Lets the next input choose the protocol again. The session has no request in flight. */
+  public void resetSession() {
+    session = null;
+    scheduleProcessing();
+  }
+
   /** Returns whether the session may produce more replies. */
   public boolean isWritable() {
     return !isClosing
