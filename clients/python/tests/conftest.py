@@ -19,6 +19,14 @@ REPOSITORY = Path(__file__).parents[3]
 START_TIMEOUT_SECONDS = 120
 
 
+def create_java_command(path: Path, source: str) -> list[str]:
+    """Return the command that runs `source` with this checkout's classes."""
+    path.write_text(source)
+    java = '"$JAVA_HOME/bin/java" -cp "$0/roost-tools/target/lib/*" "$@"'
+    script = f'source "$0/bin/find-jdk.sh" && {java}'
+    return ["bash", "-c", script, str(REPOSITORY), str(path)]
+
+
 class Cluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory

@@ -56,9 +56,10 @@ class BlockingAdapter:
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
         method = getattr(self.client, "aclose" if name == "close" else name)
-        return lambda *args, **kwargs: get_event_loop(os.getpid()).run_until_complete(
-            method(*args, **kwargs)
-        )
+        return lambda *args, **kwargs: self.run_coroutine(method(*args, **kwargs))
+
+    def run_coroutine(self, coroutine: Any) -> Any:
+        return get_event_loop(os.getpid()).run_until_complete(coroutine)
 
 
 class MockServers:

@@ -16,7 +16,7 @@ from mock_servers import BlockingAdapter
 
 import roost
 from roost._exchange import Attempt
-from roost._queries import contains_each
+from roost._ids import pack_ids
 
 HOST_NAME = "readers.test"
 ADDRESSES = ("127.0.0.1", "127.0.0.2")
@@ -88,7 +88,7 @@ def test_the_call_after_a_server_failure_does_not_reuse_its_connection(
 def test_a_refusing_address_costs_no_backoff_until_all_have_refused(url: str) -> None:
     has_backoff = []
     with roost.Client(url) as client:
-        steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+        steps = client._begin_check("a", pack_ids([1])).run_http_attempts()
         for outcome in [httpx.ReadError("")] + [httpx.ConnectError("")] * 4:
             attempt = next(steps)
             assert isinstance(attempt, Attempt)
@@ -118,14 +118,15 @@ def test_stale_addresses_do_not_use_up_the_retry_timeout(
 ) -> None:
     """Of 40 addresses, the first has lost its store, and one answers after the first attempt."""
     now = 1.0
-    monkeypatch.setattr("roost._exchange.time", SimpleNamespace(monotonic=lambda: now))
+    for module in "_exchange", "_retries":
+        monkeypatch.setattr(f"roost.{module}.time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr("random.SystemRandom.shuffle", lambda *_: None)
     request = httpx.Request("GET", "http://name")
     outage = httpx.Response(503, json={"code": "store_unavailable", "message": ""}, request=request)
     answer = httpx.Response(200, json={"members": [True], "versions": {"a": 1}}, request=request)
     with roost.Client(["http://name", *other_urls]) as client:
         client._servers["reader"].address_counts["http://name"] = 40
-        steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+        steps = client._begin_check("a", pack_ids([1])).run_http_attempts()
         next(steps)
         step = steps.send(outage)
         while True:
@@ -141,7 +142,7 @@ def test_stale_addresses_do_not_use_up_the_retry_timeout(
         with pytest.raises(StopIteration) as stop:
             steps.send(answer)
 
-    assert stop.value.value.value == [True]
+    assert stop.value.value.value == b"\1"
 
 
 def test_calls_without_retries_reach_a_healthy_server_behind_two_failing_ones(
@@ -152,11 +153,11 @@ def test_calls_without_retries_reach_a_healthy_server_behind_two_failing_ones(
     outage = httpx.Response(503, json={"code": "store_unavailable", "message": ""}, request=request)
     with roost.Client(["http://cut", "http://down", "http://healthy"], retry_timeout=0) as client:
         for failure in (outage, httpx.ConnectError("")):
-            steps = client._begin_exchange(contains_each("a", [1])).run_attempts()
+            steps = client._begin_check("a", pack_ids([1])).run_http_attempts()
             next(steps)
             with pytest.raises(roost.RoostError):
                 steps.send(failure)
-        step = next(client._begin_exchange(contains_each("a", [1])).run_attempts())
+        step = next(client._begin_check("a", pack_ids([1])).run_http_attempts())
 
     assert isinstance(step, Attempt)
     assert step.selector.url == "http://healthy"

@@ -5,7 +5,7 @@ import pytest
 
 import roost
 from roost._exchange import Attempt
-from roost._queries import contains_each
+from roost._ids import pack_ids
 
 TIMEOUT = httpx.ReadTimeout("")
 ALIVE = httpx.Response(200)
@@ -25,7 +25,7 @@ def test_a_large_batch_that_timed_out_gets_longer_on_a_responsive_reader(
 ) -> None:
     requests = []
     with roost.Client("http://127.0.0.1:1") as client:
-        steps = client._begin_exchange(contains_each("a", range(id_count))).run_attempts()
+        steps = client._begin_check("a", pack_ids(range(id_count))).run_http_attempts()
         next(steps)
         for outcome in outcomes:
             step = steps.send(outcome)

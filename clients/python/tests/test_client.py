@@ -4,10 +4,12 @@ import asyncio
 import gzip
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy
 import pytest
 from conftest import Cluster
 
@@ -31,6 +33,33 @@ def test_queries_read_the_clients_own_publishes(client: roost.Client) -> None:
     assert client.get_segment("1") == roost.SegmentVersion("1", 1, 1)
     with pytest.raises(roost.SegmentNotFoundError):
         client.contains("a EXCLUDING misspelt", 7)
+
+
+def test_routed_checks_are_exact_and_follow_the_clients_publishes(client: roost.Client) -> None:
+    members = numpy.arange(0, 2**32, 100_003)
+    client.publish_ids("spread", members)
+    client.publish_ids("gone", [0])
+    client.delete_segment("gone")
+    ids = numpy.random.default_rng(1).permutation(numpy.append(members, members + 1))[:10_000]
+    router = client._connections.get_value().driver.dispatcher.router
+    deadline = time.monotonic() + 60
+    while sum(endpoint.is_usable for endpoint in router.list_endpoints()) < 2:
+        assert time.monotonic() < deadline
+        client.contains("spread", 0)
+    client.publish_ids("excluded", ids[:100])
+    expected = (ids % 100_003 == 0) & (numpy.arange(len(ids)) >= 100)
+
+    result = client.contains_array("spread@latest EXCLUDING excluded", ids)
+    assert (result.value == expected).all()
+    assert result.version_tags == client.count("spread OR excluded", last_id=0).version_tags
+    added = client.add_ids("excluded", [100_003])
+    assert not client.contains("spread EXCLUDING excluded", 100_003)
+    assert client.contains(f"excluded@{added.version}~{added.version_tag}", 100_003)
+    with pytest.raises(roost.SegmentNotFoundError):
+        client.contains("spread EXCLUDING gone", 0)
+    for expression, size in ("spread AND", 1), ("é", 1), ("a OR " * 20_000, 1), ("spread", 10_001):
+        with pytest.raises(roost.RoostError, match=r"^invalid_argument"):
+            client.contains_each(expression, range(size))
 
 
 def test_administers_a_segment(client: roost.Client, tmp_path: Path) -> None:

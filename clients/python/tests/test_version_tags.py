@@ -10,7 +10,7 @@ from pathlib import Path
 
 import httpx
 import pytest
-from conftest import REPOSITORY, Cluster
+from conftest import Cluster, create_java_command
 
 import roost
 
@@ -85,15 +85,10 @@ def restore_disks(cluster: Cluster, backup: Path, *command: str) -> None:
 
 
 def start_java_checker(cluster: Cluster, resources: ExitStack) -> Callable[[str], str]:
-    source = cluster.directory / "Check.java"
-    source.write_text(JAVA_CHECKER)
-    script = 'source bin/find-jdk.sh && "$JAVA_HOME/bin/java" -cp "roost-tools/target/lib/*" "$@"'
     reader = cluster.settings["readers"].removeprefix("http://")
-    command = ["bash", "-c", script, "java", str(source), reader]
+    command = [*create_java_command(cluster.directory / "Check.java", JAVA_CHECKER), reader]
     process = resources.enter_context(
-        subprocess.Popen(
-            command, cwd=REPOSITORY, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     )
 
     def check_expression(expression: str) -> str:

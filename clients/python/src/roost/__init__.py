@@ -1,4 +1,4 @@
-"""A client for Roost's HTTP API."""
+"""The client of Roost's readers and writers."""
 
 from ._async_client import AsyncClient
 from ._client import Client

@@ -1,10 +1,11 @@
 """The asyncio client."""
 
 import asyncio
-import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine
+from array import array
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import closing
-from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, SupportsIndex, TypeVar, cast
 
 import httpx
 
@@ -12,10 +13,19 @@ from . import _queries, _segments
 from ._async_pool import AsyncPool
 from ._base import BaseClient
 from ._call import Call, Service
+from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert_to_list
 from ._exchange import Attempt, Operation
+from ._ids import check_id, pack_ids
 from ._load import Load
+from ._native.asynchronous import AsyncDriver
+from ._native.frames import Refusal
+from ._native.settings import NativeSettings
 from ._policy import PolicyChange
-from .results import Page, Policy, SegmentVersion
+from .results import Page, Policy, Result, SegmentVersion
+
+if TYPE_CHECKING:
+    import numpy
+    from numpy.typing import NDArray
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -69,11 +79,15 @@ def _bind_pager(
     return iterate_pages
 
 
-class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
+@dataclass
+class _Connections:
+    pools: dict[Service, AsyncPool]
+    driver: AsyncDriver | None = None
+
+
+class AsyncClient(BaseClient[_Connections]):
     """A client for one asyncio event loop, with the methods of `Client`."""
 
-    contains = _bind_call(_queries.contains)
-    contains_each = _bind_call(_queries.contains_each)
     explain = _bind_call(_queries.explain)
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
@@ -92,9 +106,33 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
     get_policy = _bind_call(_segments.get_policy)
     update_policy = _bind_policy_change(_segments.update_policy)
 
+    async def contains(self, expression: str, id: SupportsIndex) -> Result[bool]:
+        """Check one id. The result is true if and only if the id is a member."""
+        number = check_id(id)
+        driver = self._get_driver()
+        async with driver.check_semaphore:
+            outcome = await driver.check_id(expression, number)
+            if type(outcome) is Result:
+                return outcome
+            check = self._begin_check(expression, array("I", [number]))
+            return convert_to_bool(await self._run_check(check, outcome))
+
+    async def contains_each(
+        self, expression: str, ids: Iterable[SupportsIndex]
+    ) -> Result[list[bool]]:
+        """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
+        return convert_to_list(await self._run_batch(self._begin_check(expression, pack_ids(ids))))
+
+    async def contains_array(
+        self, expression: str, ids: Iterable[SupportsIndex]
+    ) -> "Result[NDArray[numpy.bool_]]":
+        """As `contains_each`, with a NumPy array as the result's value."""
+        return convert_to_array(await self._run_batch(self._begin_check(expression, pack_ids(ids))))
+
     async def aclose(self) -> None:
         """Close the connections."""
-        for pool in self._connections.get_value().values():
+        self._get_driver().close()
+        for pool in self._connections.get_value().pools.values():
             await pool.aclose()
 
     async def __aenter__(self) -> "AsyncClient":
@@ -103,18 +141,46 @@ class AsyncClient(BaseClient[dict[Service, AsyncPool]]):
     async def __aexit__(self, *exception_info: object) -> None:
         await self.aclose()
 
-    def _create_connections(self, ssl_context: ssl.SSLContext) -> dict[Service, AsyncPool]:
+    def _create_connections(self, settings: NativeSettings) -> _Connections:
         # Checks do not wait behind a backlog of additions.
-        return {
-            service: AsyncPool(lambda: httpx.AsyncClient(verify=ssl_context))
+        pools = {
+            service: AsyncPool(lambda: httpx.AsyncClient(verify=settings.ssl_context))
             for service in self._servers
         }
+        return _Connections(pools)
+
+    def _get_driver(self) -> AsyncDriver:
+        connections, loop = self._connections.get_value(), asyncio.get_running_loop()
+        if connections.driver is None or connections.driver.loop is not loop:
+            if connections.driver:
+                connections.driver.close()
+            connections.driver = AsyncDriver(self._native_settings, loop)
+        return connections.driver
+
+    async def _run_batch(self, check: Check) -> Result[bytes]:
+        async with self._get_driver().batch_semaphore:
+            return await self._run_check(check)
+
+    async def _run_check(self, check: Check, refusal: Refusal | None = None) -> Result[bytes]:
+        steps, outcomes = check.run_native_attempts(refusal), None
+        try:
+            while True:
+                step, outcomes = steps.send(outcomes), None
+                if isinstance(step, BatchStep):
+                    outcomes = await self._get_driver().run_step(step)
+                else:
+                    await asyncio.sleep(step)
+        except StopIteration as stop:
+            result: Result[bytes] | None = stop.value
+        if result is None:
+            return await self._run_operation("reader", check.run_http_attempts())
+        return result
 
     async def _execute_call(self, call: Call[T]) -> T:
         return await self._run_operation(call.service, self._begin_exchange(call).run_attempts())
 
     async def _run_operation(self, service: Service, operation: Operation[T]) -> T:
-        pool = self._connections.get_value()[service]
+        pool = self._connections.get_value().pools[service]
         async with pool.semaphore:
             with closing(operation):
                 try:

@@ -1,7 +1,9 @@
 """The settings that the blocking and the asyncio client share."""
 
 import ssl
+import sys
 from abc import ABC, abstractmethod
+from array import array
 from collections.abc import Sequence
 from functools import partial
 from typing import Generic, TypeVar
@@ -9,9 +11,12 @@ from typing import Generic, TypeVar
 import httpx
 
 from ._call import Call, Service
+from ._check import Check
 from ._exchange import Exchange, Servers, StoreBinding
 from ._load import Loader
+from ._native.settings import NativeSettings
 from ._process_local import ProcessLocal
+from ._retries import Retries
 from ._versions import LastSeenVersions
 
 T = TypeVar("T")
@@ -32,6 +37,8 @@ class BaseClient(ABC, Generic[Connections]):
         timeout: float = 300.0,
         retry_timeout: float = 30.0,
         ssl_context: ssl.SSLContext | None = None,
+        zone: str | None = None,
+        native: bool = True,
     ) -> None:
         """Create a client. It connects on its first request.
 
@@ -45,6 +52,8 @@ class BaseClient(ABC, Generic[Connections]):
             timeout: The same for other requests.
             retry_timeout: The seconds after a call's first failure in which retries may start.
             ssl_context: The trusted certificates for https URLs.
+            zone: The availability zone whose readers checks prefer.
+            native: Whether checks may use the native protocol, and readers other than `readers`.
         """
         self.last_seen = LastSeenVersions()
         self._servers: dict[Service, Servers] = {
@@ -56,15 +65,27 @@ class BaseClient(ABC, Generic[Connections]):
         self._retry_timeout = retry_timeout
         self._store = StoreBinding()
         self._loader = Loader(self._begin_exchange, self.last_seen)
-        self._connections = ProcessLocal(
-            partial(self._create_connections, ssl_context or httpx.create_ssl_context())
+        ssl_context = ssl_context or httpx.create_ssl_context()
+        self._native_settings = NativeSettings(
+            native and sys.byteorder == "little",
+            token or "",
+            ssl_context,
+            zone,
+            check_timeout,
+            self._store,
+            self.last_seen,
         )
+        self._connections = ProcessLocal(partial(self._create_connections, self._native_settings))
 
     @abstractmethod
-    def _create_connections(self, ssl_context: ssl.SSLContext) -> Connections: ...
+    def _create_connections(self, settings: NativeSettings) -> Connections: ...
 
-    def _begin_exchange(self, call: Call[T]) -> Exchange[T]:
+    def _begin_exchange(self, call: Call[T], retries: Retries | None = None) -> Exchange[T]:
         timeout = self._check_timeout if call.uses_check_timeout else self._timeout
         servers = self._servers[call.service]
-        retry_timeout = self._retry_timeout if call.is_retried else 0
-        return Exchange(call, servers, self._store, self.last_seen, timeout, retry_timeout)
+        retries = retries or Retries(self._retry_timeout if call.is_retried else 0)
+        return Exchange(call, servers, self._store, self.last_seen, timeout, retries)
+
+    def _begin_check(self, expression: str, ids: "array[int]") -> Check:
+        retries = Retries(self._retry_timeout)
+        return Check(expression, ids, self._native_settings, retries, self._begin_exchange)

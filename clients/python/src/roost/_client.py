@@ -1,10 +1,10 @@
 """The blocking client."""
 
-import ssl
 import time
-from collections.abc import Callable, Iterator
+from array import array
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
-from typing import Concatenate, ParamSpec, TypeVar, cast
+from typing import TYPE_CHECKING, Concatenate, NamedTuple, ParamSpec, SupportsIndex, TypeVar, cast
 
 import httpx
 
@@ -12,10 +12,19 @@ from . import _queries, _segments
 from ._base import BaseClient
 from ._blocking_pool import BlockingPool
 from ._call import Call
+from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert_to_list
 from ._exchange import Attempt, Operation
+from ._ids import check_id, pack_ids
 from ._load import Load
+from ._native.blocking import BlockingDriver
+from ._native.frames import Refusal
+from ._native.settings import NativeSettings
 from ._policy import PolicyChange
-from .results import Page, Policy, SegmentVersion
+from .results import Page, Policy, Result, SegmentVersion
+
+if TYPE_CHECKING:
+    import numpy
+    from numpy.typing import NDArray
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -60,11 +69,14 @@ def _bind_pager(
     return iterate_pages
 
 
-class Client(BaseClient[BlockingPool]):
+class _Connections(NamedTuple):
+    pool: BlockingPool
+    driver: BlockingDriver
+
+
+class Client(BaseClient[_Connections]):
     """A blocking, thread-safe and fork-safe client. Close it, or use it in a `with` statement."""
 
-    contains = _bind_call(_queries.contains)
-    contains_each = _bind_call(_queries.contains_each)
     explain = _bind_call(_queries.explain)
     count = _bind_call(_queries.count)
     split = _bind_call(_queries.split)
@@ -83,9 +95,29 @@ class Client(BaseClient[BlockingPool]):
     get_policy = _bind_call(_segments.get_policy)
     update_policy = _bind_policy_change(_segments.update_policy)
 
+    def contains(self, expression: str, id: SupportsIndex) -> Result[bool]:
+        """Check one id. The result is true if and only if the id is a member."""
+        number = check_id(id)
+        outcome = self._connections.get_value().driver.check_id(expression, number)
+        if type(outcome) is Result:
+            return outcome
+        check = self._begin_check(expression, array("I", [number]))
+        return convert_to_bool(self._run_check(check, outcome))
+
+    def contains_each(self, expression: str, ids: Iterable[SupportsIndex]) -> Result[list[bool]]:
+        """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
+        return convert_to_list(self._run_check(self._begin_check(expression, pack_ids(ids))))
+
+    def contains_array(
+        self, expression: str, ids: Iterable[SupportsIndex]
+    ) -> "Result[NDArray[numpy.bool_]]":
+        """As `contains_each`, with a NumPy array as the result's value."""
+        return convert_to_array(self._run_check(self._begin_check(expression, pack_ids(ids))))
+
     def close(self) -> None:
         """Close the connections."""
-        self._connections.get_value().close()
+        for resource in self._connections.get_value():
+            resource.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -93,8 +125,22 @@ class Client(BaseClient[BlockingPool]):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _create_connections(self, ssl_context: ssl.SSLContext) -> BlockingPool:
-        return BlockingPool(lambda: httpx.Client(verify=ssl_context))
+    def _create_connections(self, settings: NativeSettings) -> _Connections:
+        pool = BlockingPool(lambda: httpx.Client(verify=settings.ssl_context))
+        return _Connections(pool, BlockingDriver(settings))
+
+    def _run_check(self, check: Check, refusal: Refusal | None = None) -> Result[bytes]:
+        steps, outcomes = check.run_native_attempts(refusal), None
+        try:
+            while True:
+                step, outcomes = steps.send(outcomes), None
+                if isinstance(step, BatchStep):
+                    outcomes = self._connections.get_value().driver.run_step(step)
+                else:
+                    time.sleep(step)
+        except StopIteration as stop:
+            result: Result[bytes] | None = stop.value
+        return self._run_operation(check.run_http_attempts()) if result is None else result
 
     def _execute_call(self, call: Call[T]) -> T:
         return self._run_operation(self._begin_exchange(call).run_attempts())
@@ -107,7 +153,7 @@ class Client(BaseClient[BlockingPool]):
                     outcome = None
                     try:
                         if isinstance(step, Attempt):
-                            outcome = self._connections.get_value().send_attempt(step)
+                            outcome = self._connections.get_value().pool.send_attempt(step)
                         else:
                             time.sleep(step)
                     except KeyboardInterrupt as interrupt:

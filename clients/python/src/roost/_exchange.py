@@ -12,6 +12,7 @@ import httpx
 from ._addresses import AddressSelector
 from ._call import Call, Service, parse_value
 from ._keepalive import enable_keepalive
+from ._retries import Retries
 from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, SavedVersions, require_versions
 from .errors import ERROR_TYPES, RoostError
@@ -32,11 +33,9 @@ _UNSENT_ERRORS = (
 # several writers, so a code that describes only the last one, such as `overloaded`, is no proof.
 _REFUSAL_CODES = {*ERROR_TYPES, "invalid_argument", "unauthenticated", "version_not_found"}
 # The codes that another server may not return. They are not retried, but later calls leave it.
-_SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "corrupt_data"}
+SERVER_FAILURE_CODES = {"unauthenticated", "invalid_response", "internal", "corrupt_data"}
 _NO_ROUTE_ERRNOS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
-_INITIAL_BACKOFF_SECONDS = 0.05
-_MAX_BACKOFF_EXPONENT = 5
-_LARGE_BATCH_TIMEOUT_FACTOR = 12
+LARGE_BATCH_TIMEOUT_FACTOR = 12
 _PROBE_INTERVAL_SECONDS = 2.0
 _PROBE_TIMEOUT_SECONDS = 5.0
 # Behind a balancer a probe may reach another server than the request, and so abandon a healthy one.
@@ -89,6 +88,9 @@ class StoreBinding:
     def headers(self) -> dict[str, str]:
         header = self._state.get("header")
         return dict([header]) if header else {}
+
+    def is_bound_to_any(self, store_ids: Sequence[str]) -> bool:
+        return any(store_id in store_ids for store_id in self.headers.values())
 
     def check_response(self, url: str, response: httpx.Response) -> None:
         """Raise a retryable error if the server names another store."""
@@ -169,7 +171,7 @@ class Exchange(Generic[T]):
         store: StoreBinding,
         last_seen: LastSeenVersions,
         timeout: httpx.Timeout,
-        retry_timeout: float,
+        retries: Retries,
     ) -> None:
         if not servers.urls:
             raise ValueError(f"this request needs the client's {servers.service}s parameter")
@@ -181,16 +183,13 @@ class Exchange(Generic[T]):
         self._timeout = timeout
         self._read_timeout_count = 0
         self._may_extend_timeout = call.is_large_batch
-        self._retry_timeout = retry_timeout
-        self._deadline: float | None = None
-        self._failure_count = 0
+        self._retries = retries
         self._connect_failure_count = 0
         self._failover_count = 0
         self._revisit_time = 0.0
         """The earliest time for another attempt on the servers' `reachable_index`."""
         self._resume_index: int | None = None
         """During that attempt, the server at which the search continues."""
-        self._errors_by_code: dict[str, RoostError] = {}
         self._is_in_flight = False
         self.may_have_published = False
         """Whether an attempt is in flight, or has ended without a refusal."""
@@ -210,7 +209,7 @@ class Exchange(Generic[T]):
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
         while True:
-            url = self._servers.urls[self._index % len(self._servers.urls)]
+            url = self.url
             attempt = self._create_attempt(url, content)
             has_unsettled_attempt = self.may_have_published
             self.may_have_published = self._is_in_flight = True
@@ -247,6 +246,11 @@ class Exchange(Generic[T]):
                 outcome = RoostError("invalid_argument", f"cannot form the request: {outcome}")
             yield self._prepare_retry(outcome, is_connect_failure)
 
+    @property
+    def url(self) -> str:
+        """The server of the last attempt, or of the next one after a failure."""
+        return self._servers.urls[self._index % len(self._servers.urls)]
+
     def skip_server(self) -> None:
         """Send later calls to the next server if an interrupted attempt awaits its response."""
         if self._is_in_flight:
@@ -257,7 +261,7 @@ class Exchange(Generic[T]):
             delay = max(failure.retry_after, _REVISIT_INTERVAL_SECONDS)
             self._revisit_time = time.monotonic() + delay
         elif self._servers.reachable_index == self._index and (
-            not isinstance(failure, RoostError) or failure.code in _SERVER_FAILURE_CODES
+            not isinstance(failure, RoostError) or failure.code in SERVER_FAILURE_CODES
         ):
             self._servers.reachable_index = None
 
@@ -289,14 +293,13 @@ class Exchange(Generic[T]):
         if not isinstance(outcome, httpx.Response):
             return outcome
         assert self._timeout.read is not None
-        assert self._deadline is not None
-        seconds = self._timeout.read * _LARGE_BATCH_TIMEOUT_FACTOR
+        seconds = self._timeout.read * LARGE_BATCH_TIMEOUT_FACTOR
         attempt.arguments["timeout"] = httpx.Timeout(seconds, connect=self._timeout.connect)
         outcome = yield self._add_watchdog(attempt)
         if isinstance(outcome, httpx.ReadTimeout):
             # A balancer may have chosen a paused reader, so the short attempts keep their time.
             self._may_extend_timeout = False
-            self._deadline += seconds
+            self._retries.extend_deadline(seconds)
         return outcome
 
     def _add_watchdog(self, attempt: Attempt) -> Attempt:
@@ -342,27 +345,10 @@ class Exchange(Generic[T]):
         if not isinstance(error, RoostError):
             raise error
         was_revisit = self._resume_index is not None
-        if error.retry_after is not None or error.code in _SERVER_FAILURE_CODES:
+        if error.retry_after is not None or error.code in SERVER_FAILURE_CODES:
             self._select_next_server(is_connect_failure)
-        if error.retry_after is None:
-            raise self._add_earlier_errors(error)
-        self._errors_by_code[error.code] = error
-        self._failure_count += 1
-        exponent = min(self._failure_count - len(self._servers.urls), _MAX_BACKOFF_EXPONENT)
         skips_backoff = was_revisit or (is_connect_failure and self._has_untried_address())
-        backoff = 0 if exponent < 0 or skips_backoff else _INITIAL_BACKOFF_SECONDS * 2.0**exponent
-        delay = max(error.retry_after, backoff) * random.uniform(1, 1.5)
-        if self._deadline is None:
-            self._deadline = time.monotonic() + self._retry_timeout
-        if time.monotonic() + delay >= self._deadline:
-            raise self._add_earlier_errors(error)
-        return delay
-
-    def _add_earlier_errors(self, error: RoostError) -> RoostError:
-        for code, earlier in self._errors_by_code.items():
-            if code != error.code:
-                error.message += f"; an earlier attempt failed with {earlier}"
-        return error
+        return self._retries.compute_delay(error, len(self._servers.urls), skips_backoff)
 
 
 BeginExchange = Callable[[Call[Any]], Exchange[Any]]

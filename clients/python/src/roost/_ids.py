@@ -1,7 +1,10 @@
 """The validation and encoding of ids."""
 
 import operator
+import sys
+from array import array
 from collections.abc import Iterable, Iterator, Mapping, Sized
+from contextlib import suppress
 from typing import Any, SupportsIndex
 
 MAX_ID = 2**32 - 1
@@ -18,6 +21,34 @@ def check_ids(ids: Iterable[SupportsIndex]) -> Iterator[int]:
     else:
         return _iterate_ids(ids)
     raise TypeError(f"ids must be an iterable of integers, not this {type(ids).__name__}: {advice}")
+
+
+def check_id(id: SupportsIndex) -> int:
+    """Return `id` as an integer, or raise TypeError or ValueError."""
+    if type(id) is int and 0 <= id <= MAX_ID:
+        return id
+    return next(_iterate_ids([id]))
+
+
+def pack_ids(ids: Iterable[SupportsIndex]) -> "array[int]":
+    """Check and copy `ids`. Lists and NumPy arrays take no step in Python for each id."""
+    checked_ids = check_ids(ids)
+    numpy = sys.modules.get("numpy")
+    dtype: Any = getattr(ids, "dtype", None)
+    # Any invalid id is left to `checked_ids`, which reports it.
+    if type(ids) is list and set(map(type, ids)) <= {int}:
+        with suppress(OverflowError):
+            return array("I", ids)
+    elif numpy and isinstance(dtype, numpy.dtype) and dtype.kind in "iu" and not _is_masked(ids):
+        values = numpy.asarray(ids)
+        packed = values.astype(numpy.uint32)
+        if (packed == values).all():
+            return array("I", packed.tobytes())
+    return array("I", checked_ids)
+
+
+def _is_masked(ids: object) -> bool:
+    return hasattr(ids, "fill_value")
 
 
 class IdInput:

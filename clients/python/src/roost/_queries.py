@@ -1,50 +1,27 @@
-"""The requests to readers. Each public function becomes a method of both clients."""
+"""The requests to readers. Both clients make methods of them."""
 
 import json
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, SupportsIndex, TypeVar
 
 from ._call import Call, parse_value
-from ._ids import MAX_ID, check_ids
+from ._ids import MAX_ID, check_id
 from ._versions import SavedVersion, SavedVersions, check_segment_name
 from .results import Explanation, Page, Part, Result, SegmentVersion, WarmStatus
 
 T = TypeVar("T")
 
-_MAX_SMALL_BATCH_SIZE = 100
-
-
-def contains(expression: str, id: SupportsIndex) -> Call[Result[bool]]:
-    """Check one id. The result is true if and only if the id is a member."""
-    call = _create_query("contains", expression, lambda body: _parse_members(body, 1)[0])
-    return replace(
-        call, method="POST", uses_check_timeout=True, json={"ids": list(check_ids([id]))}
-    )
-
-
-def contains_each(expression: str, ids: Iterable[SupportsIndex]) -> Call[Result[list[bool]]]:
-    """Check up to 10,000 ids against one version of each segment, in the order of `ids`."""
-    batch = list(check_ids(ids))
-    call = _create_query("contains", expression, lambda body: _parse_members(body, len(batch)))
-    return replace(
-        call,
-        method="POST",
-        uses_check_timeout=True,
-        is_large_batch=len(batch) > _MAX_SMALL_BATCH_SIZE,
-        json={"ids": batch},
-    )
-
 
 def explain(expression: str, id: SupportsIndex) -> Call[Result[Explanation]]:
     """Check one id against the expression and against each of its segments."""
-    call = _create_query("explain", expression, lambda body: parse_value(Explanation, body))
-    return replace(call, method="POST", uses_check_timeout=True, json={"id": next(check_ids([id]))})
+    call = create_query("explain", expression, lambda body: parse_value(Explanation, body))
+    return replace(call, method="POST", uses_check_timeout=True, json={"id": check_id(id)})
 
 
 def count(expression: str, *, first_id: int = 0, last_id: int = MAX_ID) -> Call[Result[int]]:
     """Count the members in the inclusive id range."""
-    call = _create_query("count", expression, lambda body: parse_value(int, body["count"]))
+    call = create_query("count", expression, lambda body: parse_value(int, body["count"]))
     return replace(call, parameters={"from": first_id, "to": last_id})
 
 
@@ -74,7 +51,7 @@ def split(
         rows = ([part["from"], part["to"], part["count"]] for part in body["parts"])
         return [Part(*parse_value(list[int], row)) for row in rows]
 
-    call = _create_query("split", expression, parse_parts)
+    call = create_query("split", expression, parse_parts)
     return replace(call, parameters={"parts": part_count, "from": first_id, "to": last_id})
 
 
@@ -131,7 +108,7 @@ def _parse_minimums(value: Any) -> list[SavedVersion]:
     return [SavedVersion(*pair) for pair in pairs]
 
 
-def _create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> Call[Result[T]]:
+def create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> Call[Result[T]]:
     return Call(
         "reader",
         "GET",
@@ -139,10 +116,3 @@ def _create_query(endpoint: str, expression: str, parse: Callable[[Any], T]) -> 
         lambda body: Result(parse(body), body["versions"], body.get("version_tags", {})),
         expression=expression,
     )
-
-
-def _parse_members(body: Any, id_count: int) -> list[bool]:
-    members = parse_value(list[bool], body["members"])
-    if len(members) != id_count:
-        raise ValueError(f"expected {id_count} answers, got {len(members)}")
-    return members

@@ -48,6 +48,9 @@ class LastSeenVersions:
         self._imported: dict[str, list[SavedVersion]] = {}
         self._received: dict[str, list[SavedVersion]] = {}
         """From responses, ascending. A client that only publishes keeps the highest few."""
+        self.revision = 0
+        """Rises with every change."""
+        self._revisions: dict[str, int] = {}
 
     def record_versions(
         self, versions: Mapping[str, int], version_tags: Mapping[str, str] | None = None
@@ -60,6 +63,7 @@ class LastSeenVersions:
         with self._lock.get_value():
             for name, version in saved.items():
                 self._imported[name] = _remove_implied([*self._imported.get(name, ()), version])
+                self._record_change(name)
 
     def record_response(
         self, versions: Mapping[str, int], version_tags: Mapping[str, str], accepted: SavedVersions
@@ -68,6 +72,7 @@ class LastSeenVersions:
         saved = _combine_tags(versions, version_tags)
         with self._lock.get_value():
             for name, version in saved.items():
+                previous = self._imported.get(name), self._received.get(name)
                 proven = [old for old in accepted.get(name, ()) if old.number <= version.number]
                 received = _remove_proven(self._received.get(name, ()), proven)
                 if imported := _remove_proven(self._imported.pop(name, ()), proven):
@@ -76,6 +81,17 @@ class LastSeenVersions:
                 if proven or not received or version.number >= received[-1].number:
                     received = _remove_implied([*received, version])
                 self._received[name] = received[-_MAX_RESPONSE_VERSION_COUNT:]
+                if previous != (self._imported.get(name), self._received[name]):
+                    self._record_change(name)
+
+    def _record_change(self, name: str) -> None:
+        # `has_changed` takes no lock, so the segment's revision must be visible first.
+        self._revisions[name] = self.revision + 1
+        self.revision += 1
+
+    def has_changed(self, names: Iterable[str], revision: int) -> bool:
+        """Return whether the versions of any of `names` have changed since `revision`."""
+        return any(self._revisions.get(name, 0) > revision for name in names)
 
     def get_versions(self, expression: str) -> dict[str, int]:
         """Return the highest last-seen version of each of the expression's segments."""
