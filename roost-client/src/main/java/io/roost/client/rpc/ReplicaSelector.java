@@ -105,6 +105,15 @@ public final class ReplicaSelector {
     }
     SegmentPlacement primary = choosePrimaryOperand(operands, id);
     int replicaCount = primary.getReplicaCount();
+    if (replicaCount == 1) {
+      int member = primary.getChoice(id, 0);
+      Endpoint replica = endpoints[member];
+      if (member != selfIndex
+          && isEligible(replica, excluded)
+          && !replica.getFailureDetector().isSuspected(nowNanos)) {
+        return replica;
+      }
+    }
     boolean isSampled = replicaCount > MAX_CANDIDATE_COUNT;
     var random = new SplittableRandom(seed + id);
     Endpoint best = null;

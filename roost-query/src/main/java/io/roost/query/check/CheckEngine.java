@@ -216,7 +216,8 @@ public final class CheckEngine {
     prober.probeCells(plan, request.versions(), ids, 0, cells, startWord, endWord, ids.length > 1);
   }
 
-  private CompletableFuture<ResolvedVersions> resolveVersions(
+  /** Returns the versions for a check of {@code idCount} ids, which may have to wait for them. */
+  public CompletableFuture<ResolvedVersions> resolveVersions(
       RequestContext context,
       PreparedExpression prepared,
       RequestedVersions requested,

@@ -43,6 +43,13 @@ final class NativeSession implements Session {
   /** Larger pages would let a few result iterators fill the connection buffer budget. */
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
+  private record MergedRequest(
+      int id,
+      ReplyWriter writer,
+      RequestContext context,
+      PreparedExpression prepared,
+      boolean mayForward) {}
+
   private final NativeFrontEnd frontEnd;
   private final Connection connection;
   private final ReaderServices services;
@@ -220,7 +227,10 @@ final class NativeSession implements Session {
     ReplyWriter writer = selectWriter(frame);
     RequestedVersions requested = frontEnd.readVersions(prepared);
     frame.readIds(frontEnd.ids);
-    if (frame.hasMergedChecks() && tryCheckMergedIds(frame, prepared, requested)) {
+    if (frame.hasMergedChecks()
+        && idCount * prepared.getExpression().getSegmentCount()
+            <= BatchEvaluator.MAX_SLICE_CELL_COUNT) {
+      checkMergedIds(frame, prepared, requested);
       return;
     }
     BatchEvaluator evaluator = frontEnd.evaluator;
@@ -243,43 +253,64 @@ final class NativeSession implements Session {
     replyToCheck(requestId, writer, pending);
   }
 
-  /** Returns false if the checks must wait together, as a batch. */
-  private boolean tryCheckMergedIds(
+  /** The checks share only the wait for their versions. */
+  private void checkMergedIds(
       RequestFrame frame, PreparedExpression prepared, RequestedVersions requested) {
-    int idCount = frame.getIdCount();
+    RequestContext sent = readContext();
+    var context = new RequestContext(sent.deadline(), RequestClass.CHECK, sent.client());
+    var request =
+        new MergedRequest(
+            frame.getRequestId(),
+            selectWriter(frame),
+            context,
+            prepared,
+            frame.isForwardingAllowed());
     ResolvedVersions versions = frontEnd.evaluator.tryResolve(prepared, requested);
-    if (versions == null
-        || idCount * versions.getSegmentCount() > BatchEvaluator.MAX_SLICE_CELL_COUNT) {
-      return false;
+    if (versions != null) {
+      hitCount += answerMergedIds(request, versions, frontEnd.ids, frame.getIdCount());
+      return;
     }
-    ReplyWriter writer = selectWriter(frame);
+    int[] ids = frame.copyIds();
+    CompletableFuture<ResolvedVersions> resolution =
+        services
+            .checks()
+            .resolveVersions(context, prepared, requested, ids.length, request.mayForward);
+    if (frame.requestsAcknowledgement() && !resolution.isDone()) {
+      replies.writeAcknowledgement(connection.getOutput(), frame);
+    }
+    replyLater(
+        request.id,
+        Operation.CHECK,
+        resolution,
+        (_, resolved) -> answerMergedIds(request, resolved, ids, ids.length));
+  }
+
+  /** Starts a single check for each id that the cache leaves undecided, and counts the others. */
+  private int answerMergedIds(
+      MergedRequest request, ResolvedVersions versions, int[] ids, int idCount) {
     byte[] results = frontEnd.results;
-    frontEnd.evaluator.checkEach(prepared, versions, frontEnd.ids, 0, idCount, results);
-    writer.writeContains(connection.getOutput(), frame.getRequestId(), versions, results, idCount);
+    frontEnd.evaluator.checkEach(request.prepared, versions, ids, 0, idCount, results);
+    request.writer.writeContains(connection.getOutput(), request.id, versions, results, idCount);
+    int decidedCount = 0;
     for (int index = 0; index < idCount; index++) {
       if (results[index] != Expression.UNKNOWN) {
-        hitCount++;
+        decidedCount++;
         continue;
       }
-      int requestId = frame.getRequestId() + 1 + index;
-      RequestContext context = readContext();
+      int requestId = request.id + 1 + index;
       try {
         replyToCheck(
             requestId,
-            writer,
+            request.writer,
             services
                 .checks()
                 .checkResolved(
-                    new RequestContext(context.deadline(), RequestClass.CHECK, context.client()),
-                    prepared,
-                    versions,
-                    frontEnd.ids[index],
-                    frame.isForwardingAllowed()));
+                    request.context, request.prepared, versions, ids[index], request.mayForward));
       } catch (RoostException refusal) {
         writeError(requestId, refusal);
       }
     }
-    return true;
+    return decidedCount;
   }
 
   private void replyToCheck(
