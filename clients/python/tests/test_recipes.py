@@ -27,7 +27,7 @@ JAVA_MAIN = """
 void main(String[] arguments) {
   try (RoostClient client = RoostClient.builder(arguments[0]).setToken("read").connect();
       ResultIterator ids = client.iterateMembers(arguments[1]).getValue()) {
-    Sender.sendMessages(client, ids, batch -> IO.readln(Arrays.toString(batch) + "\\n"));
+    Sender.sendMessages(client, ids, 1000, batch -> IO.readln(Arrays.toString(batch) + "\\n"));
   }
 }
 """
