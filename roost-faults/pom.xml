@@ -51,7 +51,7 @@
         <directory>../clients/python/src</directory>
         <targetPath>python</targetPath>
         <includes>
-          <include>roost/*.py</include>
+          <include>roost/**/*.py</include>
         </includes>
       </resource>
     </resources>
