@@ -1,7 +1,6 @@
 """The settings that the blocking and the asyncio client share."""
 
 import ssl
-import sys
 from abc import ABC, abstractmethod
 from array import array
 from collections.abc import Sequence
@@ -14,7 +13,7 @@ from ._call import Call, Service
 from ._check import Check
 from ._exchange import Exchange, Servers, StoreBinding
 from ._load import Loader
-from ._native.settings import NativeSettings
+from ._native.settings import IS_SUPPORTED, NativeSettings
 from ._process_local import ProcessLocal
 from ._retries import Retries
 from ._versions import LastSeenVersions
@@ -67,7 +66,7 @@ class BaseClient(ABC, Generic[Connections]):
         self._loader = Loader(self._begin_exchange, self.last_seen)
         ssl_context = ssl_context or httpx.create_ssl_context()
         self._native_settings = NativeSettings(
-            native and sys.byteorder == "little",
+            native and IS_SUPPORTED,
             token or "",
             ssl_context,
             zone,

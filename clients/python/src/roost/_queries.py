@@ -27,7 +27,7 @@ def count(expression: str, *, first_id: int = 0, last_id: int = MAX_ID) -> Call[
 
 def warm(expression: str, *, seconds: int = 600) -> Call[Result[WarmStatus]]:
     """Announce a send, and wait up to 20 s until the readers have cached its segments."""
-    call = _create_query("warm", expression, lambda body: parse_value(WarmStatus, body))
+    call = create_query("warm", expression, lambda body: parse_value(WarmStatus, body))
     return replace(call, method="POST", json={"seconds": seconds})
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Any
 
 from .._check import BatchStep
@@ -20,9 +19,6 @@ class AsyncDriver:
         self.loop = loop
         self.check_semaphore = asyncio.Semaphore(MAX_CONCURRENT_CHECKS)
         self.batch_semaphore = asyncio.Semaphore(MAX_CONCURRENT_BATCHES)
-        # The default loop of Windows cannot watch sockets.
-        if type(loop).__name__ == "ProactorEventLoop":
-            settings = replace(settings, is_enabled=False)
         self.dispatcher = Dispatcher(settings, self)
         self._timer: asyncio.TimerHandle | None = None
 

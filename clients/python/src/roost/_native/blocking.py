@@ -1,6 +1,6 @@
 """Runs a dispatcher on its callers' threads."""
 
-import selectors
+import select
 import threading
 import time
 from collections.abc import Callable
@@ -36,8 +36,10 @@ class BlockingDriver:
 
     def __init__(self, settings: NativeSettings) -> None:
         self.dispatcher = Dispatcher(settings, self)
-        self._selector = selectors.DefaultSelector()
-        self._socket_count = 0
+        self._handlers: dict[int, Callable[[], None]] = {}
+        # The module `selectors` would add a tenth to the CPU time of a check.
+        self._poller: Any = None
+        self._tick_timeout = 0.0
         # A signal handler may close the client.
         self._lock = threading.RLock()
         self._polling_thread: int | None = None
@@ -45,19 +47,21 @@ class BlockingDriver:
         self._tick_time = 0.0
 
     def watch_socket(self, descriptor: int, is_writing: bool, handler: Callable[[], None]) -> None:
-        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if is_writing else 0)
-        self._selector.register(descriptor, events, handler)
-        self._socket_count += 1
+        if self._poller is None:
+            self._poller = select.epoll() if hasattr(select, "epoll") else select.poll()
+            self._tick_timeout = TICK_SECONDS * (1 if hasattr(select, "epoll") else 1000)
+        self._handlers[descriptor] = handler
+        self._poller.register(descriptor, select.POLLIN | (select.POLLOUT if is_writing else 0))
 
     def forget_socket(self, descriptor: int) -> None:
-        self._socket_count -= 1
-        self._selector.unregister(descriptor)
+        if self._handlers.pop(descriptor, None):
+            self._poller.unregister(descriptor)
 
     def check_id(self, expression: str, id: int) -> Any:
         """Return a `Result`, or the `Outcome` of a failure."""
-        waiter = _Waiter()
-        self.dispatcher.queued_checks.append((self.dispatcher.get_query(expression), id, waiter))
-        self._run_until_done(self.dispatcher.send_queued_checks, [waiter])
+        dispatcher, waiter = self.dispatcher, _Waiter()
+        dispatcher.queued_checks.append((dispatcher.get_query(expression), id, waiter))
+        self._run_until_done(dispatcher.send_queued_checks, [waiter])
         return waiter.outcome
 
     def run_step(self, step: BatchStep) -> list[Outcome]:
@@ -73,8 +77,7 @@ class BlockingDriver:
     def close(self) -> None:
         with self._lock:
             self.dispatcher.close()
-            if self._polling_thread is None:
-                self._selector.close()
+            self._poller = None  # Its descriptor closes once no thread is polling.
 
     def _run_until_done(self, send_requests: Callable[[], None], waiters: list[_Waiter]) -> None:
         thread = threading.get_ident()
@@ -82,7 +85,11 @@ class BlockingDriver:
             return  # A signal handler has interrupted the poll, so its check takes HTTP.
         try:
             with self._lock:
-                self._run_guarded(send_requests)
+                try:
+                    send_requests()
+                except BaseException:
+                    self._abort_requests()
+                    raise
                 if self._polling_thread is None:
                     self._polling_thread = thread
             if self._polling_thread == thread and waiters[0].is_done:
@@ -90,37 +97,39 @@ class BlockingDriver:
             for waiter in waiters:
                 while not waiter.is_done:
                     if self._polling_thread == thread:
-                        self._poll_sockets(TICK_SECONDS)
+                        self._poll_sockets(self._tick_timeout)
                     else:
                         self._follow_poller(waiter, thread)
         finally:
             with self._lock:
                 for waiter in waiters:
                     waiter.is_done = True
-                if self._polling_thread in (thread, None):
+                if self._polling_thread == thread or self._polling_thread is None:
                     self._polling_thread = None
                     if self._followers:
                         self._wake_follower()
 
     def _poll_sockets(self, timeout: float) -> None:
-        events = self._selector.select(timeout) if self._socket_count else ()
+        poller = self._poller
+        events = poller.poll(timeout) if poller else ()
         with self._lock:
-            for key, _ in events:
-                self._run_guarded(key.data)
-            if (now := time.monotonic()) >= self._tick_time:
-                self._tick_time = now + TICK_SECONDS
-                self._run_guarded(self.dispatcher.run_tick)
+            try:
+                for descriptor, _ in events:
+                    if handler := self._handlers.get(descriptor):
+                        handler()
+                if (now := time.monotonic()) >= self._tick_time:
+                    self._tick_time = now + TICK_SECONDS
+                    self.dispatcher.run_tick()
+            except BaseException:
+                self._abort_requests()
+                raise
 
-    def _run_guarded(self, action: Callable[[], object]) -> None:
-        try:
-            action()
-        except BaseException:
-            # An interrupt may have separated bytes from their frame, or a waiter from its request.
-            self.dispatcher.close_connections()
-            for waiter in self._followers:
-                if not waiter.is_done:
-                    waiter.set_result(None)
-            raise
+    def _abort_requests(self) -> None:
+        """An interrupt may have separated bytes from their frame, or a waiter from its request."""
+        self.dispatcher.close_connections()
+        for waiter in self._followers:
+            if not waiter.is_done:
+                waiter.set_result(None)
 
     def _follow_poller(self, waiter: _Waiter, thread: int) -> None:
         """Return when `waiter` is done, or when this thread has to poll."""

@@ -20,6 +20,7 @@ from .settings import NativeSettings
 
 _ASSIGNMENT_REQUEST_ID = PING_REQUEST_ID + 1
 _MAX_MERGED_COUNT = 512
+_MAX_FIRST_REQUEST_ID = 2**32 - 1 - _MAX_MERGED_COUNT
 _MAX_TIMEOUT_MS = 0xFFFF
 _REFRESH_INTERVAL_SECONDS = 0.2
 # Readers lag each other by less, so an older epoch that persists is a restarted fleet's.
@@ -54,7 +55,7 @@ class Split(NamedTuple):
     """By id index. It may be empty if there is one part."""
 
 
-_Request = tuple[Endpoint, Query, float, list[Waiter], int | None]
+_Request = tuple[Endpoint | None, Query, float, list[Waiter], int | None]
 """The deadline, a waiter for each merged check or for the batch, and that batch's id count."""
 
 
@@ -74,29 +75,40 @@ class Dispatcher:
         self._refresh_time = -math.inf
 
     def send_queued_checks(self) -> None:
+        queue = self.queued_checks
+        if len(queue) != 1:
+            return self._send_merged_checks()
+        query, id, waiter = queue.popleft()
+        route = self.router.get_route(query)
+        endpoint = route[id >> route.shift]
+        request = endpoint, query, time.monotonic() + self._settings.check_timeout, [waiter], None
+        self._send_request(request, _SINGLE_FLAGS, self._check_context, id.to_bytes(4, "little"))
+
+    def _send_merged_checks(self) -> None:
         """Merge the checks that have the same query and reader."""
-        groups: dict[tuple[Endpoint, Query], tuple[array[int], list[Waiter]]] = {}
+        groups: dict[tuple[Endpoint | None, Query], tuple[array[int], list[Waiter]]] = {}
         queue, get_route = self.queued_checks, self.router.get_route
         while queue:
             query, id, waiter = queue.popleft()
             route = get_route(query)
-            endpoint = route[id >> route.shift]
-            if endpoint is None or not query.encoding:
-                self._refuse_without_endpoint(waiter)
-            elif group := groups.get((endpoint, query)):
+            key = route[id >> route.shift], query
+            if group := groups.get(key):
                 group[0].append(id)
                 group[1].append(waiter)
             else:
-                groups[endpoint, query] = array("I", (id,)), [waiter]
+                groups[key] = array("I", (id,)), [waiter]
         deadline = time.monotonic() + self._settings.check_timeout
         for (endpoint, query), (ids, waiters) in groups.items():
             for start in range(0, len(ids), _MAX_MERGED_COUNT):
                 end = start + _MAX_MERGED_COUNT
                 flags = _MERGED_FLAGS if len(ids) > start + 1 else _SINGLE_FLAGS
                 request = endpoint, query, deadline, waiters[start:end], None
-                self._add_request(request, flags, self._check_context, ids[start:end])
+                self._send_request(
+                    request, flags, self._check_context, ids[start:end].tobytes(), False
+                )
         for endpoint, _ in groups:
-            endpoint.send_frames()
+            if endpoint:
+                endpoint.send_frames()
 
     def split_batch(self, query: Query, ids: "array[int]") -> Split:
         route = self.router.get_route(query)
@@ -115,36 +127,34 @@ class Dispatcher:
         """Send `ids` to the reader of the first."""
         route = self.router.get_route(query)
         endpoint = route[ids[0] >> route.shift if ids else 0]
-        if endpoint is None or not query.encoding:
-            return self._refuse_without_endpoint(waiter)
         request = endpoint, query, time.monotonic() + timeout, [waiter], len(ids)
-        self._add_request(request, 0, self._encode_context(timeout), ids)
-        endpoint.send_frames()
-
-    def _refuse_without_endpoint(self, waiter: Waiter) -> None:
-        _complete_waiters([waiter], None)
-        if not self._is_closed:
-            self.router.connect_seed()
+        self._send_request(request, 0, self._encode_context(timeout), ids.tobytes())
 
     def _encode_context(self, timeout: float) -> int:
         timeout_ms = max(1, math.ceil(timeout * 1000)) if timeout * 1000 <= _MAX_TIMEOUT_MS else 0
         return timeout_ms | self._client_number << 16
 
-    def _add_request(self, request: _Request, flags: int, context: int, ids: "array[int]") -> None:
+    def _send_request(
+        self, request: _Request, flags: int, context: int, ids: bytes, is_last: bool = True
+    ) -> None:
         endpoint, query, _, waiters, _ = request
-        if not endpoint.is_usable:
+        if endpoint is None or not endpoint.is_usable or not query.encoding:
+            if endpoint is None and not self._is_closed:
+                self.router.connect_seed()
             return _complete_waiters(waiters, None)
-        if self._next_request_id > frames.MAX_REQUEST_ID - _MAX_MERGED_COUNT:
-            self._next_request_id = _ASSIGNMENT_REQUEST_ID + 1
         request_id = self._next_request_id
         # Each merged check has an id of its own, for an answer that follows later.
         self._next_request_id += 1 + len(waiters)
+        if self._next_request_id > _MAX_FIRST_REQUEST_ID:
+            self._next_request_id = _ASSIGNMENT_REQUEST_ID + 1
         self.requests[request_id] = request
-        payload = query.encoding + ids.tobytes()
+        payload = query.encoding + ids
         header = HEADER.pack(
             MAGIC, CONTAINS, flags | query.flags, request_id, context, len(payload)
         )
-        endpoint.add_frame(header + payload)
+        endpoint.output += header + payload
+        if is_last:
+            endpoint.send_frames()
 
     def handle_frame(
         self, endpoint: Endpoint, type: int, request_id: int, epoch: int, payload: bytes
@@ -154,7 +164,7 @@ class Dispatcher:
             if type == REPLY:
                 self._handle_answers(request_id, request, payload)
             else:
-                self._handle_error(request_id, request, payload)
+                self._handle_error(endpoint, request_id, payload)
         elif request_id == _ASSIGNMENT_REQUEST_ID and type == REPLY:
             return self._install_assignment(payload)
         if epoch != self._epoch:
@@ -181,8 +191,8 @@ class Dispatcher:
             elif not waiter.done():
                 waiter.set_result(Result(members[index] == 1, numbers.copy(), tags.copy()))
 
-    def _handle_error(self, request_id: int, request: _Request, payload: bytes) -> None:
-        endpoint, query, _, waiters, _ = request
+    def _handle_error(self, endpoint: Endpoint, request_id: int, payload: bytes) -> None:
+        _, query, _, waiters, _ = self.requests[request_id]
         refusal, tombstones = frames.decode_error(payload)
         query.record_tombstones(tombstones)
         del self.requests[request_id]
@@ -197,7 +207,7 @@ class Dispatcher:
             self._refresh_time = time.monotonic()
             known = self.router.assignment
             header = HEADER.pack(MAGIC, frames.MEMBER_LIST, 0, _ASSIGNMENT_REQUEST_ID, 0, 8)
-            endpoint.add_frame(header + struct.pack("<Q", known.topology.id if known else 0))
+            endpoint.output += header + struct.pack("<Q", known.topology.id if known else 0)
             endpoint.send_frames()
 
     def _install_assignment(self, payload: bytes) -> None:
@@ -235,9 +245,10 @@ class Dispatcher:
 
     def _end_requests(self, is_ended: Callable[[_Request], bool], outcome: Outcome) -> None:
         for request_id in [id for id, request in self.requests.items() if is_ended(request)]:
-            if request := self.requests.pop(request_id, None):
-                _complete_waiters(request[3], outcome)
-                request[0].add_cancellation(request_id)
+            endpoint, _, _, waiters, _ = self.requests.pop(request_id)
+            _complete_waiters(waiters, outcome)
+            if endpoint:
+                endpoint.add_cancellation(request_id)
 
     def close_connections(self) -> None:
         """Hand all checks back to their callers."""

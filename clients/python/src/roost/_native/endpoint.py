@@ -54,6 +54,8 @@ class Endpoint:
         """Whether the connection is open, and its reader is not suspected."""
         self.avoidance_end_time = 0.0
         """Nonzero while others are preferred, after an error that may be only this reader's."""
+        self.output = bytearray()
+        """The frames that `send_frames` has yet to send."""
         self._settings = settings
         self._reactor = reactor
         self._listener = listener
@@ -62,7 +64,6 @@ class Endpoint:
         self._descriptor: int | None = None
         self._is_writing = False
         self._input = b""
-        self._output = bytearray()
         self._silent_tick_count = 0
         self._attempt_count = 0
         self._failure_count = 0
@@ -97,16 +98,13 @@ class Endpoint:
         except (OSError, *DECODING_ERRORS):
             self.close()
 
-    def add_frame(self, frame: bytes) -> None:
-        self._output += frame
-
     def add_cancellation(self, request_id: int) -> None:
         """The frame leaves with the next tick."""
         if self._socket:
-            self.add_frame(HEADER.pack(MAGIC, CANCEL, 0, request_id, 0, 0))
+            self.output += HEADER.pack(MAGIC, CANCEL, 0, request_id, 0, 0)
 
     def send_frames(self) -> None:
-        connection, output = self._socket, self._output
+        connection, output = self._socket, self.output
         if connection is None:
             return
         try:
@@ -168,7 +166,7 @@ class Endpoint:
         self._silent_tick_count += 1
         # A reader answers PING at once, however long its checks wait for the store.
         if self._silent_tick_count == _PING_TICK_COUNT:
-            self.add_frame(HEADER.pack(MAGIC, PING, 0, PING_REQUEST_ID, 0, 0))
+            self.output += HEADER.pack(MAGIC, PING, 0, PING_REQUEST_ID, 0, 0)
             self.send_frames()
         elif self._silent_tick_count == _SUSPICION_TICK_COUNT:
             self._set_usable(False)
@@ -193,7 +191,7 @@ class Endpoint:
             if resource:
                 resource.close()
         self._handshake = self._socket = None
-        self._input, self._output = b"", bytearray()
+        self._input, self.output = b"", bytearray()
         backoff = _INITIAL_BACKOFF_SECONDS * 2 ** min(self._failure_count, _MAX_BACKOFF_EXPONENT)
         self._retry_time = time.monotonic() + backoff * random.uniform(1, 1.5)
         self._failure_count += 1

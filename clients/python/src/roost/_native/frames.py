@@ -20,7 +20,6 @@ BATCH_CLASS = 2 << 8
 
 MAX_BATCH_SIZE = 10_000
 MAX_PAYLOAD_LENGTH = 2 << 20
-MAX_REQUEST_ID = 2**32 - 1
 UNDECIDED = 2
 
 DECODING_ERRORS = (struct.error, ValueError, IndexError)

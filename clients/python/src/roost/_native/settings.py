@@ -1,10 +1,15 @@
 """What the native connections of a client share across processes and event loops."""
 
+import select
 import ssl
+import sys
 from dataclasses import dataclass, field
 
 from .._exchange import StoreBinding
 from .._versions import LastSeenVersions
+
+# Windows has no `poll`, and its event loop cannot watch sockets.
+IS_SUPPORTED = sys.byteorder == "little" and hasattr(select, "poll")
 
 
 @dataclass
