@@ -30,6 +30,21 @@ public final class InvertedIds {
     return new InvertedIds(Arrays.copyOf(sorted, count));
   }
 
+  /**
+   * Takes over {@code ids}, which the caller must not use again.
+   *
+   * @throws IllegalArgumentException unless they are strictly ascending as unsigned numbers
+   */
+  public static InvertedIds wrapAscending(int[] ids) {
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] ^= Integer.MIN_VALUE;
+      if (i > 0 && ids[i] <= ids[i - 1]) {
+        throw new IllegalArgumentException("the id at index " + i + " is not above the previous");
+      }
+    }
+    return new InvertedIds(ids);
+  }
+
   public int getCount() {
     return biasedIds.length;
   }

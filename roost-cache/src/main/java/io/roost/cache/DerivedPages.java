@@ -136,6 +136,16 @@ final class DerivedPages {
     }
   }
 
+  /** Returns whether every page of {@code table} that overlaps the key range is cached. */
+  static boolean coversKeys(PageTable table, int firstKey, int lastKey) {
+    for (int entry = table.findEntry(firstKey); table.getFirstKey(entry) <= lastKey; entry++) {
+      if (!isCached(table.getPage(entry))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static boolean isCached(@Nullable CachedPage page) {
     return page != null && page.isCached();
   }

@@ -1,14 +1,23 @@
 package io.roost.cache;
 
+import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
 import io.roost.cache.index.Successor;
+import io.roost.cache.load.ChangeBlockLoader;
 import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.RangeFetcher;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeIndex;
+import io.roost.storage.metadata.ChangeIndex.Block;
+import io.roost.storage.metadata.ChangeRecord;
 import io.roost.storage.metadata.ChangeSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,29 +42,39 @@ public final class VersionDeriver {
   /** Bounds both the versions that wait for their turn and those that polls have skipped. */
   private static final int MAX_VERSION_GAP = 16;
 
+  /** The large changes being read may take this share of the metadata budget. */
+  private static final double MAX_LOADING_SHARE = 0.4;
+
   private final SegmentCache cache;
   private final CacheController controller;
   private final Executor cacheThread;
-  private final Function<SegmentVersion, CompletableFuture<Optional<ChangeSet>>> changeSets;
+  private final Function<SegmentVersion, CompletableFuture<Optional<ChangeRecord>>> changeSets;
+  private final ChangeBlockLoader blockLoader;
   private final Executor worker;
   private final LongAdder derivedBytes = new LongAdder();
 
   /** The derivations in progress, oldest first. Confined to the cache thread. */
   private final Map<String, Deque<CompletableFuture<?>>> derivationsBySegment = new HashMap<>();
 
+  /** The heap of the large changes that are being read. Confined to the cache thread. */
+  private long loadingBytes;
+
   /**
    * Creates a deriver.
    *
    * @param changeSets reads a version's change set, and fails after a short timeout
+   * @param fetcher reads the blocks of large changes
    * @param worker encodes pages, on a thread that is no event loop
    */
   public VersionDeriver(
       SegmentCache cache,
-      Function<SegmentVersion, CompletableFuture<Optional<ChangeSet>>> changeSets,
+      Function<SegmentVersion, CompletableFuture<Optional<ChangeRecord>>> changeSets,
+      RangeFetcher fetcher,
       Executor worker) {
     this.cache = cache;
     this.changeSets = changeSets;
     this.worker = worker;
+    blockLoader = new ChangeBlockLoader(fetcher);
     controller = cache.controller;
     cacheThread = cache.cacheThread;
   }
@@ -104,7 +123,7 @@ public final class VersionDeriver {
     CachedVersion next = controller.versions.getOrAddVersion(version);
     next.isDerivationStarted = true;
     next.isDerivable = true;
-    CompletableFuture<Optional<ChangeSet>> read = changeSets.apply(version);
+    CompletableFuture<Optional<ChangeRecord>> read = changeSets.apply(version);
     CompletableFuture<PageDirectory> directory = cache.getDirectory(version);
     return previous
         .thenCompose(_ -> read)
@@ -123,7 +142,7 @@ public final class VersionDeriver {
   }
 
   private CompletableFuture<Void> applyChangeSet(
-      ChangeSet changeSet, CachedVersion next, CompletableFuture<PageDirectory> directory) {
+      ChangeRecord changeSet, CachedVersion next, CompletableFuture<PageDirectory> directory) {
     CachedVersion known = controller.index.findVersion(changeSet.base());
     boolean isBaseSkipped =
         (known == null || !known.isDerivationStarted) && hasCachedPredecessor(changeSet.base());
@@ -133,23 +152,74 @@ public final class VersionDeriver {
         .thenComposeAsync(
             _ -> {
               CachedVersion base = controller.index.findVersion(changeSet.base());
-              if (base == null || next.isRemoved) {
-                return CompletableFuture.allOf();
-              }
-              var successor = new Successor(next, changeSet.ids());
-              base.successor = successor;
-              controller.index.updateHeapBytes(base);
-              return directory.thenAcceptAsync(
-                  pages -> replacePages(base, successor, pages), worker);
+              return base == null || next.isRemoved
+                  ? CompletableFuture.allOf()
+                  : derivePages(changeSet, base, next, directory.resultNow());
             },
             cacheThread);
   }
 
-  /** Runs on the worker. */
-  private void replacePages(CachedVersion base, Successor successor, PageDirectory directory) {
+  private CompletableFuture<Void> derivePages(
+      ChangeRecord changeSet, CachedVersion base, CachedVersion next, PageDirectory directory) {
+    // The table must be complete before the ids take their part of the metadata budget.
+    next.includesStandbyPages |= base.includesStandbyPages;
+    controller.versions.addRolePages(next.version, directory);
+    var keys = new BitSet();
+    for (int i = 0; i < directory.getPageCount(); i++) {
+      if (DerivedPages.coversKeys(base.table, directory.getFirstKey(i), directory.getLastKey(i))) {
+        keys.set(directory.getFirstKey(i), directory.getLastKey(i) + 1);
+      }
+    }
+    return loadIds(changeSet, next.version, keys)
+        .thenComposeAsync(
+            ids -> {
+              var successor = new Successor(next, ids);
+              base.successor = successor;
+              controller.index.updateHeapBytes(base);
+              return CompletableFuture.runAsync(
+                  () -> replacePages(base, successor, directory, keys), worker);
+            },
+            cacheThread);
+  }
+
+  /** Returns inverted ids that are complete in the chunks {@code keys}. */
+  private CompletableFuture<InvertedIds> loadIds(
+      ChangeRecord record, SegmentVersion version, BitSet keys) {
+    return switch (record) {
+      case ChangeSet changeSet -> CompletableFuture.completedFuture(changeSet.ids());
+      case ChangeIndex index ->
+          loadBlocks(
+              version,
+              index.blocks().stream()
+                  .filter(block -> {
+                    int key = keys.nextSetBit(block.firstKey());
+                    return key >= 0 && key <= block.lastKey();
+                  })
+                  .toList());
+    };
+  }
+
+  private CompletableFuture<InvertedIds> loadBlocks(SegmentVersion version, List<Block> blocks) {
+    long byteCount = ChangeBlockLoader.countIds(blocks) * Integer.BYTES;
+    if (loadingBytes + byteCount > MAX_LOADING_SHARE * controller.metadataBudget.getLimitBytes()) {
+      return CompletableFuture.failedFuture(
+          new RoostException(
+              ErrorCode.OVERLOADED, "the metadata budget lacks " + byteCount + " bytes"));
+    }
+    CompletableFuture<InvertedIds> ids = blockLoader.loadIds(version, blocks);
+    loadingBytes += byteCount;
+    return ids.whenCompleteAsync((_, _) -> loadingBytes -= byteCount, cacheThread);
+  }
+
+  /** Derives the pages that lie in the chunks {@code keys}. Runs on the worker. */
+  private void replacePages(
+      CachedVersion base, Successor successor, PageDirectory directory, BitSet keys) {
     List<PageEntry> pages = PageEntry.listEntries(directory, 0, directory.getPageCount());
     for (int i = 0; i < pages.size(); i++) {
       PageEntry page = pages.get(i);
+      if (!keys.get(page.firstKey())) {
+        continue;
+      }
       boolean isUnchanged =
           successor.ids.streamIds(page.firstKey(), page.lastKey()).findAny().isEmpty()
               && hasEqualPage(base.table, page);

@@ -95,6 +95,11 @@ final class VersionLifecycle {
     return cached;
   }
 
+  /** Makes the version's table list the pages in which this reader has a role. */
+  void addRolePages(SegmentVersion version, PageDirectory directory) {
+    var _ = addDirectory(version, directory, 0, NO_KEY);
+  }
+
   /** Returns the version's record, with a table that covers {@code firstKey..lastKey}. */
   CachedVersion addDirectory(
       SegmentVersion version, PageDirectory directory, int firstKey, int lastKey) {

@@ -2,10 +2,14 @@ package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.bitmap.Chunks;
 import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.PageEntry;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeEncoder;
+import io.roost.storage.metadata.ChangeIndex;
+import io.roost.storage.metadata.ChangeRecord;
 import io.roost.storage.metadata.ChangeSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -20,13 +24,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 final class VersionDeriverTest {
   private static final int MIB = 1 << 20;
 
   private final CacheFixture fixture = new CacheFixture(16 * MIB, 4 * MIB);
-  private final Map<SegmentVersion, ChangeSet> changeSets = new HashMap<>();
+  private final Map<SegmentVersion, ChangeRecord> changeSets = new HashMap<>();
   private final List<SegmentVersion> versions = new ArrayList<>();
   private final List<RoaringBitmap> contents = new ArrayList<>();
   private final RoaringBitmap changedIds = new RoaringBitmap();
@@ -37,8 +43,10 @@ final class VersionDeriverTest {
               CompletableFuture.supplyAsync(
                   () ->
                       Optional.ofNullable(changeSets.get(version))
-                          .map(found -> ChangeSet.decode(version, found.encode(version.nonce()))),
+                          .map(
+                              found -> ChangeRecord.decode(version, found.encode(version.nonce()))),
                   fixture.readExecutor),
+          fixture,
           fixture.readExecutor);
 
   /** Large changes split and merge pages, add and empty chunks, and change container types. */
@@ -117,6 +125,67 @@ final class VersionDeriverTest {
     fixture.runTasks();
 
     assertThat(countEqualCopies(next)).isEqualTo(countPages(next));
+  }
+
+  @Test
+  void aReaderFetchesOnlyItsOwnBlocksOfALargeChange() {
+    var random = new SplittableRandom(1);
+    fixture.assignFleet(8);
+    SegmentVersion base = addVersion(createSpreadIds(random, 3_000_000));
+    var _ = fixture.applyRate(base, 1000);
+    fixture.runMaintenance();
+    int[] cachedKeys = fixture.listCachedKeys(base);
+    SegmentVersion next = publishLargeChange(createSpreadIds(random, 150_000));
+    fixture.readBytes = 0;
+
+    deriver.onNewVersion(next);
+    fixture.runTasks();
+
+    assertThat(cachedKeys).isNotEmpty();
+    assertThat(countEqualCopies(next))
+        .isEqualTo(countEqualCopies(base))
+        .isEqualTo(cachedKeys.length);
+    assertThat(fixture.readBytes).isLessThan(getBlockBytes(next).length / 2);
+    assertAnswers(random);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeChangeIsDerivedUnlessABlockIsDamaged(boolean isDamaged) {
+    var random = new SplittableRandom(1);
+    loadFirstVersion(createSpreadIds(random, 1_000_000));
+    SegmentVersion next = publishLargeChange(createSpreadIds(random, 20_000));
+    getBlockBytes(next)[10_000] ^= (byte) (isDamaged ? 1 : 0);
+
+    deriver.onNewVersion(next);
+    fixture.runTasks();
+
+    assertThat(deriver.getDerivedBytes() == 0).isEqualTo(isDamaged);
+    assertThat(fixture.readBytes > next.object().length() / 20).isEqualTo(isDamaged);
+    assertThat(countEqualCopies(next)).isEqualTo(countPages(next));
+    assertAnswers(random);
+  }
+
+  private SegmentVersion publishLargeChange(RoaringBitmap change) {
+    var encoder = new ChangeEncoder(versions.getLast());
+    SegmentVersion version = publishChange(change);
+    for (var chunks = change.getContainerPointer();
+        chunks.getContainer() != null;
+        chunks.advance()) {
+      long[] words = new long[Chunks.WORD_COUNT];
+      chunks.getContainer().copyBitmapTo(words, 0);
+      encoder.addChunk(chunks.key(), words);
+    }
+    fixture.objects.putAll(encoder.finish(version.getObjectKey(), version.nonce()));
+    changeSets.put(
+        version,
+        ChangeRecord.decode(
+            version, fixture.objects.get(ChangeSet.getKey(version.getObjectKey()))));
+    return version;
+  }
+
+  private byte[] getBlockBytes(SegmentVersion version) {
+    return fixture.objects.get(ChangeIndex.getBlocksKey(version.getObjectKey()));
   }
 
   private static RoaringBitmap createSpreadIds(SplittableRandom random, int count) {

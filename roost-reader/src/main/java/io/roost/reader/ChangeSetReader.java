@@ -3,6 +3,7 @@ package io.roost.reader;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.VirtualThreads;
+import io.roost.storage.metadata.ChangeRecord;
 import io.roost.storage.metadata.ChangeSet;
 import io.roost.storage.store.ObjectStore;
 import java.util.Optional;
@@ -16,9 +17,9 @@ record ChangeSetReader(ObjectStore store) {
   private static final Executor HEDGE_EXECUTOR =
       CompletableFuture.delayedExecutor(150, TimeUnit.MILLISECONDS, VirtualThreads::startThread);
 
-  /** Returns empty if the change set is missing or corrupt, or if the store does not answer. */
-  CompletableFuture<Optional<ChangeSet>> readChangeSet(SegmentVersion version) {
-    var result = new CompletableFuture<Optional<ChangeSet>>();
+  /** Returns empty if the record is missing or corrupt, or if the store does not answer. */
+  CompletableFuture<Optional<ChangeRecord>> readRecord(SegmentVersion version) {
+    var result = new CompletableFuture<Optional<ChangeRecord>>();
     Runnable attempt =
         () -> {
           try {
@@ -26,7 +27,7 @@ record ChangeSetReader(ObjectStore store) {
               result.complete(
                   store
                       .get(ChangeSet.getKey(version.getObjectKey()))
-                      .map(object -> ChangeSet.decode(version, object.content())));
+                      .map(object -> ChangeRecord.decode(version, object.content())));
             }
           } catch (RoostException failure) {
             if (!failure.getCode().isRetryable()) {

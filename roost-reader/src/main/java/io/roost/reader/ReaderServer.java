@@ -184,7 +184,8 @@ public final class ReaderServer implements AutoCloseable {
             Thread.ofPlatform().name("roost-deriver").daemon().factory());
     closeActions.push(deriverThread::shutdownNow);
     var deriver =
-        new VersionDeriver(cache, new ChangeSetReader(pointerStore)::readChangeSet, deriverThread);
+        new VersionDeriver(
+            cache, new ChangeSetReader(pointerStore)::readRecord, fetcher, deriverThread);
     var resolver =
         new VersionResolver(
             fetcher.reserveRequests(openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT)),

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * together hold about 64 MiB. Methods fail as {@link ObjectLoader#loadObject} does.
  */
 public final class ObjectVerifier {
-  private static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
+  public static final int PAGES_PER_RANGE = (4 << 20) / Page.MAX_LENGTH;
   private static final int MAX_RANGE_COUNT = 16;
   private static final int COPY_RANGE_COUNT = 8;
 
@@ -128,16 +128,22 @@ public final class ObjectVerifier {
       PageDirectory directory,
       int firstIndex,
       Consumer<MemorySegment> pageConsumer) {
-    int offset = getRangeOffset(directory, firstIndex);
     rangePermits.acquireUninterruptibly();
     try {
-      MemorySegment range = loadPages(version, directory, firstIndex);
-      for (int index = firstIndex; index < getEndIndex(directory, firstIndex); index++) {
-        pageConsumer.accept(range.asSlice(directory.getOffset(index) - offset));
-      }
+      loadPageRange(version, directory, firstIndex).forEach(pageConsumer);
     } finally {
       rangePermits.release();
     }
+  }
+
+  /** Returns up to {@link #PAGES_PER_RANGE} verified pages from {@code firstIndex}. */
+  public List<MemorySegment> loadPageRange(
+      SegmentVersion version, PageDirectory directory, int firstIndex) {
+    int offset = getRangeOffset(directory, firstIndex);
+    MemorySegment range = loadPages(version, directory, firstIndex);
+    return IntStream.range(firstIndex, getEndIndex(directory, firstIndex))
+        .mapToObj(index -> range.asSlice(directory.getOffset(index) - offset))
+        .toList();
   }
 
   private MemorySegment loadPages(SegmentVersion version, PageDirectory directory, int firstIndex) {

@@ -24,6 +24,10 @@ public final class MetadataBudget {
     this.limitBytes = limitBytes;
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   public long getUsedBytes() {
     return recordBytes.get() + directoryBytes;
   }

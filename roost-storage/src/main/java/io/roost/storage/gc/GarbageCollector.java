@@ -239,7 +239,7 @@ public final class GarbageCollector {
       List<CollectorAction> plan = new ArrayList<>();
       inventory
           .getChangeSets()
-          .forEach((key, changeSet) -> {
+          .forEach((changeSet, key) -> {
             if (deletedKeys.contains(key.format())
                 || (!inventory.getSegment(key.segment()).objects().containsKey(key)
                     && inventory.hasReachedAge(changeSet.lastModified(), options.gracePeriod()))) {

@@ -55,7 +55,7 @@ final class Inventory {
   private final Map<String, String> settingsEtags = new HashMap<>();
   private final List<ObjectSummary> snapshots = new ArrayList<>();
   private final List<ObjectSummary> hints = new ArrayList<>();
-  private final Map<ObjectKey, ObjectSummary> changeSets = new LinkedHashMap<>();
+  private final Map<ObjectSummary, ObjectKey> changeSets = new LinkedHashMap<>();
 
   Inventory(ObjectStore store, StoreRetrier retrier) {
     storeTime = retrier.call(store::getStoreTime);
@@ -113,15 +113,15 @@ final class Inventory {
     return hints;
   }
 
-  /** Returns the change sets by their objects, which need not exist. */
-  Map<ObjectKey, ObjectSummary> getChangeSets() {
+  /** Maps each change set, and each object of change blocks, to the object that it describes. */
+  Map<ObjectSummary, ObjectKey> getChangeSets() {
     return changeSets;
   }
 
   private void addObject(ObjectSummary object) {
     ObjectKey.parse(object.key())
         .ifPresent(key -> addSegment(key.segment()).objects().put(key, object));
-    ChangeSet.parseKey(object.key()).ifPresent(key -> changeSets.put(key, object));
+    ChangeSet.parseKey(object.key()).ifPresent(key -> changeSets.put(object, key));
   }
 
   private void addMark(ObjectSummary object) {

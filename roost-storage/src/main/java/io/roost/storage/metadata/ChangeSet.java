@@ -5,14 +5,15 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How an object differs from its base. It is only a hint: readers verify what they derive from it,
  * so it may be missing, damaged or deleted at any time. See docs/format.md.
  */
-public record ChangeSet(SegmentVersion base, InvertedIds ids) {
+public record ChangeSet(SegmentVersion base, InvertedIds ids) implements ChangeRecord {
   private static final String KEY_SUFFIX = ".changes";
-  private static final int MAX_ID_COUNT = 1 << 16;
+  static final int MAX_ID_COUNT = 1 << 16;
 
   /** Every reader of the segment reads the whole change set, so it must be a small fraction. */
   private static final int MIN_OBJECT_BYTES_PER_ID = 1024;
@@ -31,18 +32,17 @@ public record ChangeSet(SegmentVersion base, InvertedIds ids) {
     return objectKey + KEY_SUFFIX;
   }
 
-  /** Returns the object whose change set has {@code key}, or empty for any other key. */
+  /** Returns the object whose change set or blocks have {@code key}, or empty for any other key. */
   public static Optional<ObjectKey> parseKey(String key) {
-    return key.endsWith(KEY_SUFFIX)
-        ? ObjectKey.parse(key.substring(0, key.length() - KEY_SUFFIX.length()))
-        : Optional.empty();
+    return Stream.of(KEY_SUFFIX, ChangeIndex.BLOCKS_KEY_SUFFIX)
+        .filter(key::endsWith)
+        .findAny()
+        .flatMap(suffix -> ObjectKey.parse(key.substring(0, key.length() - suffix.length())));
   }
 
-  /** Encodes this as the change set of the object with {@code nonce}. */
+  @Override
   public byte[] encode(long nonce) {
-    var encoder = new RecordEncoder(Format.CHANGE_SET);
-    encoder.writeLong(nonce);
-    SegmentVersionCodec.write(encoder, base);
+    RecordEncoder encoder = beginRecord(Format.CHANGE_SET, nonce, base);
     encoder.writeIds(ids.streamIds(0, Character.MAX_VALUE).toArray());
     return encoder.finish();
   }
@@ -53,14 +53,26 @@ public record ChangeSet(SegmentVersion base, InvertedIds ids) {
         Format.CHANGE_SET,
         getKey(version.getObjectKey()),
         bytes,
-        decoder -> {
-          RecordDecoder.checkField("nonce", decoder.readLong(), version.nonce());
-          SegmentVersion base =
-              SegmentVersionCodec.read(decoder, version.segment(), version.version() - 1);
-          if (base == null) {
-            throw new IllegalArgumentException("the base is a tombstone");
-          }
-          return new ChangeSet(base, InvertedIds.of(Arrays.stream(decoder.readIds(MAX_ID_COUNT))));
-        });
+        decoder ->
+            new ChangeSet(
+                readBase(decoder, version),
+                InvertedIds.of(Arrays.stream(decoder.readIds(MAX_ID_COUNT)))));
+  }
+
+  static RecordEncoder beginRecord(Format format, long nonce, SegmentVersion base) {
+    var encoder = new RecordEncoder(format);
+    encoder.writeLong(nonce);
+    SegmentVersionCodec.write(encoder, base);
+    return encoder;
+  }
+
+  static SegmentVersion readBase(RecordDecoder decoder, SegmentVersion version) {
+    RecordDecoder.checkField("nonce", decoder.readLong(), version.nonce());
+    SegmentVersion base =
+        SegmentVersionCodec.read(decoder, version.segment(), version.version() - 1);
+    if (base == null) {
+      throw new IllegalArgumentException("the base is a tombstone");
+    }
+    return base;
   }
 }

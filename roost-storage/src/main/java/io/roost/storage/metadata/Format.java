@@ -21,6 +21,8 @@ enum Format {
   LOAD_KEY_RANGE("RLKR"),
   LOAD_KEY_AUDIT("RLKA"),
   CHANGE_SET("RCHG"),
+  CHANGE_INDEX("RCHI"),
+  CHANGE_BLOCK("RCHB"),
   START("RSTA"),
   UPDATE_IDS("RUPD"),
   ABORT("RABT"),
@@ -45,6 +47,11 @@ enum Format {
 
   int getMaxVersion() {
     return this == POINTER || this == SETTINGS ? VERSION_WITH_POLICY_REVISION : VERSION;
+  }
+
+  boolean isFormatOf(byte[] record) {
+    return record.length >= Integer.BYTES
+        && ByteBuffer.wrap(record).order(ByteOrder.LITTLE_ENDIAN).getInt() == magic;
   }
 
   int getMagic() {

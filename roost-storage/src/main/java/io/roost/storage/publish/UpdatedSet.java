@@ -3,13 +3,12 @@ package io.roost.storage.publish;
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.SegmentObject;
+import io.roost.storage.metadata.ChangeEncoder;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** A view of a base version with an update applied. Only the update's chunks are recomputed. */
 public final class UpdatedSet implements IdSet {
@@ -50,19 +49,18 @@ public final class UpdatedSet implements IdSet {
     return diff;
   }
 
-  /** Returns the ids whose membership differs from the base's. {@link #getDiff} counts them. */
-  InvertedIds listInvertedIds() {
-    IntStream.Builder ids = IntStream.builder();
+  /** Adds the ids whose membership differs from the base's. {@link #getDiff} counts them. */
+  void encodeChange(ChangeEncoder change) {
     long[] words = new long[Chunks.WORD_COUNT];
     long[] baseWords = new long[Chunks.WORD_COUNT];
     for (int key : changedKeys.stream().toArray()) {
       computeChunk(key, words, baseWords);
       decodeOrClear(base, key, baseWords);
-      BitSet values = BitSet.valueOf(words);
-      values.xor(BitSet.valueOf(baseWords));
-      values.stream().forEach(value -> ids.add((key << 16) | value));
+      for (int index = 0; index < words.length; index++) {
+        words[index] ^= baseWords[index];
+      }
+      change.addChunk(key, words);
     }
-    return InvertedIds.of(ids.build());
   }
 
   @Override

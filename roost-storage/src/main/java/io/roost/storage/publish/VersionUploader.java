@@ -5,7 +5,7 @@ import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
-import io.roost.storage.metadata.ChangeSet;
+import io.roost.storage.metadata.ChangeEncoder;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Uploads a version's object, and in parallel an update's ids and change set. Blocking. */
+/** Uploads a version's object, and in parallel its change set and an update's ids. Blocking. */
 final class VersionUploader {
   /** How long the upload of a change set may outlast that of its object. */
   private static final int CHANGE_SET_TIMEOUT_MILLIS = 200;
@@ -31,15 +31,30 @@ final class VersionUploader {
 
   SegmentVersion uploadVersion(
       ObjectKey key, IdSet ids, @Nullable SegmentVersion base, boolean isUpdate) {
-    if (!isUpdate || !(ids instanceof UpdatedSet updated)) {
-      return ObjectUploader.uploadObject(store, retrier, key, ids);
-    }
     CompletableFuture<Void> idUpload =
-        CompletableFuture.runAsync(
-            () -> uploadIds(key, updated.getUpdate()), environment.executor());
-    CompletableFuture<Void> changeSetUpload = startChangeSetUpload(key, updated, base);
-    SegmentVersion version = ObjectUploader.uploadObject(store, retrier, key, ids);
-    changeSetUpload
+        isUpdate && ids instanceof UpdatedSet updated
+            ? CompletableFuture.runAsync(
+                () -> uploadIds(key, updated.getUpdate()), environment.executor())
+            : CompletableFuture.allOf();
+    IdSet content = ids;
+    CompletableFuture<Void> changeUpload = CompletableFuture.allOf();
+    boolean hasBase = base != null && base.version() == key.version() - 1;
+    if (base != null && hasBase && isUpdate && ids instanceof UpdatedSet updated) {
+      SetDiff diff = updated.getDiff();
+      if (ChangeEncoder.isWrittenFor(base, diff.addedCount() + diff.removedCount())) {
+        var change = new ChangeEncoder(base);
+        updated.encodeChange(change);
+        changeUpload = uploadChange(key, change);
+      }
+    } else if (base != null && hasBase && BaseComparison.isApplicable(ids, base)) {
+      var comparison = new BaseComparison(ids, base, store, environment);
+      content = comparison;
+      changeUpload = comparison.getChange().thenCompose(change -> uploadChange(key, change));
+    }
+    SegmentVersion version = ObjectUploader.uploadObject(store, retrier, key, content);
+    // A change set is only a hint, so it gets one attempt, whose failure is ignored.
+    changeUpload
+        .exceptionally(_ -> null)
         .completeOnTimeout(null, CHANGE_SET_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
     StorageEnvironment.joinFuture(idUpload);
@@ -52,19 +67,13 @@ final class VersionUploader {
     retrier.run(() -> store.put(key, content, WriteCondition.NONE));
   }
 
-  /** A change set is only a hint, so it gets one attempt, whose failure is ignored. */
-  private CompletableFuture<Void> startChangeSetUpload(
-      ObjectKey key, UpdatedSet updated, @Nullable SegmentVersion base) {
-    SetDiff diff = updated.getDiff();
-    if (base == null
-        || base.version() != key.version() - 1
-        || !ChangeSet.isWrittenFor(base, diff.addedCount() + diff.removedCount())) {
-      return CompletableFuture.allOf();
-    }
-    byte[] content = new ChangeSet(base, updated.listInvertedIds()).encode(key.nonce());
-    return CompletableFuture.runAsync(
-            () -> store.put(ChangeSet.getKey(key.format()), content, WriteCondition.NONE),
-            environment.executor())
-        .exceptionally(_ -> null);
+  private CompletableFuture<Void> uploadChange(ObjectKey key, ChangeEncoder change) {
+    return CompletableFuture.allOf(
+        change.finish(key.format(), key.nonce()).entrySet().stream()
+            .map(content ->
+                CompletableFuture.runAsync(
+                    () -> store.put(content.getKey(), content.getValue(), WriteCondition.NONE),
+                    environment.executor()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 }
