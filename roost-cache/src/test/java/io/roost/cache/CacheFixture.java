@@ -173,6 +173,7 @@ final class CacheFixture implements RangeFetcher {
       long offset,
       int length,
       Priority priority,
+      double expectedHits,
       Consumer<MemorySegment> verifier) {
     if (refusesPrefetch && priority == Priority.PREFETCH) {
       return CompletableFuture.failedFuture(

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A failure with a stable {@link ErrorCode}. */
 public class RoostException extends RuntimeException {
-  private static final int DEFAULT_RETRY_AFTER_MILLIS = 100;
+  public static final int DEFAULT_RETRY_AFTER_MILLIS = 100;
 
   private final ErrorCode code;
   private final int retryAfterMillis;

@@ -200,6 +200,7 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(resolver::close);
     resolver.deferSwitches(fleet::isHot);
+    resolver.limitPointerReads(fetcher::tryAcquirePointerRead);
     cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);

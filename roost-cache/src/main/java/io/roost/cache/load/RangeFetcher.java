@@ -43,22 +43,24 @@ public interface RangeFetcher {
    * <p>It fails with a {@code RoostException}: {@code overloaded} when it cannot start in time,
    * {@code store_unavailable} when retries are exhausted, {@code version_expired} when the object
    * is missing, and {@code corrupt_data} when {@code verifier} throws for repeated reads.
+   *
+   * @param expectedHits orders the reads that wait
    */
   CompletableFuture<FetchedRange> fetch(
       String objectKey,
       long offset,
       int length,
       Priority priority,
+      double expectedHits,
       Consumer<MemorySegment> verifier);
 
-  /** As above. While the store limits requests, reads with more {@code expectedHits} go first. */
+  /** As above, with the priority's default hits. */
   default CompletableFuture<FetchedRange> fetch(
       String objectKey,
       long offset,
       int length,
       Priority priority,
-      double expectedHits,
       Consumer<MemorySegment> verifier) {
-    return fetch(objectKey, offset, length, priority, verifier);
+    return fetch(objectKey, offset, length, priority, priority.getDefaultHits(), verifier);
   }
 }

@@ -162,7 +162,7 @@ final class FillFleet {
       this.member = member;
       var store =
           new StorePageSource(
-              (_, offset, length, _, verifier) -> readStore(offset, length, verifier));
+              (_, offset, length, _, _, verifier) -> readStore(offset, length, verifier));
       server =
           new FillServer(
               new PageSource() {

@@ -5,13 +5,16 @@ import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.StoreException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +23,53 @@ final class Fetch {
   /** Corruption in transit does not repeat this often, so the stored bytes are corrupt. */
   private static final int MAX_CORRUPT_READ_COUNT = 4;
 
+  /** The time that a fetch has left if it starts as late as it may. */
+  private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The {@link #bufferRequest} of a fetch that is not deferred. */
+  static final CompletableFuture<?> NOW = CompletableFuture.allOf();
+
+  /** One GET in flight. Only its thread changes it. */
+  static final class Attempt {
+    enum Phase {
+      SENT,
+      WAITING_FOR_BUFFER,
+      RECEIVING
+    }
+
+    /** Whether it was sent while its fetch was deferred. */
+    final boolean isEarly;
+
+    final Thread thread;
+    final long sentNanos = System.nanoTime();
+
+    /** {@link #sentNanos} plus the wait for a buffer. */
+    volatile long startNanos = sentNanos;
+
+    volatile Phase phase = Phase.SENT;
+
+    Attempt(boolean isEarly, Consumer<Attempt> body) {
+      this.isEarly = isEarly;
+      this.thread = VirtualThreads.createUnstarted(() -> body.accept(this));
+    }
+  }
+
   final String objectKey;
   final long offset;
   final int length;
   final Priority priority;
-  final FetchLimits limits;
+  final CompletableFuture<?> bufferRequest;
   final StoreReadQueue.Read<Fetch> read;
   final Consumer<MemorySegment> verifier;
   final CompletableFuture<FetchedRange> result = new CompletableFuture<>();
   final List<Attempt> attempts = new ArrayList<>(2);
   int failureCount;
 
-  /** Whether a buffer was granted. The fetch or one of its attempts then always owns one. */
-  boolean hasBuffer;
-
   /** When the backoff after the last failure ends. */
   long retryNanos = System.nanoTime();
 
-  private @Nullable MemorySegment idleBuffer;
-  private long timeoutStartNanos;
+  long timeoutStartNanos = retryNanos;
+
   private int corruptReadCount;
   private @Nullable Throwable lastFailure;
 
@@ -48,6 +79,7 @@ final class Fetch {
       int length,
       Priority priority,
       double expectedHits,
+      CompletableFuture<?> bufferRequest,
       Consumer<MemorySegment> verifier) {
     if (offset < 0 || length < 1 || length > RangeFetcher.MAX_LENGTH) {
       throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
@@ -56,39 +88,21 @@ final class Fetch {
     this.offset = offset;
     this.length = length;
     this.priority = priority;
-    this.limits = FetchLimits.of(priority);
+    this.bufferRequest = bufferRequest;
     this.verifier = verifier;
     this.read = new StoreReadQueue.Read<>(this, objectKey, priority, expectedHits);
   }
 
-  void startTimeout(long now) {
-    timeoutStartNanos = now;
+  long getStartDeadlineNanos() {
+    return timeoutStartNanos + read.getStartTimeoutNanos();
   }
 
-  /** Returns when this fetch must have started or, once it has a buffer, ended. */
   long getDeadlineNanos() {
-    return timeoutStartNanos + getTimeout().toNanos();
+    return getStartDeadlineNanos() + TRANSFER_TIMEOUT_NANOS;
   }
 
-  private Duration getTimeout() {
-    return hasBuffer ? limits.totalTimeout() : limits.startTimeout();
-  }
-
-  /** Keeps {@code buffer} for the next response. Returns false if one is kept already. */
-  boolean offerBuffer(MemorySegment buffer) {
-    if (idleBuffer != null) {
-      return false;
-    }
-    idleBuffer = buffer;
-    attempts.forEach(Attempt::resume);
-    return true;
-  }
-
-  /** Transfers the kept buffer to the caller, or returns null if there is none. */
-  @Nullable MemorySegment takeBuffer() {
-    MemorySegment buffer = idleBuffer;
-    idleBuffer = null;
-    return buffer;
+  boolean hasAttempt(Attempt.Phase phase) {
+    return attempts.stream().anyMatch(attempt -> attempt.phase == phase);
   }
 
   /** Returns the error that ends this fetch, or null if it should be retried. */
@@ -103,8 +117,10 @@ final class Fetch {
             case INVALID_RANGE -> ErrorCode.CORRUPT_DATA;
             default -> storeFailure.isTransient() ? null : ErrorCode.STORE_UNAVAILABLE;
           };
+    } else if (failure instanceof ExecutionException refusal) {
+      return RoostException.from(refusal);
     } else {
-      code = ErrorCode.INTERNAL;
+      code = failure instanceof InterruptedException ? null : ErrorCode.INTERNAL;
     }
     return code == null ? null : createError(code, "failed");
   }
@@ -119,15 +135,19 @@ final class Fetch {
   }
 
   RoostException createTimeoutError() {
-    long millis = getTimeout().toMillis();
-    return hasBuffer
-        ? createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms")
-        : createError(
-            ErrorCode.OVERLOADED,
-            "got no buffer, connection or share of the store's request rate in " + millis + " ms");
+    long millis = (getDeadlineNanos() - timeoutStartNanos) / 1_000_000;
+    return hasAttempt(Attempt.Phase.WAITING_FOR_BUFFER)
+        ? Overload.createRefusal("a store read got no buffer in " + millis + " ms")
+        : createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms");
   }
 
-  RoostException createError(ErrorCode code, String outcome) {
+  RoostException createQueueRefusal() {
+    long millis = read.getStartTimeoutNanos() / 1_000_000;
+    return Overload.createRefusal(
+        "a store read gets no connection or share of the request rate in " + millis + " ms");
+  }
+
+  private RoostException createError(ErrorCode code, String outcome) {
     ObjectKey key = ObjectKey.parse(objectKey).orElse(null);
     if (code == ErrorCode.VERSION_EXPIRED && key != null) {
       String message =

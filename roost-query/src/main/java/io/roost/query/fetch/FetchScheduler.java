@@ -3,8 +3,11 @@ package io.roost.query.fetch;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.peer.RangeFutures;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
+import io.roost.query.fetch.Fetch.Attempt;
 import io.roost.query.fetch.FetchStatistics.Counter;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -18,12 +21,14 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,30 +37,34 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
 /**
- * Runs ranged GETs in the order of a {@link StoreReadQueue}, within a fixed buffer pool.
+ * Runs ranged GETs in the order of a {@link StoreReadQueue}, with retries and hedges.
  *
  * <p>An active fetch is deferred, waiting in the queue, in flight with one or more attempts, or in
  * backoff. A hedge puts a fetch that is in flight back in the queue. Each attempt is a virtual
- * thread, which takes the fetch's buffer when its response starts, or a second buffer if that one
- * is taken.
- *
- * <p>Invariant: a buffer has one owner, and only the owner returns it to the pool. That is the
- * fetch, then an attempt until its GET has returned, then the caller if the attempt won or the
- * fetch again if it failed. So a retry never waits for memory. A timeout or cancellation only
- * interrupts the attempt, so a late response can never overwrite a buffer that was reused.
+ * thread, which takes a buffer only once its response has started. It owns that buffer until its
+ * GET has returned, so a late response can never overwrite a buffer that was reused.
  *
  * <p>One lock guards all state. It is never held during I/O, verification or the completion of a
  * future. A timer thread applies timeouts, retries and hedges while any fetch is active.
  */
 public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoCloseable {
+  /** For checks and batches. Batches leave a fifth to checks. */
+  static final int MAX_CHECK_REQUESTS = 160;
+
+  /** For prefetches and scans. */
+  private static final int MAX_BACKGROUND_REQUESTS = 96;
+
+  /** GETs of deferred fetches. Each can fill a socket buffer of 256 KiB. */
+  static final int MAX_EARLY_REQUESTS = 64;
+
   /** The most GETs in flight. The store needs a connection pool of this size. */
   public static final int MAX_CONNECTIONS =
-      FetchDispatcher.MAX_CHECK_REQUESTS
-          + FetchDispatcher.MAX_BACKGROUND_REQUESTS
-          + FetchDispatcher.MAX_EARLY_REQUESTS;
+      MAX_CHECK_REQUESTS + MAX_BACKGROUND_REQUESTS + MAX_EARLY_REQUESTS;
+
+  /** Bounds the heap of one priority's fetches, which peers can start without admission. */
+  static final int MAX_ACTIVE_FETCHES = 2048;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 8;
-  private static final int MAX_BUFFER_WAIT_TICKS = 50;
   private static final long TICK_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -63,17 +72,26 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private final ObjectStore store;
   private final long bufferPoolBytes;
   private final Thread timer;
-  private final Object lock = new Object();
   private final BufferPool pool;
-  private final HedgePolicy hedgePolicy = new HedgePolicy();
-  private final FetchDispatcher dispatcher;
-  private final StoreReadQueue<Fetch> queue = new StoreReadQueue<>(System.nanoTime());
-  private final FetchCounters counters = new FetchCounters();
-  private final Set<Fetch> activeFetches = new HashSet<>();
-  private final Map<Priority, Integer> activeCounts = new EnumMap<>(Priority.class);
-  private long fillBytes;
   private volatile boolean isClosed;
   private volatile Predicate<String> isCurrentObject = _ -> false;
+
+  private final Object lock = new Object();
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final StoreReadQueue<Fetch> queue = new StoreReadQueue<>(System.nanoTime());
+  private final Map<Priority, Map<Counter, Long>> counts = new EnumMap<>(Priority.class);
+  private final Map<Priority, Set<Fetch>> activeFetches = new EnumMap<>(Priority.class);
+
+  /** The deferred fetches that have sent no GET. */
+  private final SequencedSet<Fetch> deferredFetches = new LinkedHashSet<>();
+
+  /** The fetches that have sent a GET and are not deferred. */
+  private final Set<Fetch> startedFetches = new LinkedHashSet<>();
+
+  /** The attempts in flight, apart from the early ones. */
+  private final Map<Priority, Integer> requestCounts = new EnumMap<>(Priority.class);
+
+  private int earlyRequestCount;
 
   /** Allocates the pool, of at least 4 MiB. Closing the scheduler leaves {@code store} open. */
   public FetchScheduler(ObjectStore store, long bufferPoolBytes) {
@@ -83,7 +101,6 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     this.store = store;
     this.bufferPoolBytes = bufferPoolBytes;
     this.pool = new BufferPool(bufferPoolBytes);
-    this.dispatcher = new FetchDispatcher(queue, pool, counters, this::runAttempt);
     this.timer = Thread.ofPlatform().daemon().name("roost-fetch-timer").start(this::runTimer);
   }
 
@@ -121,6 +138,13 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     }
   }
 
+  /** Pays for one pointer read before any data read, or returns false if the store is too busy. */
+  public boolean tryAcquirePointerRead() {
+    synchronized (lock) {
+      return queue.tryStartPointerRead(System.nanoTime());
+    }
+  }
+
   /** Returns the reads per second to which throttling limits {@code objectKey}, or infinity. */
   public double getRateLimit(String objectKey) {
     synchronized (lock) {
@@ -139,20 +163,10 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       long offset,
       int length,
       Priority priority,
-      Consumer<MemorySegment> verifier) {
-    return fetch(objectKey, offset, length, priority, priority.getDefaultHits(), verifier);
-  }
-
-  @Override
-  public CompletableFuture<FetchedRange> fetch(
-      String objectKey,
-      long offset,
-      int length,
-      Priority priority,
       double expectedHits,
       Consumer<MemorySegment> verifier) {
     return submitFetch(
-        new Fetch(objectKey, offset, length, priority, expectedHits, verifier), false);
+        new Fetch(objectKey, offset, length, priority, expectedHits, Fetch.NOW, verifier));
   }
 
   @Override
@@ -162,82 +176,32 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       int length,
       CompletableFuture<?> bufferRequest,
       Consumer<MemorySegment> verifier) {
-    var fetch = new Fetch(objectKey, offset, length, Priority.SCAN, 0, verifier);
-    boolean isDeferred = !bufferRequest.isDone();
-    CompletableFuture<FetchedRange> result = submitFetch(fetch, isDeferred);
-    if (isDeferred) {
-      var _ = bufferRequest.thenRun(() -> requestBuffer(fetch));
-    }
-    return result;
-  }
-
-  private void requestBuffer(Fetch fetch) {
-    synchronized (lock) {
-      if (activeFetches.contains(fetch)) {
-        var _ = dispatcher.requestBuffer(fetch);
-      }
-    }
-  }
-
-  private CompletableFuture<FetchedRange> submitFetch(Fetch fetch, boolean isDeferred) {
-    if (tryEnqueue(fetch, isDeferred)) {
-      var _ =
-          fetch.result.handle((_, failure) -> failure != null && endFailedFetch(fetch, failure));
-    } else {
-      fetch.result.completeExceptionally(
-          isClosed
-              ? fetch.createError(ErrorCode.OVERLOADED, "was refused by a shutdown")
-              : fetch.limits.refusal());
-    }
-    return fetch.result;
+    return submitFetch(
+        new Fetch(objectKey, offset, length, Priority.SCAN, 0, bufferRequest, verifier));
   }
 
   /**
    * Returns a buffer for bytes from another source than the store. It fails with {@code overloaded}
-   * if none is free: for a check at once, and otherwise after {@link #MAX_BUFFER_WAIT_TICKS}.
+   * if none is free: at once for a check, which then reads the store.
    */
   public CompletableFuture<FetchedRange> allocateBuffer(int length, Priority priority) {
-    var result = new CompletableFuture<FetchedRange>();
-    pollBuffer(length, priority, priority == Priority.CHECK ? 0 : MAX_BUFFER_WAIT_TICKS, result);
-    return result;
-  }
-
-  private void pollBuffer(
-      int length, Priority priority, int remainingTicks, CompletableFuture<FetchedRange> result) {
-    FetchedRange buffer = tryAllocateBuffer(length, priority);
-    if (buffer == null && remainingTicks > 0 && !result.isDone()) {
-      CompletableFuture.delayedExecutor(
-              TICK_NANOS, TimeUnit.NANOSECONDS, VirtualThreads::startThread)
-          .execute(() -> pollBuffer(length, priority, remainingTicks - 1, result));
-    } else if (buffer == null) {
-      result.completeExceptionally(
-          new RoostException(ErrorCode.OVERLOADED, "no buffer of " + length + " bytes is free"));
-    } else if (!result.complete(buffer)) {
-      buffer.close();
+    // A scan never holds this buffer while it waits for a store read.
+    var buffer = pool.allocateBuffer(length, priority, priority != Priority.SCAN);
+    if (!buffer.isDone() && (priority == Priority.CHECK || isClosed)) {
+      buffer.completeExceptionally(Overload.createRefusal("no fetch buffer is free"));
+    } else if (!buffer.isDone()) {
+      LockSupport.unpark(timer);
     }
-  }
-
-  private @Nullable FetchedRange tryAllocateBuffer(int length, Priority priority) {
-    synchronized (lock) {
-      // A fill may hold this buffer while its store read waits for another. A scan never does.
-      int chargedBytes = priority == Priority.SCAN ? 0 : length;
-      MemorySegment buffer =
-          isClosed || fillBytes + chargedBytes > bufferPoolBytes / 2
-              ? null
-              : pool.tryAllocate(length, priority);
-      if (buffer == null) {
-        return null;
-      }
-      fillBytes += chargedBytes;
-      return new PooledRange(buffer, chargedBytes);
-    }
+    return buffer;
   }
 
   public FetchStatistics getStatistics() {
     synchronized (lock) {
+      Map<Priority, Map<Counter, Long>> copy = new EnumMap<>(Priority.class);
+      counts.forEach((priority, values) -> copy.put(priority, Map.copyOf(values)));
       return new FetchStatistics(
-          counters.copyCounts(),
-          counters.inFlightCount,
+          copy,
+          earlyRequestCount + requestCounts.values().stream().mapToInt(count -> count).sum(),
           queue.getQueuedCount(),
           pool.getUsedBytes(),
           queue.getRateLimit(System.nanoTime()));
@@ -250,35 +214,109 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     List<Fetch> cancelled;
     synchronized (lock) {
       isClosed = true;
-      cancelled = List.copyOf(activeFetches);
+      cancelled = activeFetches.values().stream().flatMap(Set::stream).toList();
       cancelled.forEach(this::deactivateFetch);
     }
     LockSupport.unpark(timer);
-    for (Fetch fetch : cancelled) {
-      fetch.result.completeExceptionally(
-          fetch.createError(ErrorCode.OVERLOADED, "was cancelled by a shutdown"));
+    cancelled.forEach(fetch -> fetch.result.completeExceptionally(Overload.createShutdownError()));
+  }
+
+  private CompletableFuture<FetchedRange> submitFetch(Fetch fetch) {
+    boolean isDeferred = !fetch.bufferRequest.isDone();
+    synchronized (lock) {
+      addCount(fetch, Counter.FETCHES, 1);
+      Set<Fetch> active = getActiveFetches(fetch);
+      if (isClosed) {
+        return CompletableFuture.failedFuture(Overload.createShutdownError());
+      } else if (active.size() == MAX_ACTIVE_FETCHES
+          || !(isDeferred
+              ? deferredFetches.add(fetch)
+              : queue.offerRead(fetch.read, fetch.getStartDeadlineNanos(), System.nanoTime()))) {
+        addCount(fetch, Counter.REFUSALS, 1);
+        return CompletableFuture.failedFuture(fetch.createQueueRefusal());
+      }
+      if (active.isEmpty()) {
+        LockSupport.unpark(timer);
+      }
+      active.add(fetch);
+      startRequests();
+    }
+    if (isDeferred) {
+      var _ = fetch.bufferRequest.thenRun(() -> resumeFetch(fetch));
+    }
+    var _ = fetch.result.handle((_, failure) -> failure != null && endFailedFetch(fetch, failure));
+    return fetch.result;
+  }
+
+  /** Starts the timeouts of a deferred fetch. */
+  private void resumeFetch(Fetch fetch) {
+    synchronized (lock) {
+      fetch.timeoutStartNanos = System.nanoTime();
+      if (deferredFetches.remove(fetch)) {
+        queue.requeueRead(fetch.read, fetch.getStartDeadlineNanos(), System.nanoTime());
+        startRequests();
+      } else if (getActiveFetches(fetch).contains(fetch)) {
+        startedFetches.add(fetch);
+      }
     }
   }
 
-  private boolean tryEnqueue(Fetch fetch, boolean isDeferred) {
-    synchronized (lock) {
-      counters.addCount(fetch.priority, Counter.FETCHES, 1);
-      if (isClosed
-          || activeCounts.getOrDefault(fetch.priority, 0) == fetch.limits.maxActiveCount()
-          || !(isDeferred || dispatcher.requestBuffer(fetch))) {
-        counters.addCount(fetch.priority, Counter.REFUSALS, 1);
-        return false;
-      }
-      if (activeFetches.isEmpty()) {
-        LockSupport.unpark(timer);
-      }
-      activeFetches.add(fetch);
-      activeCounts.merge(fetch.priority, 1, Integer::sum);
-      if (isDeferred) {
-        dispatcher.deferFetch(fetch);
-      }
-      return true;
+  private Set<Fetch> getActiveFetches(Fetch fetch) {
+    return activeFetches.computeIfAbsent(fetch.priority, _ -> new HashSet<>());
+  }
+
+  private void addCount(Fetch fetch, Counter counter, long amount) {
+    counts
+        .computeIfAbsent(fetch.priority, _ -> new EnumMap<>(Counter.class))
+        .merge(counter, amount, Long::sum);
+  }
+
+  private void startRequests() {
+    long nowNanos = System.nanoTime();
+    queue.startReads(
+        nowNanos, fetch -> hasConnection(fetch.priority) && startAttempt(fetch, false));
+    while (!deferredFetches.isEmpty()
+        && earlyRequestCount < MAX_EARLY_REQUESTS
+        && Double.isInfinite(queue.getRateLimit(deferredFetches.getFirst().objectKey, nowNanos))) {
+      Fetch fetch = deferredFetches.removeFirst();
+      queue.recordStart(fetch.read, nowNanos);
+      var _ = startAttempt(fetch, true);
     }
+  }
+
+  private boolean hasConnection(Priority priority) {
+    int batchCount = getRequestCount(Priority.BATCH);
+    return switch (priority) {
+      case CHECK, BATCH ->
+          getRequestCount(Priority.CHECK) + batchCount < MAX_CHECK_REQUESTS
+              && (priority == Priority.CHECK || batchCount < MAX_CHECK_REQUESTS * 4 / 5);
+      case PREFETCH, SCAN ->
+          getRequestCount(Priority.PREFETCH) + getRequestCount(Priority.SCAN)
+              < MAX_BACKGROUND_REQUESTS;
+    };
+  }
+
+  private int getRequestCount(Priority priority) {
+    return requestCounts.getOrDefault(priority, 0);
+  }
+
+  private void addRequests(Fetch fetch, Attempt attempt, int count) {
+    if (attempt.isEarly) {
+      earlyRequestCount += count;
+    } else {
+      requestCounts.merge(fetch.priority, count, Integer::sum);
+    }
+  }
+
+  private boolean startAttempt(Fetch fetch, boolean isEarly) {
+    var attempt = new Attempt(isEarly, self -> runAttempt(fetch, self));
+    if (!isEarly) {
+      startedFetches.add(fetch);
+    }
+    addRequests(fetch, attempt, 1);
+    addCount(fetch, Counter.REQUESTS, 1);
+    attempt.thread.start();
+    return fetch.attempts.add(attempt);
   }
 
   private boolean endFailedFetch(Fetch fetch, Throwable failure) {
@@ -295,58 +333,45 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
 
   /** Returns whether {@code fetch} was still active, in which case the caller completes it. */
   private boolean deactivateFetch(Fetch fetch) {
-    if (!activeFetches.remove(fetch)) {
+    if (!getActiveFetches(fetch).remove(fetch)) {
       return false;
     }
-    activeCounts.merge(fetch.priority, -1, Integer::sum);
-    dispatcher.removeFetch(fetch);
+    queue.removeRead(fetch.read);
+    startedFetches.remove(fetch);
+    deferredFetches.remove(fetch);
     fetch.attempts.forEach(attempt -> attempt.thread.interrupt());
     return true;
   }
 
   private void runAttempt(Fetch fetch, Attempt attempt) {
+    CompletableFuture<FetchedRange> buffer = null;
     boolean isReceived = false;
-    MemorySegment buffer;
     try {
       try (RangeResponse response = store.openRange(fetch.objectKey, fetch.offset, fetch.length)) {
-        buffer = awaitBuffer(fetch, attempt);
-        response.readBody(buffer);
+        long waitStartNanos = System.nanoTime();
+        attempt.phase = Attempt.Phase.WAITING_FOR_BUFFER;
+        fetch.bufferRequest.get();
+        buffer = pool.allocateBuffer(fetch.length, fetch.priority, false);
+        MemorySegment bytes = buffer.get().getBytes();
+        attempt.startNanos = attempt.sentNanos + System.nanoTime() - waitStartNanos;
+        attempt.phase = Attempt.Phase.RECEIVING;
+        response.readBody(bytes);
       }
       isReceived = true;
-      fetch.verifier.accept(buffer);
-    } catch (RuntimeException | Error failure) {
+      fetch.verifier.accept(buffer.resultNow().getBytes());
+    } catch (InterruptedException | ExecutionException | RuntimeException | Error failure) {
       RoostException error =
           recordFailure(fetch, attempt, failure, isReceived && failure instanceof RuntimeException);
+      if (buffer != null) {
+        RangeFutures.discardResult(buffer);
+      }
       if (error != null) {
         fetch.result.completeExceptionally(error);
       }
       return;
     }
-    PooledRange range = new PooledRange(buffer, 0);
-    if (!recordSuccess(fetch, attempt) || !fetch.result.complete(range)) {
-      range.close();
-    }
-  }
-
-  private MemorySegment awaitBuffer(Fetch fetch, Attempt attempt) {
-    while (true) {
-      synchronized (lock) {
-        if (attempt.thread.isInterrupted() || !activeFetches.contains(fetch)) {
-          throw new StoreException(
-              StoreException.Kind.UNAVAILABLE, "the GET was aborted while it waited for a buffer");
-        }
-        attempt.buffer = fetch.takeBuffer();
-        if (!fetch.hasBuffer) {
-          attempt.suspend();
-          dispatcher.dispatchWaiting();
-        } else if (attempt.buffer == null) {
-          attempt.buffer = pool.tryAllocate(fetch.length, fetch.priority);
-        }
-        if (attempt.buffer != null) {
-          return attempt.buffer;
-        }
-      }
-      LockSupport.park();
+    if (!recordSuccess(fetch, attempt) || !fetch.result.complete(buffer.resultNow())) {
+      buffer.resultNow().close();
     }
   }
 
@@ -355,10 +380,10 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     synchronized (lock) {
       endCurrentAttempt(fetch, attempt);
       queue.recordResponse(fetch.read, false, attempt.sentNanos, System.nanoTime());
-      hedgePolicy.recordSuccess(fetch, attempt.getElapsedNanos(System.nanoTime()));
-      counters.addCount(fetch.priority, Counter.BYTES, fetch.length);
+      hedgePolicy.recordSuccess(fetch, System.nanoTime() - attempt.startNanos);
+      addCount(fetch, Counter.BYTES, fetch.length);
       boolean isFirst = deactivateFetch(fetch);
-      dispatcher.dispatchWaiting();
+      startRequests();
       return isFirst;
     }
   }
@@ -373,19 +398,15 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
                     && isCurrentObject.test(fetch.objectKey)));
     synchronized (lock) {
       endCurrentAttempt(fetch, attempt);
-      MemorySegment buffer = attempt.buffer;
-      if (buffer != null && !(activeFetches.contains(fetch) && fetch.offerBuffer(buffer))) {
-        pool.releaseBuffer(buffer);
-      }
       if (isCorrupt || isObjectDamaged) {
-        counters.addCount(fetch.priority, Counter.CORRUPT_READS, 1);
+        addCount(fetch, Counter.CORRUPT_READS, 1);
       } else if (failure instanceof StoreException storeFailure
           && storeFailure.getKind() == StoreException.Kind.THROTTLED) {
-        counters.addCount(fetch.priority, Counter.THROTTLED_REQUESTS, 1);
+        addCount(fetch, Counter.THROTTLED_REQUESTS, 1);
         queue.recordResponse(fetch.read, true, attempt.sentNanos, System.nanoTime());
       }
       RoostException error = null;
-      if (activeFetches.contains(fetch)) {
+      if (getActiveFetches(fetch).contains(fetch)) {
         error = isCorrupt ? fetch.recordCorruptRead(failure) : fetch.recordFailure(failure);
         Duration backoff =
             StoreRetrier.computeBackoff(fetch.failureCount, ThreadLocalRandom.current());
@@ -394,7 +415,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       if (error != null) {
         deactivateFailedFetch(fetch, error);
       }
-      dispatcher.dispatchWaiting();
+      startRequests();
       return error;
     }
   }
@@ -403,18 +424,15 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     fetch.attempts.remove(attempt);
     // The caller's callbacks run on this thread, and must not see an interrupt meant for the GET.
     Thread.interrupted();
-    attempt.suspend();
-    counters.inFlightCount--;
+    addRequests(fetch, attempt, -1);
   }
 
   private void deactivateFailedFetch(Fetch fetch, RoostException error) {
     deactivateFetch(fetch);
-    counters.addCount(
-        fetch.priority,
-        error.getCode() == ErrorCode.OVERLOADED ? Counter.REFUSALS : Counter.FAILURES,
-        1);
+    addCount(
+        fetch, error.getCode() == ErrorCode.OVERLOADED ? Counter.REFUSALS : Counter.FAILURES, 1);
     if (error.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-      counters.addCount(fetch.priority, Counter.UNAVAILABLE_READS, 1);
+      addCount(fetch, Counter.UNAVAILABLE_READS, 1);
     }
   }
 
@@ -424,61 +442,50 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       boolean isIdle;
       synchronized (lock) {
         long now = System.nanoTime();
-        dispatcher.dispatchWaiting();
-        Fetch blocked = dispatcher.findBlockedScanFetch(now);
-        if (blocked != null) {
-          timedOut.put(blocked, blocked.createError(ErrorCode.OVERLOADED, "found no free buffer"));
-        }
-        for (Fetch fetch; (fetch = queue.pollExpiredRead(now)) != null; ) {
-          timedOut.put(fetch, fetch.createTimeoutError());
-        }
-        for (Fetch fetch : dispatcher.startedFetches) {
+        for (Fetch fetch : startedFetches) {
           if (now - fetch.getDeadlineNanos() >= 0) {
             timedOut.put(fetch, fetch.createTimeoutError());
             hedgePolicy.recordTimeout(fetch);
-          } else if (now - fetch.retryNanos >= 0) {
+          } else if (now - fetch.retryNanos >= 0 && !fetch.read.isQueued()) {
             retryOrHedge(fetch, now);
           }
         }
+        for (Fetch fetch; (fetch = queue.pollExpiredRead(now)) != null; ) {
+          timedOut.putIfAbsent(fetch, fetch.createQueueRefusal());
+        }
         timedOut.forEach(this::deactivateFailedFetch);
-        dispatcher.dispatchWaiting();
-        isIdle = activeFetches.isEmpty() && timedOut.isEmpty();
+        startRequests();
+        isIdle = activeFetches.values().stream().allMatch(Set::isEmpty);
       }
       timedOut.forEach((fetch, error) ->
           VirtualThreads.startThread(() -> fetch.result.completeExceptionally(error)));
-      LockSupport.parkNanos(isIdle ? Long.MAX_VALUE : TICK_NANOS);
+      pool.dispatchRequests();
+      LockSupport.parkNanos(isIdle && !pool.hasRequests() ? Long.MAX_VALUE : TICK_NANOS);
     }
   }
 
   private void retryOrHedge(Fetch fetch, long now) {
     if (fetch.attempts.isEmpty()) {
-      if (!fetch.read.isQueued()) {
-        queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
-        counters.addCount(fetch.priority, Counter.RETRIES, 1);
-      }
+      queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
+      addCount(fetch, Counter.RETRIES, 1);
       return;
     }
-    // A slow body means a busy link. Repeating prefetches then keeps it congested.
-    if (fetch.priority == Priority.PREFETCH && fetch.attempts.getFirst().buffer != null) {
-      return;
-    }
-    if (fetch.read.isQueued()) {
+    // A slow body usually means a busy CPU or link, which a duplicate would make worse.
+    boolean isReceiving = fetch.hasAttempt(Attempt.Phase.RECEIVING);
+    if (fetch.hasAttempt(Attempt.Phase.WAITING_FOR_BUFFER)
+        || (isReceiving && fetch.priority == Priority.PREFETCH)) {
       return;
     }
     long delayNanos = hedgePolicy.getDelayNanos(fetch.length);
-    long elapsedNanos = fetch.attempts.getLast().getElapsedNanos(now);
-    // A scan's slow body usually means a busy CPU or link, which a duplicate would make worse.
-    boolean isReceivingScan =
-        fetch.priority == Priority.SCAN && fetch.attempts.getLast().buffer != null;
+    long elapsedNanos = now - fetch.attempts.getLast().startNanos;
     // The delay doubles with each attempt, because the whole fleet may be hedging this range.
     if (elapsedNanos > delayNanos << (fetch.attempts.size() - 1)
-        && !isReceivingScan
+        && !(isReceiving && fetch.priority == Priority.SCAN)
         && fetch.priority != Priority.PREFETCH
         && fetch.attempts.size() < MAX_CONCURRENT_ATTEMPTS
-        && hedgePolicy.canHedge(fetch)) {
+        && hedgePolicy.tryHedge(fetch)) {
       queue.requeueRead(fetch.read, fetch.getDeadlineNanos(), now);
-      hedgePolicy.recordHedge();
-      counters.addCount(fetch.priority, Counter.HEDGES, 1);
+      addCount(fetch, Counter.HEDGES, 1);
       return;
     }
     // The timeout grows with each failure, so that a store slower than it can still be read. It
@@ -489,34 +496,6 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
             MAX_CONCURRENT_ATTEMPTS * delayNanos);
     if (elapsedNanos > timeoutNanos) {
       fetch.attempts.getFirst().thread.interrupt();
-    }
-  }
-
-  private final class PooledRange implements FetchedRange {
-    private final MemorySegment bytes;
-    private final int chargedFillBytes;
-    private boolean isReleased;
-
-    PooledRange(MemorySegment bytes, int chargedFillBytes) {
-      this.chargedFillBytes = chargedFillBytes;
-      this.bytes = bytes;
-    }
-
-    @Override
-    public MemorySegment getBytes() {
-      return bytes;
-    }
-
-    @Override
-    public void close() {
-      synchronized (lock) {
-        if (!isReleased) {
-          isReleased = true;
-          fillBytes -= chargedFillBytes;
-          pool.releaseBuffer(bytes);
-          dispatcher.dispatchWaiting();
-        }
-      }
     }
   }
 }

@@ -60,11 +60,9 @@ final class HedgePolicy {
     }
   }
 
-  boolean canHedge(Fetch fetch) {
-    return savedHedges >= 1 && !timedOutRanges.contains(new RangeStart(fetch));
-  }
-
-  void recordHedge() {
-    savedHedges--;
+  boolean tryHedge(Fetch fetch) {
+    boolean isAllowed = savedHedges >= 1 && !timedOutRanges.contains(new RangeStart(fetch));
+    savedHedges -= isAllowed ? 1 : 0;
+    return isAllowed;
   }
 }

@@ -89,6 +89,15 @@ final class RequestRateLimit {
     }
   }
 
+  /** Takes a token ahead of those who wait for one, unless the debt exceeds a second's tokens. */
+  boolean tryBorrowToken(long nowNanos) {
+    boolean isAllowed = -getRate(nowNanos) <= tokenCount - 1;
+    if (isAllowed) {
+      takeToken(nowNanos);
+    }
+    return isAllowed;
+  }
+
   /** Leaves the store's next tokens to a throttled request that does not wait for this limit. */
   void yieldTokens(long nowNanos) {
     if (Double.isFinite(getRate(nowNanos))) {

@@ -3,12 +3,14 @@ package io.roost.query.fetch;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.ObjectKey;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * every few milliseconds while reads wait.
  *
  * <p>The budget is a {@link RequestRateLimit} for the store, and one for each throttled prefix.
- * Polls, the lease and pointer reads never wait here. When they are throttled, data reads pause and
- * the budget falls, so their reserve is whatever they need. Misses and prefetches start in the
- * order of their expected hits, and scans in the order of arrival, with a share of their own.
+ * Polls and the lease never wait here. When they are throttled, data reads pause and the budget
+ * falls, so their reserve is whatever they need. Pointer reads are paid before data reads. Those
+ * start in the order of their expected hits, with a minimum share for each kind of request.
  *
  * <p>A response does not say which limit was exceeded. So while the store has no limit, a prefix's
  * responses count against the store only up to its first throttled one. Many throttled prefixes or
@@ -29,14 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the caller's description of a read
  */
 public final class StoreReadQueue<T> {
-  /** A waiting scan read starts after at most this many other reads. */
-  private static final int READS_PER_SCAN_READ = 9;
-
-  /** A backlog of misses that lasts longer than this is no burst. */
-  private static final long BURST_NANOS = 1_000_000_000;
-
-  /** The wait under a standing backlog. A longer queue starts no more reads, and fills the heap. */
-  private static final double STANDING_DELAY_SECONDS = 0.1;
+  /** A waiting read that is no prefetch starts after about this many of other priorities. */
+  private static final int MAX_SKIP_COUNT = 9;
 
   private static final double TOLERATED_STORE_SHARE = 1.0 / 9;
 
@@ -78,6 +74,17 @@ public final class StoreReadQueue<T> {
       this.prefix = getPrefix(objectKey);
     }
 
+    /** Returns how long the read may wait for its first request. */
+    public long getStartTimeoutNanos() {
+      return TimeUnit.SECONDS.toNanos(
+          switch (priority) {
+            case CHECK -> 1;
+            case BATCH -> 2;
+            case PREFETCH -> 3;
+            case SCAN -> 10;
+          });
+    }
+
     public boolean isQueued() {
       return container != null;
     }
@@ -99,46 +106,36 @@ public final class StoreReadQueue<T> {
           first.deadlineNanos != second.deadlineNanos
               ? Long.signum(first.deadlineNanos - second.deadlineNanos)
               : Long.compare(first.sequence, second.sequence));
-  private final EventRate checkStartRate;
-  private long checkBacklogStartNanos;
-  private long overloadNanos;
+
+  /** The reads that have started since the last one of each priority. */
+  private final Map<Priority, Long> skipCounts = new EnumMap<>(Priority.class);
+
   private long lastSequence;
-  private int readsSinceScanRead;
 
   public StoreReadQueue(long nowNanos) {
     storeLimit = new RequestRateLimit(TOLERATED_STORE_SHARE, nowNanos);
-    overloadNanos = nowNanos - BURST_NANOS;
-    checkStartRate = new EventRate(nowNanos);
   }
 
-  /**
-   * Queues a new read, or returns false if it cannot start before {@code deadlineNanos}, or would
-   * prolong a standing backlog.
-   */
+  /** Queues a new read, or returns false if it cannot start before {@code deadlineNanos}. */
   public boolean offerRead(Read<T> read, long deadlineNanos, long nowNanos) {
-    int precedingCount = getContainer(read).countPrecedingReads(read);
-    double rate = getPrefixRateLimit(read.prefix, nowNanos);
-    if (Double.isFinite(rate)) {
-      if (precedingCount > rate * (deadlineNanos - nowNanos) / 1e9) {
-        return false;
-      }
-    } else if (read.priority == Priority.CHECK
-        && hasStandingBacklog(nowNanos)
-        && precedingCount > checkStartRate.getRate(nowNanos) * STANDING_DELAY_SECONDS) {
-      overloadNanos = nowNanos;
+    double startCount =
+        getPrefixRateLimit(read.prefix, nowNanos) * (deadlineNanos - nowNanos) / 1e9;
+    if (getContainer(read).countPrecedingReads(read, MAX_SKIP_COUNT + 1) > startCount) {
       return false;
     }
     requeueRead(read, deadlineNanos, nowNanos);
     return true;
   }
 
+  /** Charges a pointer read, or returns false if those already exceed the store's limit. */
+  public boolean tryStartPointerRead(long nowNanos) {
+    return storeLimit.tryBorrowToken(nowNanos);
+  }
+
   /** Queues a read that is not queued, before those of its rank that were first offered later. */
   public void requeueRead(Read<T> read, long deadlineNanos, long nowNanos) {
     if (read.sequence == 0) {
       read.sequence = ++lastSequence;
-    }
-    if (sharedReads.findFirst(Priority.CHECK) == null) {
-      checkBacklogStartNanos = nowNanos;
     }
     read.deadlineNanos = deadlineNanos;
     getContainer(read).addRead(read);
@@ -230,11 +227,10 @@ public final class StoreReadQueue<T> {
   public void recordStart(Read<T> read, long nowNanos) {
     storeLimit.takeToken(nowNanos);
     getPrefixLimit(read, nowNanos).takeToken(nowNanos);
-    if (read.priority == Priority.CHECK) {
-      checkStartRate.addEvent(nowNanos);
+    for (Priority priority : PRIORITIES) {
+      skipCounts.merge(priority, 1L, Long::sum);
     }
-    readsSinceScanRead =
-        read.priority == Priority.SCAN ? 0 : Math.min(readsSinceScanRead + 1, READS_PER_SCAN_READ);
+    skipCounts.put(read.priority, 0L);
   }
 
   public int getQueuedCount() {
@@ -245,13 +241,6 @@ public final class StoreReadQueue<T> {
     Prefix<T> prefix = limitedPrefixes.get(name);
     double rate = getRateLimit(nowNanos);
     return prefix == null ? rate : Math.min(rate, prefix.limit.getRate(nowNanos));
-  }
-
-  /** Returns whether connections, buffers or CPU time have long been too few for the misses. */
-  private boolean hasStandingBacklog(long nowNanos) {
-    return sharedReads.findFirst(Priority.CHECK) != null
-        && (nowNanos - checkBacklogStartNanos > BURST_NANOS
-            || nowNanos - overloadNanos < BURST_NANOS);
   }
 
   private static String getPrefix(String objectKey) {
@@ -281,11 +270,14 @@ public final class StoreReadQueue<T> {
   }
 
   private boolean startsBefore(Read<T> first, Read<T> second) {
-    boolean isScan = first.priority == Priority.SCAN;
-    return (readsSinceScanRead == READS_PER_SCAN_READ
-            && isScan != (second.priority == Priority.SCAN))
-        ? isScan
+    return isOverdue(first) != isOverdue(second)
+        ? isOverdue(first)
         : Read.START_ORDER.compare(first, second) < 0;
+  }
+
+  private boolean isOverdue(Read<T> read) {
+    return read.priority != Priority.PREFETCH
+        && skipCounts.getOrDefault(read.priority, 0L) >= MAX_SKIP_COUNT;
   }
 
   private void separatePrefix(String name, RequestRateLimit limit) {

@@ -39,16 +39,15 @@ final class WaitingReads<T> {
     return reads.isEmpty() ? null : reads.first();
   }
 
-  /** Returns how many reads would start before a new one. Scans have a share of their own. */
-  int countPrecedingReads(Read<T> read) {
-    if (read.priority == Priority.SCAN) {
-      return getReads(Priority.SCAN).size();
-    }
+  /** Estimates the reads before a new one, whose priority gets one in {@code shareDivisor}. */
+  int countPrecedingReads(Read<T> read, int shareDivisor) {
     int count = 0;
     for (int rank = read.rank; rank <= Read.MAX_RANK; rank++) {
       count += countsByRank[rank];
     }
-    return count;
+    return read.priority == Priority.PREFETCH
+        ? count
+        : Math.min(count, shareDivisor * getReads(read.priority).size());
   }
 
   boolean isEmpty() {

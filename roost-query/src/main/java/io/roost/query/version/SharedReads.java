@@ -1,7 +1,7 @@
 package io.roost.query.version;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import io.roost.storage.TimeSource;
 import java.time.Duration;
 import java.util.Arrays;
@@ -59,8 +59,7 @@ final class SharedReads<K, V> {
       }
       if (pendingReads.size() >= MAX_PENDING_COUNT) {
         return CompletableFuture.failedFuture(
-            new RoostException(
-                ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " version look-ups are already pending"));
+            Overload.createRefusal(MAX_PENDING_COUNT + " version look-ups are already pending"));
       }
       try {
         admission.run();

@@ -5,6 +5,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.TaggedVersion;
+import io.roost.query.admission.Overload;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class VersionResolver implements AutoCloseable {
   private final AtomicLong pointerReadCount = new AtomicLong();
   private final AtomicLong regressionCount = new AtomicLong();
   private final Timestamp createdAt;
+  private volatile BooleanSupplier storeBudget = () -> true;
 
   /**
    * Creates a resolver on the system clock.
@@ -70,13 +73,10 @@ public final class VersionResolver implements AutoCloseable {
    */
   public VersionResolver(
       ObjectStore catalogStore, ObjectStore pointerStore, VersionListener listener) {
-    var budget = new FallbackBudget(TimeSource.SYSTEM);
     this(
         catalogStore,
         new MetadataReader(
-            new CompactMetadataStore(budget.observeStore(pointerStore)),
-            StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
-        budget,
+            new CompactMetadataStore(pointerStore), StoreRetrier.withBackoff(READ_RETRY_TIMEOUT)),
         listener,
         TimeSource.SYSTEM,
         VirtualThreads::startThread,
@@ -91,21 +91,12 @@ public final class VersionResolver implements AutoCloseable {
       VersionListener listener,
       TimeSource time,
       Executor readExecutor) {
-    this(
-        catalogStore,
-        metadata,
-        new FallbackBudget(time),
-        listener,
-        time,
-        readExecutor,
-        Runnable::run,
-        MAX_CATALOG_BYTES);
+    this(catalogStore, metadata, listener, time, readExecutor, Runnable::run, MAX_CATALOG_BYTES);
   }
 
   VersionResolver(
       ObjectStore catalogStore,
       MetadataReader metadata,
-      FallbackBudget fallbackBudget,
       VersionListener listener,
       TimeSource time,
       Executor readExecutor,
@@ -116,8 +107,8 @@ public final class VersionResolver implements AutoCloseable {
     this.evidenceExecutor = evidenceExecutor;
     this.verifier = new PointerVerifier(metadata, evidenceExecutor);
     this.state = new CatalogState(time, listener, maxCatalogBytes);
-    this.fallbackBudget = fallbackBudget;
-    this.poller = new CatalogPoller(fallbackBudget.observeStore(catalogStore), time, state);
+    this.fallbackBudget = new FallbackBudget(time);
+    this.poller = new CatalogPoller(catalogStore, time, state);
     this.pollScheduler =
         Thread.ofPlatform().daemon().name("roost-catalog").unstarted(poller::runSchedule);
     this.pointerReads = new SharedReads<>(time, readExecutor);
@@ -308,6 +299,14 @@ public final class VersionResolver implements AutoCloseable {
     if (!state.isCatalogFresh(Timestamp.read(time))) {
       fallbackBudget.acquireToken(poller.getPhase());
     }
+    if (!storeBudget.getAsBoolean()) {
+      throw Overload.createRefusal("pointer reads exceed the request rate that the store allows");
+    }
+  }
+
+  /** Makes each pointer read take a token from {@code storeBudget}, or be refused. */
+  public void limitPointerReads(BooleanSupplier storeBudget) {
+    this.storeBudget = storeBudget;
   }
 
   private CompletableFuture<SegmentVersion> resolveAfterRead(

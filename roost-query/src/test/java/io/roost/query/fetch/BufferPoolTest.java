@@ -24,7 +24,7 @@ class BufferPoolTest {
   private static void abandonBuffer() {
     var pool = new BufferPool(CAPACITY_BYTES);
     assertThat(getDirectBytes()).isGreaterThanOrEqualTo(CAPACITY_BYTES);
-    assertThat(pool.tryAllocate(1, Priority.CHECK)).isNotNull();
+    assertThat(pool.allocateBuffer(1, Priority.CHECK, false)).isCompleted();
   }
 
   private static long getDirectBytes() {

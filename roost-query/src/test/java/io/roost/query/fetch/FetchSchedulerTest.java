@@ -17,6 +17,7 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.RangeResponse;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.WriteCondition;
@@ -42,7 +43,9 @@ class FetchSchedulerTest {
   private final byte[] content = new byte[2 * MIB];
   private final AtomicInteger requestCount = new AtomicInteger();
 
-  /** Runs before each GET, with the GET's number starting from 1. */
+  private volatile Runnable headerHook = () -> {};
+
+  /** Runs before each body, with the GET's number starting from 1. */
   private volatile IntConsumer requestHook = _ -> {};
 
   private FetchScheduler scheduler;
@@ -54,6 +57,12 @@ class FetchSchedulerTest {
     store.put("key", content, WriteCondition.NONE);
     ObjectStore hookedStore =
         new InterceptingObjectStore(store) {
+          @Override
+          public RangeResponse openRange(String key, long offset, long length) {
+            headerHook.run();
+            return super.openRange(key, offset, length);
+          }
+
           @Override
           protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
             requestHook.accept(requestCount.incrementAndGet());
@@ -211,31 +220,34 @@ class FetchSchedulerTest {
 
   @Test
   void scansCannotTakeTheBuffersReservedForChecks() {
-    List<CompletableFuture<FetchedRange>> scans = fetchMany(8, MIB, SCAN);
+    List<FetchedRange> held = holdBuffers(7, SCAN);
+    CompletableFuture<FetchedRange> scan = scheduler.allocateBuffer(MIB, SCAN);
 
+    assertThat(scan).isNotDone();
     assertFetched(fetch(0, MIB, CHECK), 0, MIB);
-    assertThat(scans.getLast()).isNotDone();
-    scans.forEach(scan -> assertFetched(scan, 0, MIB));
+    scan.cancel(false);
+    held.forEach(FetchedRange::close);
   }
 
   @Test
   void fetchWithoutABufferTimesOutAsOverloaded() {
-    List<CompletableFuture<FetchedRange>> held = fetchMany(8, MIB, CHECK);
+    List<FetchedRange> held = holdBuffers(8, CHECK);
 
     assertFails(fetch(0, 1, CHECK), ErrorCode.OVERLOADED);
-    held.forEach(fetch -> fetch.join().close());
+    held.forEach(FetchedRange::close);
   }
 
   @Test
   void fullQueueRefusesAtOnceWithoutAffectingChecks() {
-    List<CompletableFuture<FetchedRange>> held = fetchMany(7, MIB, SCAN);
-    List<CompletableFuture<FetchedRange>> prefetches = fetchMany(1025, MIB, PREFETCH);
+    var neverRequested = new CompletableFuture<Boolean>();
+    var scans =
+        Stream.generate(() -> scheduler.fetchDeferred("key", 0, 1, neverRequested, _ -> {}))
+            .limit(FetchScheduler.MAX_ACTIVE_FETCHES + 1)
+            .toList();
 
-    assertThat(prefetches.getLast()).isDone();
-    assertFails(prefetches.getLast(), ErrorCode.OVERLOADED);
+    assertThat(scans.getLast()).isDone();
+    assertFails(scans.getLast(), ErrorCode.OVERLOADED);
     assertFetched(fetch(0, 1, CHECK), 0, 1);
-    prefetches.forEach(prefetch -> prefetch.cancel(true));
-    held.forEach(fetch -> fetch.join().close());
   }
 
   @Test
@@ -267,8 +279,7 @@ class FetchSchedulerTest {
         bufferRequests.stream()
             .map(request -> scheduler.fetchDeferred("key", 7, MIB, request, _ -> {}))
             .toList();
-    waitUntil(
-        () -> scheduler.getStatistics().inFlightCount() == FetchDispatcher.MAX_EARLY_REQUESTS);
+    waitUntil(() -> scheduler.getStatistics().inFlightCount() == FetchScheduler.MAX_EARLY_REQUESTS);
     assertThat(scheduler.getStatistics().usedBufferBytes()).isZero();
 
     for (int i = fetches.size() - 1; i >= 10; i--) {
@@ -280,32 +291,30 @@ class FetchSchedulerTest {
   }
 
   @Test
-  void retryKeepsItsBufferWhileLaterReadsWait() throws InterruptedException {
+  void readTakesNoBufferBeforeItsResponseStarts() throws InterruptedException {
     Semaphore response = new Semaphore(0);
-    requestHook =
-        number -> {
-          response.acquireUninterruptibly();
-          failIf(number == 1, Kind.UNAVAILABLE);
-        };
-    CompletableFuture<FetchedRange> retried = fetch(0, MIB, SCAN);
-    waitUntil(response::hasQueuedThreads);
-    List<CompletableFuture<FetchedRange>> later = fetchMany(7, MIB, SCAN);
-    response.release(1000);
+    headerHook = response::acquireUninterruptibly;
+    List<CompletableFuture<FetchedRange>> fetches = fetchMany(20, MIB, PREFETCH);
+    waitUntil(() -> response.getQueueLength() >= 20);
 
-    assertFetched(retried, 0, MIB);
-    later.forEach(fetch -> assertFetched(fetch, 0, MIB));
+    assertThat(scheduler.getStatistics().usedBufferBytes()).isZero();
+    fetches.forEach(fetch -> fetch.cancel(false));
+    response.release(1000);
   }
 
   @Test
   void readThatCannotFitInAFragmentedPoolStopsBlockingOthers() {
-    List<FetchedRange> held =
-        fetchMany(7, MIB, SCAN).stream().map(CompletableFuture::join).toList();
+    List<FetchedRange> held = holdBuffers(7, SCAN);
     List.of(1, 3, 5).forEach(index -> held.get(index).close());
 
-    CompletableFuture<FetchedRange> blocked = fetch(0, 2 * MIB, SCAN);
+    CompletableFuture<FetchedRange> blocked = scheduler.allocateBuffer(2 * MIB, SCAN);
     assertFetched(fetch(0, MIB, SCAN), 0, MIB);
     assertFails(blocked, ErrorCode.OVERLOADED);
     held.forEach(FetchedRange::close);
+  }
+
+  private List<FetchedRange> holdBuffers(int count, Priority priority) {
+    return Stream.generate(() -> fetch(0, MIB, priority).join()).limit(count).toList();
   }
 
   private CompletableFuture<FetchedRange> fetch(int offset, int length, Priority priority) {

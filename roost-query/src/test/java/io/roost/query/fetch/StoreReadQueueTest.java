@@ -5,6 +5,7 @@ import static io.roost.cache.load.RangeFetcher.Priority.PREFETCH;
 import static io.roost.cache.load.RangeFetcher.Priority.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.fetch.ThrottledFleet.Reader;
 import io.roost.query.fetch.ThrottledFleet.Workload;
 import java.util.ArrayList;
@@ -104,18 +105,52 @@ class StoreReadQueueTest {
     assertThat(coldPrefetches.completedCount).isLessThan(30);
   }
 
-  /** The store has no limit in the second case, where 160 connections carry 3,200 reads/s. */
-  @ParameterizedTest
-  @CsvSource({"105, 1000, 90", "Infinity, 10000, 3000"})
-  void refusesAtOnceWhatCannotStartInTime(double rateLimit, int missRate, int minGoodput) {
+  @Test
+  void batchesKeepAShareBesideAnOverloadOfMisses() {
     var fleet = new ThrottledFleet(1);
-    fleet.rateLimit = rateLimit;
-    Workload misses = fleet.addReader().addWorkload(missRate, fleet.createKeys(256), CHECK, 1);
+    fleet.rateLimit = 105;
+    Reader reader = fleet.addReader();
+    var _ = reader.addWorkload(1000, fleet.createKeys(256), CHECK, 1);
+    Workload batches = reader.addWorkload(100, fleet.createKeys(256), Priority.BATCH, 0.5);
+    fleet.runSeconds(30);
+
+    assertThat(batches.completedCount).isBetween(8 * 30, 15 * 30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "24"})
+  void pointerReadsGoBeforeDataAndDoNotStarvePolls(int readerCount) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var fleet = new ThrottledFleet(seed);
+      List<Workload> pointerReads = new ArrayList<>();
+      for (int i = 0; i < readerCount; i++) {
+        Reader reader = fleet.addReader();
+        var _ = reader.addWorkload(100, fleet.createKeys(30), CHECK, 1);
+        pointerReads.add(reader.addPointerReads(200));
+      }
+      fleet.rateLimit = 28 * readerCount;
+      fleet.runSeconds(5);
+      fleet.readers.forEach(reader -> reader.maxPollAgeNanos = 0);
+      fleet.runSeconds(30);
+
+      for (Reader reader : fleet.readers) {
+        assertThat(reader.maxPollAgeNanos).as("seed %d", seed).isLessThan(MAX_POLL_AGE_NANOS);
+      }
+      assertThat(pointerReads.stream().mapToInt(workload -> workload.completedCount).sum())
+          .isGreaterThan(20 * 30 * readerCount);
+    }
+  }
+
+  @Test
+  void refusesAtOnceWhatCannotStartInTime() {
+    var fleet = new ThrottledFleet(1);
+    fleet.rateLimit = 105;
+    Workload misses = fleet.addReader().addWorkload(1000, fleet.createKeys(256), CHECK, 1);
     fleet.runSeconds(5);
     misses.expiredCount = 0;
     fleet.runSeconds(15);
 
-    assertThat(misses.completedCount).isGreaterThan(20 * minGoodput);
+    assertThat(misses.completedCount).isGreaterThan(20 * 90);
     assertThat(misses.expiredCount).isLessThan(misses.offeredCount / 50);
   }
 

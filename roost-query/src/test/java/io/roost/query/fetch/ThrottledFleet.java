@@ -68,9 +68,21 @@ final class ThrottledFleet {
           () -> {
             var request = new Request(workload, objectKeys.get(), priority, expectedHits);
             workload.offeredCount++;
-            long timeoutNanos = FetchLimits.of(priority).startTimeout().toNanos();
+            long timeoutNanos = request.read.getStartTimeoutNanos();
             if (queue.offerRead(request.read, nowNanos + timeoutNanos, nowNanos)) {
               queue.startReads(nowNanos, this::tryStart);
+            }
+          });
+      return workload;
+    }
+
+    Workload addPointerReads(double rate) {
+      var workload = new Workload();
+      repeat(
+          () -> (long) (random.nextExponential() * SECOND / rate),
+          () -> {
+            if (queue.tryStartPointerRead(nowNanos)) {
+              sendPollRequest(1, () -> workload.completedCount++);
             }
           });
       return workload;
@@ -85,7 +97,7 @@ final class ThrottledFleet {
     }
 
     private boolean tryStart(Request request) {
-      if (inFlightCount == FetchDispatcher.MAX_CHECK_REQUESTS) {
+      if (inFlightCount == FetchScheduler.MAX_CHECK_REQUESTS) {
         return false;
       }
       inFlightCount++;

@@ -11,6 +11,7 @@ import io.roost.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,21 +81,13 @@ class FallbackBudgetTest {
   }
 
   @Test
-  void yieldsTheStoresRequestRateToARebuildAndThenRecovers() {
+  void paysEveryPointerReadFromTheStoresBudget() {
     fixture.store.delete(CatalogHead.KEY);
-    fixture.requestListener = key -> failRequest(key, "pointers/", StoreException.Kind.THROTTLED);
-    int admittedCount = 0;
-    for (int i = 0; i < 10; i++) {
-      fixture.advanceMillis(400);
-      fixture.resolver.pollCatalog();
-      admittedCount = countAdmittedReads();
-    }
-    assertThat(admittedCount).isLessThan(5);
-
-    fixture.requestListener = _ -> {};
-    fixture.advanceMillis(60_000);
     fixture.resolver.pollCatalog();
-    assertThat(countAdmittedReads()).isEqualTo(300);
+    fixture.resolver.limitPointerReads(new Semaphore(7)::tryAcquire);
+
+    assertThat(countAdmittedReads()).isEqualTo(7);
+    assertFailsWith(ErrorCode.OVERLOADED, fixture.resolver.resolveSegment("vip")::join);
   }
 
   /** Requests 300 segments at once, runs the reads that start, and returns their number. */

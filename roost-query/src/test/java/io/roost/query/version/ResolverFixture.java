@@ -98,12 +98,10 @@ public final class ResolverFixture implements TimeSource {
             return response;
           }
         };
-    var fallbackBudget = new FallbackBudget(this);
     resolver =
         new VersionResolver(
             readerStore,
-            new MetadataReader(fallbackBudget.observeStore(readerStore)),
-            fallbackBudget,
+            new MetadataReader(readerStore),
             entry -> listener.onSegmentChange(entry),
             this,
             pendingReads::add,

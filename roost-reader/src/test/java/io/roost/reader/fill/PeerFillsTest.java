@@ -34,7 +34,7 @@ final class PeerFillsTest {
     var options = new ConnectionOptions("", null);
     var self = new Member("reader", new HostPort("127.0.0.1", 1));
     var assignment = new LocalAssignment(Assignment.createDefault(List.of(self), 1 << 20), self);
-    var pages = new StorePageSource((_, _, _, _, _) -> new CompletableFuture<>());
+    var pages = new StorePageSource((_, _, _, _, _, _) -> new CompletableFuture<>());
     var version =
         new SegmentVersion("a", 1, 0, 0, SegmentObject.encode(IdSet.of(1)).getDescriptor());
     EventLoopGroup eventLoop = Transports.createEventLoopGroup("test-io", 1);
