@@ -16,7 +16,6 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.CacheClock;
 import io.roost.cache.policy.EvictionQueue;
-import io.roost.cache.policy.KeyWeights;
 import io.roost.cache.policy.PageRanker;
 import io.roost.cache.policy.PinWindow;
 import io.roost.cache.policy.Popularity;
@@ -67,13 +66,12 @@ final class CacheController {
       CacheSettings settings, PageStore store, PageSource pageSource, Executor cacheThread) {
     this.settings = settings;
     this.store = store;
-    var weights = new KeyWeights();
     metadataBudget = new MetadataBudget(settings.metadataBytes());
     directoryLoader = new DirectoryLoader(pageSource, cacheThread, metadataBudget);
     index = new VersionIndex(metadataBudget);
     queue = new EvictionQueue(store);
     derivedPages = new DerivedPages(store, probes, clock);
-    popularity = new Popularity(settings, clock, weights);
+    popularity = new Popularity(settings, clock);
     ranker = new PageRanker(settings, clock, index, popularity, queue);
     pageLoader = new PageLoader(pageSource, cacheThread, clock, ranker);
     versions =
@@ -90,7 +88,7 @@ final class CacheController {
     importer =
         new PageImporter(
             this, createWindow(Feature.RECENCY_WINDOWS, SCAN_WINDOW_SHARE, SCAN_WINDOW_SECONDS));
-    sweeper = new VersionSweeper(settings, this, weights);
+    sweeper = new VersionSweeper(this);
   }
 
   private PinWindow createWindow(Feature feature, double share, int durationSeconds) {

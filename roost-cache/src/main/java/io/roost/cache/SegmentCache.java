@@ -11,7 +11,8 @@ import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.EvictionQueue;
 import io.roost.protocol.RequestContext;
-import io.roost.protocol.placement.KeySample;
+import io.roost.protocol.placement.CacheSample;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
@@ -284,9 +285,14 @@ public final class SegmentCache {
         cacheThread);
   }
 
-  /** Returns where the segments that are placed by range were probed since the last call. */
-  public CompletableFuture<KeySample> drainRangeKeys() {
-    return CompletableFuture.supplyAsync(controller.counter::drainRangeKeys, cacheThread);
+  public CompletableFuture<CacheSample> drainSample() {
+    return CompletableFuture.supplyAsync(
+        () -> controller.counter.drainSample(controller.queue.getMarginalHitRate()), cacheThread);
+  }
+
+  /** Sets how the probes of a segment are spread over its ids. */
+  public void setKeyWeights(KeyDistribution weights) {
+    cacheThread.execute(() -> controller.popularity.setKeyWeights(weights));
   }
 
   /** Takes in fleet-wide rates, and starts to prefetch this reader's share of their segments. */

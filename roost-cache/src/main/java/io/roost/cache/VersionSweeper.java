@@ -1,9 +1,7 @@
 package io.roost.cache;
 
-import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.policy.CacheClock;
-import io.roost.cache.policy.KeyWeights;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,27 +12,16 @@ import java.util.List;
 final class VersionSweeper {
   private static final int SWEEP_TICKS = 5 * CacheClock.TICKS_PER_SECOND;
 
-  /** One sweep in this many samples the counts for {@link KeyWeights}. */
-  private static final int SWEEPS_PER_SAMPLE = 3;
-
   private final CacheController controller;
-  private final KeyWeights weights;
-  private final boolean learnsWeights;
   private List<CachedVersion> remainingVersions = new ArrayList<>();
   private int versionsPerTick;
-  private int sweepCount;
-  private boolean haveWeightsChanged;
 
-  VersionSweeper(CacheSettings settings, CacheController controller, KeyWeights weights) {
+  VersionSweeper(CacheController controller) {
     this.controller = controller;
-    this.weights = weights;
-    learnsWeights = settings.isEnabled(Feature.KEY_WEIGHTS);
   }
 
   void sweepNextVersions() {
     if (controller.clock.getTick() % SWEEP_TICKS == 0) {
-      haveWeightsChanged = isSampling() && weights.updateFactors();
-      sweepCount++;
       remainingVersions = controller.index.listVersions();
       versionsPerTick = Math.ceilDiv(remainingVersions.size(), SWEEP_TICKS);
     }
@@ -43,16 +30,9 @@ final class VersionSweeper {
     }
   }
 
-  private boolean isSampling() {
-    return learnsWeights && sweepCount % SWEEPS_PER_SAMPLE == 1;
-  }
-
   private void visitVersion(CachedVersion cached) {
     VersionLifecycle versions = controller.versions;
-    if (isSampling()) {
-      weights.sampleVersion(cached);
-    }
-    if (haveWeightsChanged
+    if (controller.popularity.hasOldKeyWeights(cached.history)
         || cached.nextRatingTick <= controller.clock.getTick()
         || controller.popularity.hasGoneIdle(cached.history)) {
       versions.rateVersion(cached);

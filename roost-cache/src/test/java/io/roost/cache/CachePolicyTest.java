@@ -3,6 +3,7 @@ package io.roost.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -130,13 +131,12 @@ class CachePolicyTest {
   void prefetchesTheIdRangeThatIsHotInOtherSegments() {
     fixture = new CacheFixture(16 << 20, 8 << 20);
     SegmentVersion template = addObject("template", 1, 1_000_000);
-    List<SegmentVersion> versions =
-        IntStream.range(0, 300).mapToObj(i -> fixture.copyObject("s" + i, 1, template)).toList();
-    for (int check = 0; check < 3000; check++) {
-      int rank = check % 10 == 0 ? random.nextInt(1_000_000) : random.nextInt(490_000, 510_000);
-      assertThat(fixture.checkId(versions.get(random.nextInt(300)), rank * ID_STRIDE)).isTrue();
-      fixture.runTicks(check % 3 / 2);
+    int[] firstKeys = {0, (490_000 * ID_STRIDE) >>> 16, (510_000 * ID_STRIDE) >>> 16};
+    fixture.cache.setKeyWeights(new KeyDistribution(firstKeys, new float[] {0.05f, 0.9f, 0.05f}));
+    for (int i = 0; i < 300; i++) {
+      var _ = fixture.applyRate(fixture.copyObject("s" + i, 1, template), 0.03f);
     }
+    runTicks(100);
     var _ = fixture.applyRate(template, 0.03f);
     runTicks(10);
     assertThat(fixture.cache.probe(template, 500_000 * ID_STRIDE)).isEqualTo(SegmentCache.PRESENT);

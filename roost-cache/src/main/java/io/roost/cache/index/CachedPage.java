@@ -39,7 +39,8 @@ public final class CachedPage extends StoredPage {
   /** The last generation of the {@link ProbeBuffer} that this page was offered to. */
   char bufferGeneration;
 
-  private char lastIdHash;
+  /** The id of the last probe. */
+  public int lastId = -1;
 
   CachedPage(CachedVersion version, int firstKey, int lastKey, int storedLength, int cardinality) {
     super(firstKey, lastKey, storedLength, cardinality);
@@ -48,9 +49,8 @@ public final class CachedPage extends StoredPage {
 
   /** Returns whether {@code id} differs from the id of the previous probe. */
   public boolean recordProbe(int id) {
-    char idHash = (char) (((id * 0x9E3779B9) >>> 16) | 1);
-    boolean isDistinct = idHash != lastIdHash;
-    lastIdHash = idHash;
+    boolean isDistinct = id != lastId;
+    lastId = id;
     newProbeCount++;
     newDistinctCount += isDistinct ? 1 : 0;
     return isDistinct;

@@ -23,8 +23,10 @@ public final class CachedVersion {
   /** The next older cached version of the same segment. */
   public volatile @Nullable CachedVersion older;
 
-  /** The number of readers that share the checks of each partition. */
-  public int replicaCount = 1;
+  /** The number of readers that share the checks of each page. */
+  public float copyCount = 1;
+
+  public boolean isByRange;
 
   /** The page reads in flight. A version is removed only when there is none. */
   public int pendingReadCount;

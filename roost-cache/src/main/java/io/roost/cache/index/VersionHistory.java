@@ -1,5 +1,7 @@
 package io.roost.cache.index;
 
+import io.roost.protocol.placement.KeyDistribution;
+
 /**
  * The policy's statistics of one version. Rates are per second and ticks are active ticks. A
  * density is a quantity per stored byte, weighted by the popularity of the byte's id range.
@@ -42,6 +44,7 @@ public final class VersionHistory {
   // The estimate that was derived from both at estimateTick.
 
   public int estimateTick;
+  public KeyDistribution keyWeights = KeyDistribution.UNIFORM;
   public float estimatedHitCount;
 
   /** The density of the hit counts of the pages that are no outliers. */

@@ -1,5 +1,6 @@
 package io.roost.cache.index;
 
+import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
@@ -146,9 +147,14 @@ public final class VersionIndex {
   /** Applies the assignment to the version's table, and returns whether anything changed. */
   public boolean updateRoles(CachedVersion cached) {
     SegmentRoles roles = findRoles(cached.version);
-    int previousCount = cached.replicaCount;
-    cached.replicaCount = roles == null ? 1 : roles.getReplicaCount();
-    return assignRoles(cached.table, roles) || cached.replicaCount != previousCount;
+    float previousCount = cached.copyCount;
+    if (roles != null) {
+      ObjectDescriptor object = cached.version.object();
+      int keySpan = object.lastKey() - object.firstKey() + 1;
+      cached.copyCount = (float) roles.getTarget().estimateCopyCount(object.length(), keySpan);
+      cached.isByRange = roles.getTarget().getRule().isByRange();
+    }
+    return assignRoles(cached.table, roles) || cached.copyCount != previousCount;
   }
 
   /** Charges the version's current size to the metadata budget. */

@@ -70,6 +70,12 @@ public final class EvictionQueue {
         lists, byteCount - getFreeBytes() - (isStandby ? 0 : Math.max(0, excessBytes)));
   }
 
+  /** Returns the hits per second and byte below which the last fiftieth of the capacity lies. */
+  public float getMarginalHitRate() {
+    int rank = findRankAbove(usedLists, getCapacityBytes() / 50 - getFreeBytes());
+    return (float) Math.min(1, getHitRatePerByte(Math.min(rank, MAX_RANK)));
+  }
+
   /** Returns the lowest rank that a standby copy needs to stay once the cache is full. */
   public int findStandbyRetentionRank() {
     return findRankAbove(usedStandbyLists, standbyBytes - maxStandbyBytes + 1);

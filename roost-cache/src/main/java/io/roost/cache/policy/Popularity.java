@@ -7,6 +7,7 @@ import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
 import io.roost.cache.index.VersionHistory;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.SegmentRate;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,36 @@ public final class Popularity {
   private static final double MAX_SEQUENTIAL_SHARE = 0.25;
 
   private final CacheClock clock;
-  private final KeyWeights weights;
+  private final boolean usesKeyWeights;
   private final boolean detectsChanges;
   private final double maxSequentialBytes;
+  private KeyDistribution keyWeights = KeyDistribution.UNIFORM;
 
-  public Popularity(CacheSettings settings, CacheClock clock, KeyWeights weights) {
+  public Popularity(CacheSettings settings, CacheClock clock) {
     this.clock = clock;
-    this.weights = weights;
+    usesKeyWeights = settings.isEnabled(Feature.KEY_WEIGHTS);
     detectsChanges = settings.isEnabled(Feature.CHANGE_DETECTION);
     maxSequentialBytes = MAX_SEQUENTIAL_SHARE * settings.dataBytes();
+  }
+
+  /** Takes the planner's weights, unless they are nearly the same. */
+  public void setKeyWeights(KeyDistribution weights) {
+    keyWeights = usesKeyWeights && weights.differsFrom(keyWeights) ? weights : keyWeights;
+  }
+
+  public boolean hasOldKeyWeights(VersionHistory history) {
+    return !history.keyWeights.equals(keyWeights);
+  }
+
+  private static double getWeight(CachedVersion version, int entry) {
+    PageTable table = version.table;
+    return getWeight(
+        version.history, table.getFirstKey(entry), table.getLastKey(entry), table.getLength(entry));
+  }
+
+  /** Returns {@code length} times the mean share of the keys. */
+  private static double getWeight(VersionHistory history, int firstKey, int lastKey, int length) {
+    return length * history.keyWeights.getShare(firstKey, lastKey) / (lastKey + 1 - firstKey);
   }
 
   /** Starts the history of a new record, from that of the version that it replaces if any. */
@@ -177,7 +199,7 @@ public final class Popularity {
     PageTable table = version.table;
     float hitCount = table.getHitCount(entry);
     Role role = table.getRole(entry);
-    double weight = weights.getWeight(table, entry);
+    double weight = getWeight(version, entry);
     double sharedRate = role == Role.NONE ? 0 : history.rateDensity * weight;
     if (hitCount == 0) {
       return sharedRate;
@@ -192,7 +214,7 @@ public final class Popularity {
   /** Returns whether enough probes support the entry's rate to justify reading it. */
   boolean isPrefetchEligible(CachedVersion version, int entry) {
     PageTable table = version.table;
-    return version.history.evidenceDensity * weights.getWeight(table, entry) * MAX_BYTES_PER_PROBE
+    return version.history.evidenceDensity * getWeight(version, entry) * MAX_BYTES_PER_PROBE
             >= table.getLength(entry)
         || isOutlier(version, entry);
   }
@@ -200,8 +222,7 @@ public final class Popularity {
   boolean isOutlier(CachedVersion version, int entry) {
     float hitCount = version.table.getHitCount(entry);
     return hitCount >= MIN_EVIDENCE_COUNT
-        && isOutlier(
-            hitCount, version.history.backgroundDensity * weights.getWeight(version.table, entry));
+        && isOutlier(hitCount, version.history.backgroundDensity * getWeight(version, entry));
   }
 
   private static boolean isOutlier(float hitCount, double expectedCount) {
@@ -218,6 +239,7 @@ public final class Popularity {
       history.fleetRate = 0;
     }
     ageCounts(version);
+    history.keyWeights = keyWeights;
     PageSum all = sumBackground(version, Double.POSITIVE_INFINITY);
     PageSum background = all;
     for (int previousCount = 0;
@@ -239,11 +261,11 @@ public final class Popularity {
     boolean usesFleetRate = history.fleetRate > 0 && !isReadAheadSufficient;
     ObjectDescriptor object = version.version.object();
     double objectWeight =
-        weights.getWeight(object.firstKey(), object.lastKey(), object.directoryOffset());
+        getWeight(history, object.firstKey(), object.lastKey(), object.directoryOffset());
     if (usesFleetRate) {
       raiseEstimate(
           version,
-          history.fleetRate / version.replicaCount,
+          history.fleetRate / version.copyCount,
           history.fleetRate * history.fleetExposureSeconds,
           objectWeight);
     } else if (!version.table.hasDirectory()) {
@@ -291,7 +313,7 @@ public final class Popularity {
     for (int entry = 0; entry < table.getEntryCount(); entry++) {
       if (table.isReplicaPage(entry)) {
         float hitCount = table.getHitCount(entry);
-        double weight = weights.getWeight(table, entry);
+        double weight = getWeight(version, entry);
         if (hitCount == 0 || !isOutlier(hitCount, countDensity * weight)) {
           totalCount += hitCount;
           totalWeight += weight;

@@ -4,8 +4,8 @@ import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.VersionHistory;
 import io.roost.cache.index.VersionIndex;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
-import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.SegmentLoad;
 import java.util.ArrayList;
@@ -53,6 +53,7 @@ public final class ProbeCounter {
   private final ReadAhead readAhead;
   private final SequencedSet<CachedVersion> outdatedVersions = new LinkedHashSet<>();
   private final KeySample.Sampler rangeKeys = new KeySample.Sampler();
+  private final KeySample.Sampler pageKeys = new KeySample.Sampler();
   private Map<String, Load> loads = new HashMap<>();
 
   public ProbeCounter(
@@ -74,15 +75,17 @@ public final class ProbeCounter {
     }
     if (page.cardinality == 0) {
       reportLoad(page.version, probeCount, 0);
+      sampleKey(page.version, page.lastId >>> 16, probeCount);
     } else {
-      countProbes(page.version, page.firstKey, probeCount, distinctCount);
+      int key = Math.clamp(page.lastId >>> 16, page.firstKey, page.lastKey);
+      countProbes(page.version, key, probeCount, distinctCount);
     }
   }
 
   /** Counts probes of the page that holds {@code key}. */
   public void countProbes(CachedVersion version, int key, int probeCount, int distinctCount) {
     reportLoad(version, probeCount, addHits(version, key, probeCount, distinctCount));
-    sampleKeys(version, key, probeCount);
+    sampleKey(version, key, probeCount);
     // Checks move to the newest version within seconds, even if others are published meanwhile.
     CachedVersion newest =
         version.isReplaced && !version.isRetired
@@ -114,19 +117,14 @@ public final class ProbeCounter {
     return result;
   }
 
-  /** Returns where the segments that are placed by range were probed since the last call. */
-  public KeySample drainRangeKeys() {
-    return rangeKeys.drainSample();
+  /** Returns the keys that were probed since the last call. */
+  public CacheSample drainSample(float marginalHitRate) {
+    return new CacheSample(rangeKeys.drainSample(), pageKeys.drainSample(), marginalHitRate);
   }
 
-  private void sampleKeys(CachedVersion version, int key, int probeCount) {
-    LocalAssignment assignment = index.getAssignment();
-    if (assignment != null
-        && assignment.getAssignment().target().getRule(version.version.segment()).isByRange()) {
-      int entry = version.table.findEntry(key);
-      int lastKey = version.table.isPage(entry) ? version.table.getLastKey(entry) : key;
-      rangeKeys.addProbes(Math.min(key, version.table.getFirstKey(entry)), lastKey, probeCount);
-    }
+  private void sampleKey(CachedVersion version, int key, int probeCount) {
+    pageKeys.addProbes(key, 1);
+    rangeKeys.addProbes(key, version.isByRange ? probeCount : 0);
   }
 
   /** Adds probes to the load report alone. */

@@ -3,15 +3,9 @@ package io.roost.protocol.placement;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * A sample of the chunk keys at which one reader probed the segments that are placed by range.
- *
- * @param probesPerKey the probes that each key stands for. It is 0 from a reader that cannot
- *     sample.
- */
+/** A sample of one reader's probes, by chunk key. Each key stands for {@code probesPerKey}. */
 public record KeySample(List<Integer> keys, int probesPerKey) {
   public static final KeySample EMPTY = new KeySample(List.of(), 1);
-  public static final KeySample UNAVAILABLE = new KeySample(List.of(), 0);
 
   /** Takes every n-th probe, and doubles n whenever it is full. Not thread-safe. */
   public static final class Sampler {
@@ -23,12 +17,10 @@ public record KeySample(List<Integer> keys, int probesPerKey) {
     private long pendingCount;
     private long sequence;
 
-    /** Adds probes that are spread over {@code firstKey..lastKey}. */
-    public void addProbes(int firstKey, int lastKey, int probeCount) {
+    public void addProbes(int key, int probeCount) {
       for (pendingCount += probeCount; pendingCount >= probesPerKey; ) {
         pendingCount -= probesPerKey;
-        keys[keyCount++] =
-            firstKey + Math.floorMod(Topology.mixBits(sequence++), lastKey - firstKey + 1);
+        keys[keyCount++] = key;
         if (keyCount == MAX_KEY_COUNT) {
           keyCount /= 2;
           probesPerKey = (int) Math.min(2L * probesPerKey, Integer.MAX_VALUE);

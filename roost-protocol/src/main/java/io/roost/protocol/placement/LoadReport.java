@@ -3,19 +3,22 @@ package io.roost.protocol.placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's traffic since its last report.
  *
  * @param forwardedCounts the checks of several segments that needed a peer, by their segments
- * @param rangeKeys where the segments that are placed by range were probed
+ * @param cache null from a reader of release 0cd6bf2
  */
 public record LoadReport(
-    List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts, KeySample rangeKeys) {
+    List<SegmentLoad> segments,
+    Map<List<String>, Integer> forwardedCounts,
+    @Nullable CacheSample cache) {
   public static final LoadReport EMPTY = new LoadReport(List.of(), Map.of());
 
   public LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts) {
-    this(segments, forwardedCounts, KeySample.EMPTY);
+    this(segments, forwardedCounts, CacheSample.EMPTY);
   }
 
   /** Returns this report with only the {@code maxCount} segments that have the most probes. */
@@ -28,6 +31,6 @@ public record LoadReport(
                 .limit(maxCount)
                 .toList(),
             forwardedCounts,
-            rangeKeys);
+            cache);
   }
 }

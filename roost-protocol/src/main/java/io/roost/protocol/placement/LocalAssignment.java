@@ -87,6 +87,10 @@ public final class LocalAssignment {
       return Math.max(1, target.getReplicaCount());
     }
 
+    public SegmentPlacement getTarget() {
+      return target;
+    }
+
     /** Returns the last chunk key that has the same role and fill source as {@code key}. */
     public int getLastKey(int key) {
       return Math.min(serving.getLastKey(key), target.getLastKey(key));
@@ -119,6 +123,12 @@ public final class LocalAssignment {
 
     /** As {@link #listPageSources}, for the directory of an object that starts at that key. */
     public List<FillSource> listDirectorySources(int firstKey, Predicate<Member> isResponsive) {
+      if (target.isLocal()) {
+        // The reader of a tenant's first id cannot read all its directories from the store.
+        return listPageSources(firstKey, isResponsive).stream()
+            .map(source -> new FillSource(source.member(), false))
+            .toList();
+      }
       int holderCount =
           target.getRule().isByRange()
               ? target.getTopology().getMemberCount()

@@ -2,9 +2,8 @@ package io.roost.protocol.placement;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
@@ -12,146 +11,155 @@ import java.util.stream.IntStream;
  * zones in turn. A member keeps its previous rows as far as the balance allows.
  *
  * <p>Rows whose loads are within a factor of two form a tier. The first n columns of the hottest t
- * tiers give the members of a zone equal numbers of slots, for any n and t. That evens the load,
- * and also the bytes that are worth caching, wherever the edge of the cache lies. Equal loads alone
- * would leave one member with the few hottest slots and another with all the rest.
+ * tiers give the members of a zone equal weights, for any n and t. That evens the load, and also
+ * the bytes that are worth caching, wherever the edge of the cache lies. Equal loads alone would
+ * leave one member with the few hottest slots and another with all the rest.
  */
-final class RangeBalancer {
+public final class RangeBalancer {
   /** With this many slots each, one more slot raises a member's load by at most a quarter. */
-  private static final int MIN_SLOTS_PER_MEMBER = 4;
+  public static final int MIN_SLOTS_PER_MEMBER = 4;
 
+  private static final int MAX_COLUMNS_PER_ZONE = 8;
   private static final int TIER_COUNT = 8;
 
   private final Topology topology;
   private final int[][] previousRows;
   private final char[][] table;
-  private final double[] rowShares;
 
-  /** The rows of each tier. They are scattered over the id range, and so are those that move. */
-  private final int[][] tierRows;
+  /**
+   * About 1, with load as a tie-breaker. Local segments have fewer and wider slots, so there a hot
+   * one outweighs several others.
+   */
+  private final double[] rowWeights;
 
   private final int[] rowTiers;
 
-  /** By tier and member, the slots in that tier and the hotter ones. */
-  private final int[][] slotCounts;
+  /** By tier and member, the weight of its slots in that tier and the hotter ones. */
+  private final double[][] weights;
 
-  private final double[] memberShares;
-
-  RangeBalancer(Topology previous, Topology topology, double[] rowShares) {
-    this.rowShares = rowShares;
+  RangeBalancer(Topology previous, Topology topology, KeyDistribution load) {
     this.topology = topology;
-    int rowCount = topology.getScheme().rangeCount();
+    int[] firstKeys = topology.getScheme().listFirstKeys();
+    int rowCount = firstKeys.length;
+    double[] shares =
+        load.equals(KeyDistribution.UNIFORM)
+            ? new double[rowCount]
+            : topology.getScheme().getSlotShares(load);
+    double maxShare = Math.max(1.0 / rowCount, Arrays.stream(shares).max().orElseThrow());
+    double loadWeight = topology.getScheme().hasLocalSegments() ? 4.0 * rowCount : 0.1 / maxShare;
+    rowWeights = Arrays.stream(shares).map(share -> 1 + loadWeight * share).toArray();
+    rowTiers =
+        Arrays.stream(shares)
+            .mapToInt(share -> Math.min(TIER_COUNT - 1, Math.getExponent(maxShare / share)))
+            .toArray();
     int memberCount = topology.getMemberCount();
     int zoneCount = topology.getZoneCount();
-    int columnsPerZone = (MIN_SLOTS_PER_MEMBER * memberCount - 1) / (rowCount * zoneCount) + 1;
-    table = new char[rowCount][Math.min(memberCount, Math.max(2, columnsPerZone * zoneCount))];
-    double maxShare = Arrays.stream(rowShares).max().orElseThrow();
-    rowTiers =
-        Arrays.stream(rowShares)
-            .mapToInt(share ->
-                share == maxShare
-                    ? 0
-                    : Math.min(TIER_COUNT - 1, Math.getExponent(maxShare / share)))
-            .toArray();
-    tierRows = new int[TIER_COUNT][];
-    Arrays.setAll(
-        tierRows,
-        tier ->
-            IntStream.range(0, rowCount)
-                .filter(row -> rowTiers[row] == tier)
-                .mapToLong(row -> Integer.toUnsignedLong(Integer.reverse(row)))
-                .sorted()
-                .mapToInt(reversed -> Integer.reverse((int) reversed))
-                .toArray());
-    slotCounts = new int[TIER_COUNT][memberCount];
-    memberShares = new double[memberCount];
-    previousRows = new int[rowCount][];
+    double neededCount = Math.ceil(MIN_SLOTS_PER_MEMBER * memberCount * maxShare / zoneCount);
+    int columnCount = Math.max(2, (int) (Math.min(MAX_COLUMNS_PER_ZONE, neededCount) * zoneCount));
+    table = new char[rowCount][Math.min(memberCount, columnCount)];
+    weights = new double[TIER_COUNT][memberCount];
+    previousRows = new int[rowCount][table[0].length];
     for (int row = 0; row < rowCount; row++) {
-      char[] indexes = previous.getRangeRow(row % previous.getScheme().rangeCount());
-      previousRows[row] = new int[indexes.length];
+      char[] indexes = previous.getRangeRow(previous.getScheme().getSlot(firstKeys[row] << 16));
       Arrays.setAll(
-          previousRows[row], i -> topology.findMemberIndex(previous.getMember(indexes[i]).id()));
+          previousRows[row],
+          i ->
+              i < indexes.length
+                  ? topology.findMemberIndex(previous.getMember(indexes[i]).id())
+                  : NO_MEMBER);
     }
   }
 
   char[][] createTable() {
     for (int column = 0; column < table[0].length; column++) {
       for (int tier = 0; tier < TIER_COUNT; tier++) {
-        fillColumn(column, tier);
-        // Taking from the fullest members first moves no slot twice.
-        for (int count = Arrays.stream(slotCounts[tier]).max().orElse(0);
-            count > Arrays.stream(slotCounts[tier]).min().orElse(0) + 1;
-            count--) {
-          moveSlots(column, tier, count);
-        }
+        int selectedTier = tier;
+        int[] rows =
+            IntStream.range(0, table.length).filter(row -> rowTiers[row] == selectedTier).toArray();
+        fillColumn(rows, column);
+        moveSlots(rows, column, weights[tier]);
       }
     }
     return table;
   }
 
-  private void fillColumn(int column, int tier) {
-    List<Integer> vacantRows = new ArrayList<>();
-    for (int row : tierRows[tier]) {
-      int member = column < previousRows[row].length ? previousRows[row][column] : NO_MEMBER;
+  /** The rows are ascending, so the members of a new table take turns within any range of ids. */
+  private void fillColumn(int[] rows, int column) {
+    IntStream.Builder vacantRows = IntStream.builder();
+    for (int row : rows) {
+      int member = previousRows[row][column];
       if (member != NO_MEMBER && findEligibleMembers(row, column)[member]) {
         assignSlot(row, column, member);
       } else {
         vacantRows.add(row);
       }
     }
-    // In ascending order, the members of a new table take turns within any range of ids.
-    vacantRows.stream().sorted().forEach(row -> assignSlot(row, column, chooseMember(row, column)));
+    vacantRows.build().forEach(row -> assignSlot(row, column, chooseMember(row, column)));
   }
 
-  /** Moves one slot from each member that has {@code count}, where that evens the counts. */
-  private void moveSlots(int column, int tier, int count) {
-    for (int row : tierRows[tier]) {
-      if (slotCounts[tier][table[row][column]] >= count) {
-        int member = chooseMember(row, column);
-        if (slotCounts[tier][member] < count - 1) {
-          countSlot(row, table[row][column], -1);
+  /** Takes from the heaviest members first, so no slot moves twice, and from all over the ids. */
+  private void moveSlots(int[] rows, int column, double[] memberWeights) {
+    Integer[] scattered = Arrays.stream(rows).boxed().toArray(Integer[]::new);
+    Arrays.sort(scattered, Comparator.comparingInt(row -> Integer.reverse(row) >>> 1));
+    double step = Arrays.stream(rows).mapToDouble(row -> rowWeights[row]).min().orElse(1e9);
+    for (double limit = Arrays.stream(memberWeights).max().orElse(0) - step / 2;
+        limit > Arrays.stream(memberWeights).min().orElse(0) + step;
+        limit -= step) {
+      for (int row : scattered) {
+        int holder = table[row][column];
+        int member = memberWeights[holder] > limit ? chooseMember(row, column) : holder;
+        if (memberWeights[holder] - memberWeights[member] > 1.5 * rowWeights[row]) {
+          addWeight(row, holder, -rowWeights[row]);
           assignSlot(row, column, member);
         }
       }
     }
   }
 
+  /** A member of another zone takes that zone's turn, so the two change their ranks. */
   private void assignSlot(int row, int column, int member) {
+    int displaced = findDisplacedColumn(row, column, member);
+    if (displaced > column) {
+      previousRows[row][displaced] = previousRows[row][column];
+    }
+    previousRows[row][column] = member;
     table[row][column] = (char) member;
-    countSlot(row, member, 1);
+    addWeight(row, member, rowWeights[row]);
   }
 
-  private void countSlot(int row, int member, int change) {
-    memberShares[member] += change * rowShares[row];
+  private void addWeight(int row, int member, double weight) {
     for (int tier = rowTiers[row]; tier < TIER_COUNT; tier++) {
-      slotCounts[tier][member] += change;
+      weights[tier][member] += weight;
     }
   }
 
-  /**
-   * Returns the eligible member with the fewest slots, and then the least load. One that would
-   * displace a previous member from a later column counts as fuller, since it moves a second slot.
-   */
-  private int chooseMember(int row, int column) {
-    boolean[] isEligible = findEligibleMembers(row, column);
-    int zoneCount = topology.getZoneCount();
-    boolean[] isZoneTaken = new boolean[zoneCount];
+  /** Returns the later column whose member cannot stay if {@code member} takes {@code column}. */
+  private int findDisplacedColumn(int row, int column, int member) {
+    int[] members = previousRows[row];
     for (int later = column + 1;
-        later % zoneCount != 0 && later < previousRows[row].length;
+        later % topology.getZoneCount() != 0 && later < members.length;
         later++) {
-      if (previousRows[row][later] != NO_MEMBER) {
-        isZoneTaken[topology.getZoneIndex(previousRows[row][later])] = true;
+      if (members[later] != NO_MEMBER
+          && topology.getZoneIndex(members[later]) == topology.getZoneIndex(member)) {
+        return later;
       }
     }
-    int[] counts = slotCounts[rowTiers[row]];
-    int displacementCost = 1 + table.length * (column + 1) / counts.length;
+    return column;
+  }
+
+  /** Returns the lightest eligible member. One that displaces another counts as heavier. */
+  private int chooseMember(int row, int column) {
+    boolean[] isEligible = findEligibleMembers(row, column);
     int best = NO_MEMBER;
-    int bestCost = Integer.MAX_VALUE;
-    for (int member = 0; member < counts.length; member++) {
-      int cost =
-          counts[member] + (isZoneTaken[topology.getZoneIndex(member)] ? displacementCost : 0);
-      if (isEligible[member]
-          && (cost < bestCost || (cost == bestCost && winsTie(member, best, row)))) {
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (int member = 0; member < isEligible.length; member++) {
+      int displaced = findDisplacedColumn(row, column, member);
+      boolean movesTwo = displaced > column && previousRows[row][displaced] != member;
+      // The hash breaks ties, so that the rows of one member have different standbys.
+      double tieBreaker = topology.computeScore(member, row) * 0x1p-73;
+      double cost =
+          weights[rowTiers[row]][member] + rowWeights[row] * ((movesTwo ? 1 : 0) - tieBreaker);
+      if (isEligible[member] && cost < bestCost) {
         best = member;
         bestCost = cost;
       }
@@ -159,15 +167,9 @@ final class RangeBalancer {
     return best;
   }
 
-  private boolean winsTie(int member, int other, int row) {
-    return memberShares[member] != memberShares[other]
-        ? memberShares[member] < memberShares[other]
-        : topology.computeScore(member, row) > topology.computeScore(other, row);
-  }
-
   /** Marks the members that the row lacks, in the zones that its earlier columns use least. */
   private boolean[] findEligibleMembers(int row, int column) {
-    boolean[] isEligible = new boolean[memberShares.length];
+    boolean[] isEligible = new boolean[topology.getMemberCount()];
     Arrays.fill(isEligible, true);
     int[] countsByZone = new int[topology.getZoneCount()];
     for (int earlier = 0; earlier < column; earlier++) {

@@ -16,14 +16,18 @@ public final class SegmentPlacement {
   private final Topology topology;
   private final SegmentRule rule;
   private final long nameHash;
-  private final int shift;
+  private final PartitionScheme scheme;
+  private final boolean isLocal;
+  private final int nameShift;
   private final int replicaCount;
 
   public SegmentPlacement(Topology topology, SegmentRule rule, String segment, int layout) {
     this.topology = topology;
-    this.rule = rule;
+    scheme = topology.getScheme();
+    isLocal = scheme.isLocal(layout);
+    this.rule = isLocal && rule.equals(SegmentRule.DEFAULT) ? SegmentRule.BY_RANGE : rule;
     nameHash = (long) segment.hashCode() << Integer.SIZE;
-    shift = topology.getScheme().getShift(rule, layout);
+    nameShift = scheme.getNameShift(layout);
     replicaCount = Math.min(rule.replicaCount(), topology.getMemberCount());
   }
 
@@ -35,8 +39,19 @@ public final class SegmentPlacement {
     return rule;
   }
 
+  /** Returns whether the segment spans so few ids that it is placed by range without a rule. */
+  public boolean isLocal() {
+    return isLocal;
+  }
+
   public int getReplicaCount() {
     return replicaCount;
+  }
+
+  /** Returns the number of readers that share the probes of the mean page of an object. */
+  public double estimateCopyCount(int objectLength, int keySpan) {
+    double rangeCount = rule.isByRange() ? scheme.countRangesPerPage(objectLength, keySpan) : 1;
+    return Math.max(1, Math.min(replicaCount * rangeCount, topology.getMemberCount()));
   }
 
   /** Returns the number of ranks that callers try: the replicas and a few fallbacks. */
@@ -46,6 +61,7 @@ public final class SegmentPlacement {
 
   /** Returns the last chunk key of the partition that holds the chunk {@code key}. */
   public int getLastKey(int key) {
+    int shift = rule.isByRange() ? scheme.getSlotShift(key << 16) : nameShift;
     return key | ((1 << (shift - 16)) - 1);
   }
 
@@ -74,10 +90,9 @@ public final class SegmentPlacement {
 
   /** A name slot depends on the partition's first id, so half of a partition that splits stays. */
   private int getSlot(int id) {
-    long partition = Integer.toUnsignedLong(id) >>> shift;
     return rule.isByRange()
-        ? PartitionScheme.NAME_SLOT_COUNT + topology.getScheme().getRangeIndex(id)
-        : (int) Topology.mixBits(nameHash | (partition << shift))
-            & (PartitionScheme.NAME_SLOT_COUNT - 1);
+        ? Topology.NAME_SLOT_COUNT + scheme.getSlot(id)
+        : (int) Topology.mixBits(nameHash | (Integer.toUnsignedLong(id) >>> nameShift << nameShift))
+            & (Topology.NAME_SLOT_COUNT - 1);
   }
 }

@@ -11,6 +11,7 @@ import io.roost.protocol.Arguments;
  */
 public record SegmentRule(boolean isByRange, int replicaCount) {
   public static final SegmentRule DEFAULT = new SegmentRule(false, 1);
+  public static final SegmentRule BY_RANGE = new SegmentRule(true, 1);
   public static final SegmentRule ALL_READERS = new SegmentRule(false, Topology.MAX_MEMBER_COUNT);
 
   public SegmentRule {

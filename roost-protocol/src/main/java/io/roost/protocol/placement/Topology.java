@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The members of the fleet, and their order of choice for every slot. Immutable and thread-safe.
@@ -27,6 +26,9 @@ public final class Topology {
   public static final int NO_MEMBER = -1;
 
   public static final int MAX_MEMBER_COUNT = 10_000;
+
+  /** Slots below this number are name slots. The range slots follow them. */
+  static final int NAME_SLOT_COUNT = 1 << 16;
 
   public static final Topology EMPTY =
       new Topology(List.of(), new PartitionScheme(0, Integer.SIZE, 1), new char[1][0]);
@@ -52,7 +54,7 @@ public final class Topology {
     seeds = members.stream().mapToLong(member -> hashText(0, member.id())).toArray();
     zoneIndexes = indexZones(members);
     zoneCount = Arrays.stream(zoneIndexes).max().orElse(0) + 1;
-    choices = new AtomicReferenceArray<>(PartitionScheme.NAME_SLOT_COUNT + rangeTable.length);
+    choices = new AtomicReferenceArray<>(NAME_SLOT_COUNT + rangeTable.length);
     long hash = hashText(Arrays.deepHashCode(rangeTable), scheme.toString());
     for (Member member : members) {
       indexesById.put(member.id(), indexesById.size());
@@ -71,14 +73,12 @@ public final class Topology {
    * one. Of members with the same id, the last one counts.
    */
   public Topology withMembers(Collection<Member> newMembers, PartitionScheme newScheme) {
-    return withMembers(newMembers, newScheme, null);
+    return withMembers(newMembers, newScheme, KeyDistribution.UNIFORM);
   }
 
-  /**
-   * As the other {@code withMembers}, and keeps the slots balanced by {@code load} if it is known.
-   */
+  /** As the other {@code withMembers}, and keeps the slots balanced by {@code load}. */
   public Topology withMembers(
-      Collection<Member> newMembers, PartitionScheme newScheme, @Nullable KeyLoad load) {
+      Collection<Member> newMembers, PartitionScheme newScheme, KeyDistribution load) {
     if (hasMembers(newMembers, newScheme)) {
       return this;
     }
@@ -90,19 +90,33 @@ public final class Topology {
   }
 
   /** Returns the topology of the same members whose range slots are balanced by {@code load}. */
-  public Topology withLoad(PartitionScheme newScheme, KeyLoad load) {
+  public Topology withLoad(PartitionScheme newScheme, KeyDistribution load) {
     return createBalanced(members, newScheme, load);
   }
 
   private Topology createBalanced(
-      List<Member> sorted, PartitionScheme newScheme, @Nullable KeyLoad load) {
-    var withoutTable = new Topology(sorted, newScheme, new char[newScheme.rangeCount()][0]);
-    double[] shares =
-        load == null ? new double[newScheme.rangeCount()] : load.getSlotShares(newScheme);
-    // A row of another width covers other ids, so its members have nothing to keep.
-    Topology previous = newScheme.rangeShift() == scheme.rangeShift() ? this : EMPTY;
+      List<Member> sorted, PartitionScheme newScheme, KeyDistribution load) {
+    var withoutTable = new Topology(sorted, newScheme, new char[1][0]);
+    // A range of another width covers other ids, so its members have nothing to keep.
+    Topology previous = newScheme.rangeShift == scheme.rangeShift ? this : EMPTY;
     return new Topology(
-        sorted, newScheme, new RangeBalancer(previous, withoutTable, shares).createTable());
+        sorted, newScheme, new RangeBalancer(previous, withoutTable, load).createTable());
+  }
+
+  /**
+   * Returns the busiest member's share of {@code load} over the mean, if each slot has {@code
+   * replicaCount} replicas. The probes that have no lasting location count as evenly spread.
+   */
+  public double computeImbalance(KeyDistribution load, int replicaCount) {
+    double[] slotShares = scheme.getSlotShares(load);
+    double[] shares = new double[seeds.length];
+    int columnCount = Math.min(replicaCount, getRangeReplicaCount());
+    for (int slot = 0; slot < slotShares.length; slot++) {
+      for (int column = 0; column < columnCount; column++) {
+        shares[rangeTable[slot][column]] += slotShares[slot] / columnCount;
+      }
+    }
+    return Arrays.stream(shares).max().orElse(0) * shares.length + 1 - Arrays.stream(shares).sum();
   }
 
   /** Returns this topology with other processes under the same ids. No slot moves. */
@@ -126,9 +140,11 @@ public final class Topology {
     return List.copyOf(membersById.values());
   }
 
-  /** Returns whether no member of {@code other} has a name slot here that it lacks there. */
+  /** Returns whether no member of {@code other} holds more segments without a rule here. */
   public boolean extendsMembers(Topology other) {
-    return scheme.sizeShift() == other.scheme.sizeShift()
+    return scheme.sizeShift == other.scheme.sizeShift
+        && scheme.localShift == other.scheme.localShift
+        && (scheme.localShift == 0 || Arrays.deepEquals(rangeTable, other.rangeTable))
         && zoneCount == other.zoneCount
         && indexesById.keySet().containsAll(other.indexesById.keySet());
   }
@@ -201,7 +217,7 @@ public final class Topology {
   }
 
   private char[] computeChoices(int slot, int count) {
-    int rangeIndex = slot - PartitionScheme.NAME_SLOT_COUNT;
+    int rangeIndex = slot - NAME_SLOT_COUNT;
     char[] row = rangeIndex < 0 ? new char[0] : rangeTable[rangeIndex];
     if (count <= row.length) {
       return row;

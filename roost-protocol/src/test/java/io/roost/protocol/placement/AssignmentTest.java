@@ -29,6 +29,28 @@ final class AssignmentTest {
           0.05f);
 
   @Test
+  void aRefinementFollowsWhatRelease0cd6bf2Decodes() {
+    KeyDistribution load = TopologyTest.createRecentLoad(100);
+    Topology refined = topology.withLoad(SCHEME.withLocalSpan(512).withSplits(load, 0.01), load);
+    ByteBuf plain = Unpooled.buffer();
+    AssignmentCodec.writeAssignment(
+        plain, Assignment.of(1, new Placement(topology, Map.of())), List.of());
+    ByteBuf buffer = Unpooled.buffer();
+    AssignmentCodec.writeAssignment(
+        buffer, Assignment.of(1, new Placement(refined, Map.of())), List.of());
+
+    Assignment decoded = AssignmentCodec.readAssignment(buffer.duplicate(), Assignment.EMPTY);
+    assertThat(AssignmentCodec.getTopologyIds(decoded)).containsOnly(refined.getId());
+
+    // That release takes any form but 0 as the plain one.
+    ByteBuf prefix = buffer.slice(0, plain.readableBytes()).setByte(16, 1);
+    Topology unrefined =
+        AssignmentCodec.readAssignment(prefix, Assignment.EMPTY).serving().topology();
+    assertThat(unrefined.getScheme()).isEqualTo(SCHEME);
+    assertThat(unrefined.getRangeRow(100)).isEqualTo(refined.getRangeRow(100));
+  }
+
+  @Test
   void decodesWhatItEncodesAndReusesKnownTopologies() {
     Assignment decoded = AssignmentCodec.readAssignment(encode(List.of()), Assignment.EMPTY);
 

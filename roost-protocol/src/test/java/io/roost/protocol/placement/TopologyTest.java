@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +36,7 @@ final class TopologyTest {
     Topology topology = createTopology(memberCount, 3);
     var rule = new SegmentRule(true, topology.getRangeReplicaCount());
     int[] slotCounts = new int[memberCount];
-    for (int range = 0; range < SCHEME.rangeCount(); range++) {
+    for (int range = 0; range < SCHEME.getSlotCount(); range++) {
       Set<Member> replicas = listReplicas(topology, rule, range);
       assertThat(replicas).hasSize(rule.replicaCount());
       assertThat(replicas).extracting(Member::zone).contains("z0", "z1", "z2");
@@ -70,13 +70,66 @@ final class TopologyTest {
     for (int count = 1; count <= memberCount; count++) {
       topology = topology.withMembers(createMembers(count, 1), SCHEME);
     }
-    assertThat(createRecentLoad(3000).computeImbalance(topology, 1)).isLessThan(1.5);
+    assertThat(topology.computeImbalance(createRecentLoad(3000), 1)).isLessThan(1.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9, 24})
+  void singleJoinsGiveEveryZoneItsShareOfTheFirstReplicas(int memberCount) {
+    Topology topology = Topology.EMPTY;
+    for (int count = 1; count <= memberCount; count++) {
+      topology = topology.withMembers(createMembers(count, 3), SCHEME);
+    }
+    var load = new KeyDistribution(new int[] {0, SCHEME.getKeyCount()}, new float[] {1, 1e-9f});
+    assertThat(topology.computeImbalance(load, 1)).isLessThan(1.08);
+  }
+
+  @Test
+  void splitsOnlyHotRangesAndOnlyWhileTheyAreHot() {
+    Topology topology = createTopology(24, 3);
+    PartitionScheme split = SCHEME.withSplits(createRecentLoad(100), 0.01);
+    var placement =
+        new SegmentPlacement(
+            topology.withLoad(split, createRecentLoad(100)), SegmentRule.BY_RANGE, "a", 0);
+
+    assertThat(placement.getLastKey(0)).isEqualTo(127);
+    assertThat(placement.getLastKey(39_990)).isEqualTo(39_990);
+    assertThat(split.withSplits(createRecentLoad(100), 0.015)).isEqualTo(split);
+    assertThat(split.withSplits(KeyDistribution.UNIFORM, 0.01)).isEqualTo(SCHEME);
+  }
+
+  @Test
+  void localSegmentsShareTheFirstReplicaOfEverySegmentByRange() {
+    Topology topology =
+        Topology.EMPTY.withMembers(createMembers(24, 3), SCHEME.withLocalSpan(5000));
+    var placement = new Placement(topology, Map.of("global", new SegmentRule(true, 3)));
+    int globalLayout = PartitionScheme.chooseLayout(100_000_000, 0, 39_999);
+    for (int key = 30_000; key < 34_000; key += 50) {
+      int expected = placement.locateSegment("global", globalLayout).getChoice(key << 16, 0);
+      for (int length : new int[] {200, 30_000_000}) {
+        byte layout = (byte) PartitionScheme.chooseLayout(length, 30_000, 33_999);
+        assertThat(placement.locateSegment("s" + key, layout).getChoice(key << 16, 0))
+            .isEqualTo(expected);
+      }
+    }
+    assertThat(
+            placement.locateSegment("wide", PartitionScheme.chooseLayout(200, 0, 4096)).isLocal())
+        .isFalse();
+  }
+
+  @Test
+  void theSpanInALayoutChangesNoPartitionByName() {
+    var placement = new Placement(createTopology(24, 3), Map.of());
+    for (int keyCount : new int[] {1 << 13, 1 << 14, 1 << 15}) {
+      byte layout = (byte) PartitionScheme.chooseLayout(8198L * keyCount, 0, keyCount - 1);
+      assertThat(placement.locateSegment("a", layout).getLastKey(0)).isEqualTo(4095);
+    }
   }
 
   @Test
   void theMembersOfANewTableTakeTurns() {
     Topology topology = createTopology(2, 1);
-    for (int row = 0; row + 1 < SCHEME.rangeCount(); row += 2) {
+    for (int row = 0; row + 1 < SCHEME.getSlotCount(); row += 2) {
       assertThat(topology.getRangeRow(row)[0]).isNotEqualTo(topology.getRangeRow(row + 1)[0]);
     }
   }
@@ -84,14 +137,14 @@ final class TopologyTest {
   @Test
   void balancesATableOfContiguousBlocksInEveryTierOfLoad() {
     // Release 0cd6bf2 left such a table after a join.
-    char[][] table = new char[SCHEME.rangeCount()][];
+    char[][] table = new char[SCHEME.getSlotCount()][];
     Arrays.setAll(table, row -> row < table.length / 2 ? new char[] {1, 0} : new char[] {0, 1});
     var saved = new Topology(createMembers(2, 1), SCHEME, table);
-    KeyLoad load = createRecentLoad(1200);
-    assertThat(load.computeImbalance(saved, 1)).isGreaterThan(1.9);
+    KeyDistribution load = createRecentLoad(1200);
+    assertThat(saved.computeImbalance(load, 1)).isGreaterThan(1.9);
 
     Topology balanced = saved.withLoad(SCHEME, load);
-    assertThat(load.computeImbalance(balanced, 1)).isLessThan(1.15);
+    assertThat(balanced.computeImbalance(load, 1)).isLessThan(1.15);
     for (int hotRowCount : new int[] {10, 20, 40}) {
       long ownedCount =
           IntStream.range(table.length - hotRowCount, table.length)
@@ -105,8 +158,8 @@ final class TopologyTest {
   void aSampleStandsForAllProbes() {
     var sampler = new KeySample.Sampler();
     for (int i = 0; i < 1000; i++) {
-      sampler.addProbes(0, 3, 300);
-      sampler.addProbes(100, 100, 100);
+      sampler.addProbes(i % 4, 300);
+      sampler.addProbes(100, 100);
     }
     KeySample sample = sampler.drainSample();
     assertThat(sample.keys()).hasSizeBetween(128, 256).containsOnly(0, 1, 2, 3, 100);
@@ -115,18 +168,13 @@ final class TopologyTest {
         .isBetween(60_000, 140_000);
   }
 
-  private static KeyLoad createRecentLoad(int meanDistance) {
-    var load = new KeyLoad();
-    var random = new SplittableRandom(1);
-    load.addSample(
-        new KeySample(
-            IntStream.generate(
-                    () -> Math.max(0, 39_999 - (int) (random.nextExponential() * meanDistance)))
-                .limit(100_000)
-                .boxed()
-                .toList(),
-            1));
-    return load;
+  static KeyDistribution createRecentLoad(int meanDistance) {
+    float[] shares = new float[40_001];
+    for (int key = 0; key < shares.length; key++) {
+      double share = key < 40_000 ? Math.exp((key - 39_999.5) / meanDistance) / meanDistance : 0;
+      shares[key] = (float) Math.max(1e-12, share);
+    }
+    return new KeyDistribution(IntStream.range(0, shares.length).toArray(), shares);
   }
 
   @Test
@@ -153,7 +201,7 @@ final class TopologyTest {
   }
 
   private static double getMovedShare(Topology before, Topology after, SegmentRule rule) {
-    int sampleCount = rule.isByRange() ? SCHEME.rangeCount() : 10_000;
+    int sampleCount = rule.isByRange() ? SCHEME.getSlotCount() : 10_000;
     int movedCount = 0;
     for (int i = 0; i < sampleCount; i++) {
       Set<Member> added = listReplicas(after, rule, i);
@@ -167,8 +215,7 @@ final class TopologyTest {
     var placement = new SegmentPlacement(topology, rule, "segment-" + sampleIndex, 0);
     Set<Member> replicas = new HashSet<>();
     for (int rank = 0; rank < placement.getReplicaCount(); rank++) {
-      replicas.add(
-          topology.getMember(placement.getChoice(sampleIndex << SCHEME.rangeShift(), rank)));
+      replicas.add(topology.getMember(placement.getChoice(sampleIndex << SCHEME.rangeShift, rank)));
     }
     return replicas;
   }

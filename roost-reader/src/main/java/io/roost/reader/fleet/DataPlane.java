@@ -2,6 +2,7 @@ package io.roost.reader.fleet;
 
 import io.roost.cache.LoadProgress;
 import io.roost.cache.SegmentCache;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentRate;
@@ -17,6 +18,9 @@ public interface DataPlane {
 
   /** Makes the cache load the reader's share of these segments, by hits per byte. */
   CompletableFuture<Void> applyRates(List<SegmentRate> rates);
+
+  /** Tells the cache how the probes of a segment are spread over its ids. */
+  default void setKeyWeights(KeyDistribution weights) {}
 
   /** Returns the traffic since the previous call. */
   CompletableFuture<LoadReport> drainLoad();
@@ -41,12 +45,17 @@ public interface DataPlane {
       }
 
       @Override
+      public void setKeyWeights(KeyDistribution weights) {
+        cache.setKeyWeights(weights);
+      }
+
+      @Override
       public CompletableFuture<LoadReport> drainLoad() {
         return cache
             .drainLoad()
             .thenCombine(
-                cache.drainRangeKeys(),
-                (segments, keys) -> new LoadReport(segments, drainForwardedCounts.get(), keys));
+                cache.drainSample(),
+                (segments, sample) -> new LoadReport(segments, drainForwardedCounts.get(), sample));
       }
 
       @Override

@@ -196,7 +196,7 @@ final class PlannerStateMachine extends StateMachine {
     Assignment assignment = planner.getAssignmentToSave();
     List<SegmentRate> rates = planner.startSave(environment.catalog().streamSegmentNames());
     return store
-        .saveAssignment(SavedAssignment.of(assignment, rates))
+        .saveAssignment(SavedAssignment.of(assignment, rates, planner.getKeyWeights()))
         .thenRunAsync(
             () -> {
               savedAssignment = assignment;
@@ -222,6 +222,7 @@ final class PlannerStateMachine extends StateMachine {
             environment.catalog()::findLatestVersion,
             settings.copyShare(),
             settings.rateHeapBytes());
+    saved.map(SavedAssignment::keyWeights).ifPresent(created::restoreKeyWeights);
     saved.stream()
         .flatMap(restored -> restored.rateSlices().stream())
         .forEach(slice -> slice.forEach(created::restoreRate));

@@ -86,7 +86,12 @@ final class RateFeed {
         .environment
         .store()
         .readSavedAssignment()
-        .thenApply(saved -> saved.map(SavedAssignment::rateSlices).orElse(List.of()).iterator())
+        .thenApply(saved -> {
+          saved
+              .map(SavedAssignment::keyWeights)
+              .ifPresent(member.environment.dataPlane()::setKeyWeights);
+          return saved.map(SavedAssignment::rateSlices).orElse(List.of()).iterator();
+        })
         .thenComposeAsync(this::applySlices, this::scheduleSlice)
         .thenRunAsync(() -> completePass(pass), member.scheduler);
   }

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.toMap;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.SegmentLoad;
@@ -41,9 +42,15 @@ public record ReportMessage(
       writeList(output, status.unreachableIncarnations(), output::writeLongLE);
       writeLoad(output);
       writeList(output, topologyIds, output::writeLongLE);
-      output.writeLongLE(changeId).writeIntLE(load.rangeKeys().probesPerKey());
-      writeList(output, load.rangeKeys().keys(), output::writeShortLE);
+      output.writeLongLE(changeId);
       writeList(output, loadingSegments, segment -> writeString(output, segment));
+      CacheSample cache = load.cache();
+      if (cache != null) {
+        for (KeySample sample : List.of(cache.rangeKeys(), cache.pageKeys())) {
+          writeList(output.writeIntLE(sample.probesPerKey()), sample.keys(), output::writeShortLE);
+        }
+        output.writeFloatLE(cache.marginalHitRate());
+      }
     });
   }
 
@@ -62,20 +69,22 @@ public record ReportMessage(
           LoadReport load = readLoad(input);
           List<Long> topologyIds = readList(input, input::readLongLE);
           long changeId = input.readLongLE();
+          // A report of release 0cd6bf2 ends here, and its planner ignores the rest.
+          List<String> loadingSegments = readAddedList(input, () -> readName(input));
+          CacheSample cache =
+              input.isReadable()
+                  ? new CacheSample(readKeySample(input), readKeySample(input), input.readFloatLE())
+                  : null;
           return new ReportMessage(
               status,
-              new LoadReport(load.segments(), load.forwardedCounts(), readKeySample(input)),
+              new LoadReport(load.segments(), load.forwardedCounts(), cache),
               topologyIds,
               changeId,
-              readAddedList(input, () -> readName(input)));
+              loadingSegments);
         });
   }
 
-  /** A report of release 0cd6bf2 ends before the sample, and its planner ignores it. */
   private static KeySample readKeySample(ByteBuf input) {
-    if (!input.isReadable()) {
-      return KeySample.UNAVAILABLE;
-    }
     int probesPerKey = Math.max(0, input.readIntLE());
     return new KeySample(readList(input, input::readUnsignedShortLE), probesPerKey);
   }

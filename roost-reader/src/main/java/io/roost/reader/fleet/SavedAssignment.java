@@ -4,13 +4,13 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.SegmentRate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -28,16 +28,20 @@ import org.slf4j.LoggerFactory;
  *
  * @param rateSlices the highest rates first. A slice is decoded whenever it is accessed.
  */
-public record SavedAssignment(Assignment assignment, List<List<SegmentRate>> rateSlices) {
+public record SavedAssignment(
+    Assignment assignment, List<List<SegmentRate>> rateSlices, KeyDistribution keyWeights) {
   public static final String KEY = "members/assignment";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SavedAssignment.class);
   private static final int FORMAT_VERSION = 1;
   private static final int RATES_PER_SLICE = 1000;
 
-  public static SavedAssignment of(Assignment assignment, List<SegmentRate> rates) {
+  public static SavedAssignment of(
+      Assignment assignment, List<SegmentRate> rates, KeyDistribution keyWeights) {
     return new SavedAssignment(
-        assignment, rates.stream().gather(Gatherers.windowFixed(RATES_PER_SLICE)).toList());
+        assignment,
+        rates.stream().gather(Gatherers.windowFixed(RATES_PER_SLICE)).toList(),
+        keyWeights);
   }
 
   public byte[] encode() {
@@ -51,6 +55,7 @@ public record SavedAssignment(Assignment assignment, List<List<SegmentRate>> rat
         writeBlock(output, Fields.encode(block -> PlanMessage.writeRates(block, slice)));
       }
       writeBlock(output, new byte[0]);
+      output.write(Fields.encode(keyWeights::writeTo));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -65,14 +70,17 @@ public record SavedAssignment(Assignment assignment, List<List<SegmentRate>> rat
       for (byte[] block = readBlock(input); block.length > 0; block = readBlock(input)) {
         rateBlocks.add(block);
       }
-      // The checksum follows the content.
-      input.transferTo(OutputStream.nullOutputStream());
+      // Release 0cd6bf2 saves no weights. Reading to the end also verifies the checksum.
+      byte[] weights = input.readAllBytes();
       return Optional.of(
           new SavedAssignment(
               Fields.decode(
                   assignmentBlock,
                   block -> AssignmentCodec.readAssignment(block, Assignment.EMPTY)),
-              new EncodedSlices(rateBlocks)));
+              new EncodedSlices(rateBlocks),
+              weights.length == 0
+                  ? KeyDistribution.UNIFORM
+                  : Fields.decode(weights, KeyDistribution::readFrom)));
     } catch (IOException | RoostException | IllegalArgumentException failure) {
       LOGGER.warn("Ignoring {}: {}", KEY, failure.toString());
       return Optional.empty();

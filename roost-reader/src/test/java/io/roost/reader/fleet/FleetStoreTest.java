@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.HostPort;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -59,7 +60,7 @@ final class FleetStoreTest {
   @Test
   void ignoresASavedAssignmentWithAnyDamagedByte() {
     var rates = List.of(new SegmentRate("a", 1, 1, 1));
-    byte[] bytes = SavedAssignment.of(Assignment.EMPTY, rates).encode();
+    byte[] bytes = SavedAssignment.of(Assignment.EMPTY, rates, KeyDistribution.UNIFORM).encode();
     for (int i = 0; i < bytes.length; i++) {
       byte[] damaged = bytes.clone();
       damaged[i] ^= 0x55;

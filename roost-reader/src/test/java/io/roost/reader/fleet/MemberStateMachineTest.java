@@ -13,6 +13,7 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
@@ -197,13 +198,17 @@ final class MemberStateMachineTest {
 
   @Test
   void aReportOfAnEarlierReleaseHasNoKeySample() {
-    load = new LoadReport(List.of(), Map.of(), new KeySample(List.of(0, 65_535), 8));
+    load =
+        new LoadReport(
+            List.of(),
+            Map.of(),
+            new CacheSample(new KeySample(List.of(0, 65_535), 8), KeySample.EMPTY, 0.5f));
     runTicks(100);
     byte[] bytes = lastReport.encode();
 
     assertThat(ReportMessage.decode(bytes)).isEqualTo(lastReport);
-    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 16)).load().rangeKeys())
-        .isEqualTo(KeySample.UNAVAILABLE);
+    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 28)).load().cache())
+        .isNull();
   }
 
   private void assertTakesLeaseAfter(long minMillis) {

@@ -3,6 +3,7 @@ package io.roost.reader.fleet;
 import static java.util.stream.Collectors.toSet;
 
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
@@ -16,7 +17,10 @@ public final class SavedRates {
   /** Saves a high rate for {@code segment}, in an assignment without members. */
   public static void writeHotSegment(ObjectStore store, String segment) {
     var saved =
-        SavedAssignment.of(Assignment.EMPTY, List.of(new SegmentRate(segment, 1000, 1000, 100)));
+        SavedAssignment.of(
+            Assignment.EMPTY,
+            List.of(new SegmentRate(segment, 1000, 1000, 100)),
+            KeyDistribution.UNIFORM);
     store.put(SavedAssignment.KEY, saved.encode(), WriteCondition.NONE);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.roost.cache.LoadProgress;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
@@ -46,8 +47,8 @@ final class ModelledCache implements DataPlane {
 
   void recordProbe(SegmentVersion version, int id) {
     probeCounts.merge(version.segment(), 1, Integer::sum);
-    if (target.getRule(version.segment()).isByRange()) {
-      rangeKeys.addProbes(id >>> 16, id >>> 16, 1);
+    if (target.locateSegment(version.segment(), version.chooseLayout()).getRule().isByRange()) {
+      rangeKeys.addProbes(id >>> 16, 1);
     }
   }
 
@@ -75,7 +76,10 @@ final class ModelledCache implements DataPlane {
     probeCounts.forEach((segment, count) -> segments.add(new SegmentLoad(segment, count, count)));
     probeCounts.clear();
     return completedFuture(
-        new LoadReport(segments, drainForwardedCounts.get(), rangeKeys.drainSample()));
+        new LoadReport(
+            segments,
+            drainForwardedCounts.get(),
+            new CacheSample(rangeKeys.drainSample(), KeySample.EMPTY, 0)));
   }
 
   @Override

@@ -104,7 +104,8 @@ public final class SimulatedStore {
       decodedAssignment =
           SavedAssignment.decode(object.content())
               .map(saved ->
-                  new SavedAssignment(saved.assignment(), List.copyOf(saved.rateSlices())));
+                  new SavedAssignment(
+                      saved.assignment(), List.copyOf(saved.rateSlices()), saved.keyWeights()));
     }
     return decodedAssignment;
   }

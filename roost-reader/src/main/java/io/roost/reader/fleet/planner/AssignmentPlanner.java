@@ -1,34 +1,42 @@
 package io.roost.reader.fleet.planner;
 
+import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeyDistribution;
+import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Chooses the rules of the hot segments, as a pure function of the fleet's load. */
+/**
+ * Chooses the rules of the hot segments, as a pure function of the fleet's load. Copies are bought
+ * in the order of their hits per byte, and so are the pages that placement by range duplicates.
+ */
 public final class AssignmentPlanner {
   /** The share of the fleet's cache that copies may take. See journal/placement.md. */
   public static final double DEFAULT_COPY_SHARE = 0.1;
 
   static final int MAX_RULE_COUNT = 2048;
 
+  /** The forwarded checks per second from which local segments are placed by range. */
+  static final int MIN_LOCAL_RATE = 50;
+
   private static final double MIN_HOT_RATE = 5;
 
   // Shares of the mean reader's probes.
-  private static final double HOT_LOAD_SHARE = 0.005;
-  private static final double MAX_REPLICA_LOAD_SHARE = 0.02;
-  private static final double BY_RANGE_LOAD_SHARE = 0.1;
-
-  /** A smaller object has fewer pages than there are range slots. */
-  private static final int MIN_BY_RANGE_BYTES = 8 << 20;
+  private static final double HOT_LOAD = 0.005;
+  private static final double MAX_REPLICA_LOAD = 0.02;
+  private static final double MAX_PARTITION_LOAD = 0.2;
 
   /** Every reader must receive a new version of such an object within a second. */
   private static final int MAX_ALL_READERS_BYTES = 4 << 20;
@@ -36,13 +44,19 @@ public final class AssignmentPlanner {
   /** The part of the copy budget for replicas by name. Standby copies need the rest. */
   private static final double BY_NAME_BUDGET_SHARE = 0.35;
 
-  /** A number of replicas stays until the load or the budget has changed by this factor. */
+  /** A rule stays until the load or the budget has changed by this factor. */
   private static final double HYSTERESIS = 1.3;
 
-  private static final SegmentRule BY_RANGE = new SegmentRule(true, 1);
+  /** A segment's probes per second, and its latest object. */
+  record HotSegment(String name, double rate, ObjectDescriptor object) {
+    int getKeySpan() {
+      return object.lastKey() - object.firstKey() + 1;
+    }
 
-  /** A segment's probes per second, and the length and last chunk key of its object. */
-  record HotSegment(String name, double rate, int length, int lastKey) {}
+    int getLayout() {
+      return PartitionScheme.chooseLayout(object.length(), object.firstKey(), object.lastKey());
+    }
+  }
 
   /**
    * The input of a plan.
@@ -50,9 +64,14 @@ public final class AssignmentPlanner {
    * @param readerRate the probes per second of the mean reader
    * @param segments those with at least half of {@link #getHotRate}, highest rate first
    * @param forwardedCounts the last second's checks that needed a peer, by their segments
+   * @param affordableBytes the copies that would displace only a negligible share of the hits
    */
   record FleetLoad(
-      double readerRate, List<HotSegment> segments, Map<List<String>, Integer> forwardedCounts) {}
+      double readerRate,
+      List<HotSegment> segments,
+      Map<List<String>, Integer> forwardedCounts,
+      KeyDistribution keyWeights,
+      double affordableBytes) {}
 
   /** Hot segments that are checked together, the most widely shared first. */
   private record OperandGroup(List<HotSegment> segments, boolean hasColdOperand) {}
@@ -60,53 +79,60 @@ public final class AssignmentPlanner {
   private final Placement previous;
   private final Topology topology;
   private final FleetLoad load;
+  private final double maxBytes;
   private final double budgetBytes;
   private final Map<String, HotSegment> hotSegments = new LinkedHashMap<>();
+  private final Set<HotSegment> byRangeOperands = new HashSet<>();
   private final Map<String, SegmentRule> rules = new HashMap<>();
+  private double copyBytes;
   private double byNameBytes;
-  private double byRangeBytes;
 
-  private AssignmentPlanner(Placement previous, FleetLoad load, double budgetBytes) {
+  private AssignmentPlanner(
+      Placement previous, Topology topology, FleetLoad load, double maxBytes) {
     this.previous = previous;
-    this.topology = previous.topology();
+    this.topology = topology;
     this.load = load;
-    this.budgetBytes = budgetBytes;
+    this.maxBytes = maxBytes;
+    budgetBytes = Math.min(maxBytes, load.affordableBytes());
   }
 
   /** Returns the probes per second from which a segment gets a rule. It keeps it down to half. */
   static double getHotRate(double readerRate) {
-    return Math.max(MIN_HOT_RATE, HOT_LOAD_SHARE * readerRate);
+    return Math.max(MIN_HOT_RATE, HOT_LOAD * readerRate);
   }
 
   /** Returns the assignment that serves the previous target rules, and has new target rules. */
   static Assignment planRules(
       Assignment previous, FleetLoad load, long cacheBytes, double copyShare) {
-    double fleetBytes = (double) cacheBytes * previous.target().topology().getMemberCount();
-    var planner = new AssignmentPlanner(previous.target(), load, copyShare * fleetBytes);
+    Topology serving = previous.serving().topology();
+    Topology target = previous.target().topology();
+    Topology fitted = target;
+    int lastKey =
+        load.segments().stream().mapToInt(segment -> segment.object().lastKey()).max().orElse(-1);
+    PartitionScheme scheme = target.getScheme();
+    if (lastKey >= 0
+        && Math.abs(lastKey - scheme.getKeyCount()) > scheme.getKeyCount() / 10
+        && !scheme.hasLocalSegments()
+        && previous.target().rules().values().stream().noneMatch(SegmentRule::isByRange)) {
+      fitted =
+          target.withMembers(
+              target.getMembers(), scheme.withRanges(lastKey + 1, PartitionScheme.MAX_RANGE_COUNT));
+    }
+    double fleetBytes = (double) cacheBytes * target.getMemberCount();
+    var planner = new AssignmentPlanner(previous.target(), fitted, load, copyShare * fleetBytes);
     planner.selectHotSegments();
     planner.colocateOperands();
-    // Other copies cannot shorten the tail while the hottest data has a single replica.
-    boolean isRedundant = planner.replicateByRange();
-    planner.replicateByName(isRedundant);
-    planner.rules.values().removeIf(SegmentRule.DEFAULT::equals);
-
-    Topology serving = previous.serving().topology();
-    Topology target = planner.topology;
-    List<HotSegment> byRange = planner.listByRange();
-    if (!byRange.isEmpty()
-        && previous.target().rules().values().stream().noneMatch(SegmentRule::isByRange)) {
-      // No slot holds data yet, so they change without a handover.
-      target =
-          target.withMembers(
-              target.getMembers(), RangePlanner.fitScheme(target.getScheme(), byRange));
-      serving = serving.equals(planner.topology) ? target : serving;
+    planner.buyCopies();
+    if (planner.rules.values().stream().anyMatch(SegmentRule::isByRange)) {
+      // Slots are fitted only while they hold no data, so they change without a handover.
+      serving = serving.equals(target) ? fitted : serving;
+      target = fitted;
     }
-    double standbyBytes = planner.budgetBytes - planner.byNameBytes - planner.byRangeBytes;
     return createSuccessor(
         previous,
         new Placement(serving, previous.target().rules()),
         new Placement(target, Map.copyOf(planner.rules)),
-        isRedundant ? (float) Math.max(0, standbyBytes / Math.max(1, fleetBytes)) : 0);
+        (float) Math.max(0, (planner.budgetBytes - planner.copyBytes) / Math.max(1, fleetBytes)));
   }
 
   /** Returns the assignment with the same rules on other topologies. */
@@ -124,21 +150,33 @@ public final class AssignmentPlanner {
     return new Assignment(epoch, serving, target, standbyShare);
   }
 
-  /** Colocated operands cause no more forwarding, so they stay colocated while they are hot. */
+  /**
+   * Colocated operands cause no more forwarding, so they stay colocated while they are hot. A local
+   * segment needs a rule only if it overloads its few slots.
+   */
   private void selectHotSegments() {
+    PartitionScheme scheme = topology.getScheme();
     for (HotSegment segment : load.segments()) {
       SegmentRule rule = previous.getRule(segment.name());
+      boolean isLocal = scheme.isLocal(segment.getLayout());
+      double minRate =
+          isLocal
+              ? MAX_PARTITION_LOAD
+                  * load.readerRate()
+                  * scheme.countRangesPerPage(1, segment.getKeySpan())
+              : getHotRate(load.readerRate());
       if (topology.getMemberCount() < 2
-          || (rule.equals(SegmentRule.DEFAULT) && segment.rate() < getHotRate(load.readerRate()))) {
+          || segment.rate() < (rule.equals(SegmentRule.DEFAULT) ? minRate : minRate / 2)) {
         continue;
       }
       hotSegments.put(segment.name(), segment);
-      if (rule.isByRange()
-          || (segment.length() >= MIN_BY_RANGE_BYTES
-              && segment.rate() >= BY_RANGE_LOAD_SHARE * load.readerRate())) {
-        rules.put(segment.name(), BY_RANGE);
-      } else if (rule.equals(SegmentRule.ALL_READERS)) {
+      if (rule.equals(SegmentRule.ALL_READERS)) {
         copyToAllReaders(segment);
+      } else if (rule.isByRange()
+          || isLocal
+          || (segment.object().length() > MAX_ALL_READERS_BYTES / 2
+              && scheme.countRangesPerPage(segment.object().length(), segment.getKeySpan()) == 1)) {
+        byRangeOperands.add(segment);
       }
     }
   }
@@ -150,15 +188,15 @@ public final class AssignmentPlanner {
   private void colocateOperands() {
     for (OperandGroup group : listOperandGroups()) {
       List<HotSegment> segments = new ArrayList<>(group.segments());
-      segments.removeIf(this::isOnAllReaders);
+      segments.removeIf(segment -> rules.containsKey(segment.name()));
       List<HotSegment> shared =
           segments.subList(0, Math.max(0, segments.size() - (group.hasColdOperand() ? 0 : 1)));
-      if (shared.stream().allMatch(segment -> segment.length() <= MAX_ALL_READERS_BYTES)) {
+      if (shared.stream().allMatch(segment -> segment.object().length() <= MAX_ALL_READERS_BYTES)) {
         shared.forEach(this::copyToAllReaders);
       }
-      segments.removeIf(this::isOnAllReaders);
-      if (segments.size() > 1) {
-        segments.forEach(segment -> rules.put(segment.name(), BY_RANGE));
+      segments.removeIf(segment -> rules.containsKey(segment.name()));
+      if (segments.size() > 1 || topology.getScheme().hasLocalSegments()) {
+        byRangeOperands.addAll(segments);
       }
     }
   }
@@ -171,7 +209,7 @@ public final class AssignmentPlanner {
     Comparator<HotSegment> order =
         Comparator.<HotSegment>comparingInt(
                 segment -> -countsBySegment.getOrDefault(segment.name(), 0))
-            .thenComparingInt(HotSegment::length);
+            .thenComparingInt(segment -> segment.object().length());
     Map<OperandGroup, Integer> counts = new HashMap<>();
     load.forwardedCounts()
         .forEach((names, count) -> {
@@ -184,86 +222,99 @@ public final class AssignmentPlanner {
     return counts.keySet();
   }
 
-  private boolean isOnAllReaders(HotSegment segment) {
-    return SegmentRule.ALL_READERS.equals(rules.get(segment.name()));
-  }
-
   private void copyToAllReaders(HotSegment segment) {
-    if (segment.length() <= MAX_ALL_READERS_BYTES
-        && tryReserveCopies(segment, topology.getMemberCount())) {
-      rules.put(segment.name(), SegmentRule.ALL_READERS);
-    }
+    var _ =
+        segment.object().length() <= MAX_ALL_READERS_BYTES
+            && !topology.getScheme().isLocal(segment.getLayout())
+            && tryRule(segment, SegmentRule.ALL_READERS, false);
   }
 
-  /** Gives all segments by range the same replicas. Returns whether they can have two. */
-  private boolean replicateByRange() {
-    List<HotSegment> segments = listByRange();
-    double length = segments.stream().mapToDouble(HotSegment::length).sum();
-    int previousCount =
-        previous.rules().values().stream()
-            .filter(SegmentRule::isByRange)
-            .mapToInt(SegmentRule::replicaCount)
-            .max()
-            .orElse(1);
-    int count = Math.max(1, topology.getRangeReplicaCount());
-    while (count > 1
-        && (count - 1) * length * (count > previousCount ? HYSTERESIS : 1)
-            > budgetBytes - byNameBytes) {
-      count--;
-    }
-    for (HotSegment segment : segments) {
-      rules.put(segment.name(), new SegmentRule(true, count));
-    }
-    byRangeBytes = (count - 1) * length;
-    return count > 1;
-  }
-
-  /** Adds replicas by hits per byte: one per zone, or as many as the load needs. */
-  private void replicateByName(boolean isRedundant) {
+  /** Gives each segment one replica per zone, or as many as its load needs. */
+  private void buyCopies() {
     List<HotSegment> segments = new ArrayList<>(hotSegments.values());
     segments.removeIf(segment -> rules.containsKey(segment.name()));
     segments.sort(Comparator.comparingDouble(this::getCopyValue).reversed());
     int zoneCount = topology.getZoneCount();
-    double maxReplicaRate = Math.max(MIN_HOT_RATE, MAX_REPLICA_LOAD_SHARE * load.readerRate());
     for (HotSegment segment : segments) {
-      double neededCount = segment.rate() / maxReplicaRate / getPartitionCount(segment);
+      if (byRangeOperands.contains(segment)
+          && tryReplicas(segment, true, topology.getRangeReplicaCount())) {
+        continue;
+      }
+      double neededCount = getPeakLoad(segment, SegmentRule.DEFAULT) / MAX_REPLICA_LOAD;
       int previousCount = previous.getRule(segment.name()).replicaCount();
       int count =
           Math.clamp(previousCount, (int) neededCount + 1, (int) (neededCount * HYSTERESIS) + 1);
-      if (isRedundant) {
-        count = Math.max(2, Math.ceilDiv(count, zoneCount) * zoneCount);
-      }
-      count = Math.min(count, topology.getMemberCount());
-      while (count > 1 && !tryReserveCopies(segment, count)) {
-        count--;
-      }
-      rules.put(segment.name(), new SegmentRule(false, count));
+      count = Math.max(2, Math.ceilDiv(count, zoneCount) * zoneCount);
+      var _ = tryReplicas(segment, false, Math.min(count, topology.getMemberCount()));
     }
+    rules.values().removeIf(SegmentRule.DEFAULT::equals);
+  }
+
+  /** Returns the probes of the segment's hottest partition over those of the mean reader. */
+  private double getPeakLoad(HotSegment segment, SegmentRule rule) {
+    SegmentPlacement placement = locateSegment(segment, rule);
+    int lastKey = segment.object().lastKey();
+    double maxShare = 0;
+    for (int key = segment.object().firstKey();
+        key <= lastKey;
+        key = placement.getLastKey(key) + 1) {
+      maxShare =
+          Math.max(
+              maxShare,
+              load.keyWeights().getShare(key, Math.min(lastKey, placement.getLastKey(key))));
+    }
+    return segment.rate()
+        * maxShare
+        / load.keyWeights().getShare(segment.object().firstKey(), lastKey)
+        / Math.max(load.readerRate(), MIN_HOT_RATE / MAX_PARTITION_LOAD);
   }
 
   /** Copies that exist count double, so that noise does not move them. */
   private double getCopyValue(HotSegment segment) {
     return segment.rate()
-        / segment.length()
+        / segment.object().length()
         * (previous.rules().containsKey(segment.name()) ? 2 : 1);
   }
 
-  private int getPartitionCount(HotSegment segment) {
-    return (int) ((long) segment.length() >> (20 + topology.getScheme().sizeShift())) + 1;
+  private boolean tryReplicas(HotSegment segment, boolean isByRange, int maxCount) {
+    double neededCount = getPeakLoad(segment, new SegmentRule(isByRange, 1)) / MAX_PARTITION_LOAD;
+    int count = maxCount;
+    while (count > 0
+        && !tryRule(
+            segment, new SegmentRule(isByRange, count), count > 1 && count - 1 < neededCount)) {
+      count--;
+    }
+    return count > 0;
   }
 
-  private boolean tryReserveCopies(HotSegment segment, int replicaCount) {
-    double totalBytes = byNameBytes + (replicaCount - 1.0) * segment.length();
-    if (totalBytes > Math.min(BY_NAME_BUDGET_SHARE * budgetBytes, budgetBytes - byRangeBytes)) {
+  /** Sets the rule if its copies fit. Those that the balance of load needs may cost any hits. */
+  private boolean tryRule(HotSegment segment, SegmentRule rule, boolean isNeeded) {
+    double bytes = computeCopyBytes(segment, rule);
+    double freeBytes =
+        isNeeded
+            ? maxBytes - copyBytes
+            : Math.min(
+                budgetBytes - copyBytes,
+                rule.isByRange() ? budgetBytes : BY_NAME_BUDGET_SHARE * budgetBytes - byNameBytes);
+    boolean isGrowing = bytes > computeCopyBytes(segment, previous.getRule(segment.name()));
+    if (bytes * (isGrowing ? HYSTERESIS : 1) > Math.max(0, freeBytes)) {
       return false;
     }
-    byNameBytes = totalBytes;
+    copyBytes += bytes;
+    byNameBytes += rule.isByRange() ? 0 : bytes;
+    rules.put(segment.name(), rule);
     return true;
   }
 
-  private List<HotSegment> listByRange() {
-    return hotSegments.values().stream()
-        .filter(segment -> rules.getOrDefault(segment.name(), SegmentRule.DEFAULT).isByRange())
-        .toList();
+  private double computeCopyBytes(HotSegment segment, SegmentRule rule) {
+    int length = segment.object().length();
+    return length
+        * (locateSegment(segment, rule).estimateCopyCount(length, segment.getKeySpan())
+            - locateSegment(segment, SegmentRule.DEFAULT)
+                .estimateCopyCount(length, segment.getKeySpan()));
+  }
+
+  private SegmentPlacement locateSegment(HotSegment segment, SegmentRule rule) {
+    return new SegmentPlacement(topology, rule, segment.name(), segment.getLayout());
   }
 }

@@ -7,6 +7,7 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
@@ -44,7 +45,8 @@ public final class Planner {
 
   private final Membership membership = new Membership();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
-  private final RangePlanner ranges = new RangePlanner();
+  private final CacheEstimator caches = new CacheEstimator();
+  private final RangePlanner ranges;
   private final RateEstimator rates;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final double copyShare;
@@ -83,6 +85,7 @@ public final class Planner {
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
     rates = new RateEstimator(heapBytes);
+    ranges = new RangePlanner(findLatestVersion);
     if (!isSaved) {
       assignment.target().topology().getMembers().stream()
           .filter(member -> !isAbsent(member))
@@ -127,6 +130,14 @@ public final class Planner {
         assignment.epoch(), assignment.serving(), stableTarget, assignment.standbyShare());
   }
 
+  public KeyDistribution getKeyWeights() {
+    return caches.getKeyWeights();
+  }
+
+  public void restoreKeyWeights(KeyDistribution weights) {
+    caches.restoreKeyWeights(weights);
+  }
+
   public void restoreRate(SegmentRate rate) {
     rates.restoreRate(rate);
   }
@@ -166,7 +177,8 @@ public final class Planner {
   public void recordReport(MemberStatus status, LoadReport load) {
     membership.recordStatus(status);
     load.segments().forEach(rates::addLoad);
-    ranges.addSample(load.rangeKeys());
+    ranges.addSample(load.cache());
+    caches.addSample(load.cache());
     load.forwardedCounts()
         .forEach((segments, count) -> {
           if (forwardedCounts.size() < MAX_OPERAND_GROUP_COUNT) {
@@ -210,7 +222,6 @@ public final class Planner {
     }
     targetTicks++;
     membership.runTick();
-    ranges.runTick();
     long cacheBytes = membership.getMinCacheBytes();
     if (cacheBytes == 0) {
       return List.of();
@@ -249,7 +260,7 @@ public final class Planner {
       target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
       // Slots of a new width have nothing in common with the serving ones.
-      Topology base = scheme.rangeShift() == serving.getScheme().rangeShift() ? serving : target;
+      Topology base = target.getScheme().equals(serving.getScheme()) ? serving : target;
       target = base.withMembers(members, scheme, ranges.getBalancedLoad());
     }
     targetTicks = target.equals(assignment.target().topology()) ? targetTicks : 0;
@@ -295,20 +306,13 @@ public final class Planner {
   }
 
   /** Starts a handover to a better table of range slots, if the fleet is otherwise at rest. */
-  private void balanceRangeSlots(List<HotSegment> hotSegments) {
-    Placement serving = assignment.serving();
-    Topology topology = serving.topology();
-    List<HotSegment> segments =
-        hotSegments.stream()
-            .filter(segment -> serving.getRule(segment.name()).isByRange())
-            .toList();
-    if (!segments.isEmpty()
-        && topology.equals(assignment.target().topology())
+  private void balanceRangeSlots(FleetLoad load) {
+    Topology topology = assignment.serving().topology();
+    if (topology.equals(assignment.target().topology())
         && topology.getMembers().stream().allMatch(membership::isAlive)) {
-      int replicaCount = serving.getRule(segments.getFirst().name()).replicaCount();
       assignment =
           AssignmentPlanner.planTopologies(
-              assignment, topology, ranges.balanceSlots(topology, segments, replicaCount));
+              assignment, topology, ranges.planTopology(assignment.serving(), load));
       targetTicks = 0;
     }
   }
@@ -345,20 +349,21 @@ public final class Planner {
     for (SegmentRate rate : hotRates) {
       SegmentVersion version = findLatestVersion.apply(rate.segment());
       if (version != null) {
-        segments.add(
-            new HotSegment(
-                rate.segment(),
-                rate.probeRate(),
-                version.object().length(),
-                version.object().lastKey()));
+        segments.add(new HotSegment(rate.segment(), rate.probeRate(), version.object()));
       }
     }
-    assignment =
-        AssignmentPlanner.planRules(
-            previous, new FleetLoad(readerRate, segments, forwardedCounts), cacheBytes, copyShare);
-    forwardedCounts.clear();
+    caches.endInterval();
+    var load =
+        new FleetLoad(
+            readerRate,
+            segments,
+            forwardedCounts,
+            caches.getKeyWeights(),
+            caches.getAffordableBytes(rates.getTotalRate()));
+    assignment = AssignmentPlanner.planRules(previous, load, cacheBytes, copyShare);
     retainServingRules(previous);
-    balanceRangeSlots(segments);
+    balanceRangeSlots(load);
+    forwardedCounts.clear();
     return hotRates.stream()
         .filter(rate ->
             !assignment

@@ -1,135 +1,155 @@
 package io.roost.reader.fleet.planner;
 
-import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
-
-import io.roost.protocol.placement.KeyLoad;
-import io.roost.protocol.placement.KeySample;
+import io.roost.protocol.placement.CacheSample;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.RangeBalancer;
+import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
-import io.roost.reader.fleet.planner.AssignmentPlanner.HotSegment;
-import java.util.Arrays;
+import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
+import io.roost.storage.SegmentVersion;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the width of the range slots and balances them, by where readers report their probes. Not
- * thread-safe.
+ * Splits and balances the range slots by the reported probes, and decides whether local segments
+ * are placed by range. Not thread-safe.
  */
 final class RangePlanner {
-  /** The busiest member's share is then known within about 5%. */
-  private static final int MIN_SAMPLES_PER_MEMBER = 400;
-
-  /** Even the coldest tier of 512 slots is then told from the hottest. */
-  private static final int MIN_SAMPLE_COUNT = 4000;
-
-  /**
-   * A campaign in id order passes many slots in this time, so it does not look like a hot range.
-   */
-  private static final int MIN_SAMPLE_TICKS = 5 * TICKS_PER_SECOND;
+  /** A campaign in id order passes many slots in this time, so it looks like no hot range. */
+  private static final int MIN_PERIOD_SECONDS = 5;
 
   /** The period doubles with each change up to this, so that a hot range that drifts causes few. */
-  private static final int MAX_SAMPLE_TICKS = 32 * MIN_SAMPLE_TICKS;
-
-  /** Moved slots miss until their readers have learned which ids are hot, so less is tolerated. */
-  private static final double MIN_IMBALANCE = 1.4;
+  private static final int MAX_PERIOD_SECONDS = 32 * MIN_PERIOD_SECONDS;
 
   /** Slots move only if that divides the busiest member's load by this. */
   private static final double MIN_GAIN = 1.2;
 
-  /** No slot should give a replica more than this share of the mean member's load. */
-  private static final double MAX_SLOT_LOAD = 1.0 / 3;
+  // Narrower slots would put the wide pages of small local segments on more readers.
+  private static final int LOCAL_RANGES_PER_MEMBER = 16;
+  private static final double MAX_LOCAL_SLOT_LOAD = 0.75;
 
-  private KeyLoad currentLoad = new KeyLoad();
-  private @Nullable KeyLoad previousLoad;
-  private int sampleTicks;
-  private int periodTicks = MIN_SAMPLE_TICKS;
-  private boolean isSampleComplete = true;
+  /** Bounds the catalog lookups of a plan. */
+  private static final int MAX_INSPECTED_GROUP_COUNT = 256;
+
+  private final Function<String, @Nullable SegmentVersion> findLatestVersion;
+  private final KeyHistogram probes = new KeyHistogram();
+  private int elapsedSeconds = -MIN_PERIOD_SECONDS;
+  private int periodSeconds = MIN_PERIOD_SECONDS;
+  private int secondsSinceOldReport = 1;
 
   /** What the slots were last balanced by. It stays the same, so that noise moves no slot. */
-  private @Nullable KeyLoad balancedLoad;
+  private KeyDistribution balancedLoad = KeyDistribution.UNIFORM;
 
-  void addSample(KeySample sample) {
-    currentLoad.addSample(sample);
-    isSampleComplete &= sample.probesPerKey() > 0;
+  RangePlanner(Function<String, @Nullable SegmentVersion> findLatestVersion) {
+    this.findLatestVersion = findLatestVersion;
   }
 
-  void runTick() {
-    sampleTicks++;
+  void addSample(@Nullable CacheSample sample) {
+    if (sample == null) {
+      secondsSinceOldReport = -MIN_PERIOD_SECONDS;
+    } else {
+      probes.addSample(sample.rangeKeys());
+    }
   }
 
-  @Nullable KeyLoad getBalancedLoad() {
+  KeyDistribution getBalancedLoad() {
     return balancedLoad;
   }
 
+  /** Returns the serving topology or a better one. Call it each second while nothing else moves. */
+  Topology planTopology(Placement serving, FleetLoad load) {
+    Topology topology = serving.topology();
+    PartitionScheme scheme = topology.getScheme();
+    if (secondsSinceOldReport++ <= 0) {
+      // A reader of release 0cd6bf2 can decode no refinement, and reports no keys.
+      return withScheme(topology, scheme.withoutRefinement());
+    }
+    PartitionScheme localized = chooseLocalSpan(topology, load);
+    if (!localized.equals(scheme)) {
+      return withScheme(topology, localized);
+    }
+    if (!probes.hasSamples() || ++elapsedSeconds % periodSeconds != 0) {
+      return topology;
+    }
+    KeyDistribution keys = probes.endPeriod();
+    if (elapsedSeconds <= 0) {
+      return topology;
+    }
+    int replicaCount =
+        serving.rules().values().stream()
+            .filter(rule -> rule.isByRange() && !scheme.hasLocalSegments())
+            .mapToInt(SegmentRule::replicaCount)
+            .max()
+            .orElse(1);
+    double imbalance = topology.computeImbalance(keys, replicaCount);
+    if (imbalance < MIN_GAIN) {
+      return topology;
+    }
+    double maxLoad =
+        scheme.hasLocalSegments()
+            ? MAX_LOCAL_SLOT_LOAD
+            : (double) Math.min(replicaCount, topology.getZoneCount())
+                / RangeBalancer.MIN_SLOTS_PER_MEMBER;
+    Topology candidate =
+        topology.withLoad(scheme.withSplits(keys, maxLoad / topology.getMemberCount()), keys);
+    if (candidate.computeImbalance(keys, replicaCount) * MIN_GAIN > imbalance) {
+      return topology;
+    }
+    balancedLoad = keys;
+    elapsedSeconds = 0;
+    periodSeconds = Math.min(MAX_PERIOD_SECONDS, 2 * periodSeconds);
+    return candidate;
+  }
+
+  private Topology withScheme(Topology topology, PartitionScheme scheme) {
+    return topology.withMembers(topology.getMembers(), scheme, balancedLoad);
+  }
+
   /**
-   * Returns {@code topology}, or one with a better balance. Only the load that lasts for two
-   * periods counts, so neither noise nor a hot range that moves on causes a change.
-   *
-   * @param segments those that are placed by range, highest rate first
+   * Places the segments that span at most half of the checked ids by range, if that gives a quarter
+   * of the forwarded checks more operands on one reader. It is never undone, because it removes its
+   * own evidence.
    */
-  Topology balanceSlots(Topology topology, List<HotSegment> segments, int replicaCount) {
-    if (sampleTicks < periodTicks
-        || currentLoad.getSampleCount()
-            < Math.max(
-                MIN_SAMPLE_COUNT,
-                MIN_SAMPLES_PER_MEMBER * topology.getMemberCount() / replicaCount)) {
-      return topology;
+  private PartitionScheme chooseLocalSpan(Topology topology, FleetLoad load) {
+    PartitionScheme scheme = topology.getScheme();
+    List<Map.Entry<List<SegmentVersion>, Integer>> groups =
+        load.forwardedCounts().entrySet().stream()
+            .limit(MAX_INSPECTED_GROUP_COUNT)
+            .map(group ->
+                Map.entry(
+                    group.getKey().stream()
+                        .map(findLatestVersion)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                    group.getValue()))
+            .toList();
+    var keys = new IntSummaryStatistics();
+    for (SegmentVersion version :
+        groups.stream().flatMap(group -> group.getKey().stream()).toList()) {
+      keys.accept(version.object().firstKey());
+      keys.accept(version.object().lastKey());
     }
-    KeyLoad earlier = previousLoad;
-    KeyLoad later = currentLoad;
-    previousLoad = isSampleComplete ? later : null;
-    currentLoad = new KeyLoad();
-    sampleTicks = 0;
-    isSampleComplete = true;
-    if (earlier == null || previousLoad == null) {
-      return topology;
+    PartitionScheme localized = scheme.withLocalSpan((keys.getMax() - keys.getMin() + 1) / 2);
+    long totalCount = 0;
+    long improvedCount = 0;
+    for (Map.Entry<List<SegmentVersion>, Integer> group : groups) {
+      long movedCount =
+          group.getKey().stream()
+              .mapToInt(SegmentVersion::chooseLayout)
+              .filter(layout -> localized.isLocal(layout) && !scheme.isLocal(layout))
+              .count();
+      totalCount += group.getValue();
+      improvedCount += movedCount > 1 ? group.getValue() : 0;
     }
-    double imbalance = later.computeLastingImbalance(topology, replicaCount, earlier);
-    // A new width moves every slot, so it is the last resort.
-    Topology best = topology;
-    for (PartitionScheme scheme :
-        List.of(topology.getScheme(), chooseScheme(topology, segments, replicaCount, earlier))) {
-      if (imbalance < MIN_IMBALANCE) {
-        break;
-      }
-      Topology candidate = topology.withLoad(scheme, earlier);
-      double candidateImbalance = later.computeLastingImbalance(candidate, replicaCount, earlier);
-      if (candidateImbalance * MIN_GAIN <= imbalance) {
-        best = candidate;
-        imbalance = candidateImbalance;
-        balancedLoad = earlier;
-      }
-    }
-    periodTicks = best.equals(topology) ? periodTicks : Math.min(MAX_SAMPLE_TICKS, 2 * periodTicks);
-    return best;
-  }
-
-  /** Returns the scheme whose slots span the ids of the hottest segments once. */
-  static PartitionScheme fitScheme(PartitionScheme current, List<HotSegment> segments) {
-    int keyCount = countKeys(segments);
-    int spannedCount = current.rangeCount() << current.getKeyShift();
-    return Math.abs(keyCount - spannedCount) <= spannedCount / 10
-        ? current
-        : current.withSlotWidth(PartitionScheme.create(0, keyCount).getKeyShift(), keyCount);
-  }
-
-  /** Narrows the slots until a hot range covers enough of them. They then repeat along the ids. */
-  private static PartitionScheme chooseScheme(
-      Topology topology, List<HotSegment> segments, int replicaCount, KeyLoad load) {
-    PartitionScheme scheme = fitScheme(topology.getScheme(), segments);
-    double maxShare = MAX_SLOT_LOAD * replicaCount / topology.getMemberCount();
-    while (scheme.getKeyShift() > 0
-        && Arrays.stream(load.getSlotShares(scheme)).max().orElseThrow() > maxShare) {
-      scheme = scheme.withSlotWidth(scheme.getKeyShift() - 1, countKeys(segments));
-    }
-    return scheme;
-  }
-
-  private static int countKeys(List<HotSegment> segments) {
-    return segments.stream()
-        .filter(segment -> segment.rate() >= segments.getFirst().rate() / 4)
-        .mapToInt(segment -> segment.lastKey() + 1)
-        .max()
-        .orElseThrow();
+    return improvedCount < Math.max(totalCount / 4, AssignmentPlanner.MIN_LOCAL_RATE)
+        ? scheme
+        : localized.withRanges(
+            keys.getMax() + 1, LOCAL_RANGES_PER_MEMBER * topology.getMemberCount());
   }
 }

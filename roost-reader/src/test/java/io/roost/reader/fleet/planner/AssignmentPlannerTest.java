@@ -18,7 +18,7 @@ final class AssignmentPlannerTest {
 
     Placement serving = fleet.getAssignment().serving();
     assertThat(OPERANDS).extracting(serving::getRule).containsOnly(new SegmentRule(true, 3));
-    assertThat(serving.topology().getScheme().rangeCount()).isEqualTo(313);
+    assertThat(serving.topology().getScheme().getKeyCount()).isEqualTo(313 * 128);
     assertThat(fleet.getAssignment().standbyShare()).isBetween(0.09f, 0.1f);
 
     int epoch = fleet.getAssignment().epoch();
@@ -45,11 +45,17 @@ final class AssignmentPlannerTest {
   @Test
   void buysNoCopiesWhenTheHottestDataFillsTheCache() {
     PlannerFixture fleet = runCampaign(8, 300 * MIB, 1);
+    assertThat(fleet.getAssignment().serving().getRule("opted-out").replicaCount())
+        .isGreaterThan(1);
+
+    fleet.marginalHitRate = 20_000f / (312 * MIB);
+    fleet.runSeconds(20);
 
     assertThat(OPERANDS)
         .extracting(fleet.getAssignment().serving()::getRule)
-        .containsOnly(new SegmentRule(true, 1));
-    assertThat(fleet.getAssignment().standbyShare()).isZero();
+        .as("the audience's wide pages would be on two readers each")
+        .containsExactly(SegmentRule.DEFAULT, SegmentRule.BY_RANGE, SegmentRule.BY_RANGE);
+    assertThat(fleet.getAssignment().standbyShare()).isLessThan(0.002f);
   }
 
   @Test
@@ -111,7 +117,7 @@ final class AssignmentPlannerTest {
 
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
   private static List<String> listCopiedSegmentsAfter(int... probeCounts) {
-    var fleet = new PlannerFixture(3, 16 * MIB);
+    var fleet = new PlannerFixture(3, 5 * MIB);
     fleet.addSegment("copied", MIB, 800);
     fleet.runSeconds(10);
     fleet.addSegment("uncopied", MIB, 400);

@@ -7,6 +7,7 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
@@ -34,6 +35,7 @@ final class PlannerFixture {
   boolean isWarm = true;
   List<String> loadingSegments = List.of();
   long nowNanos;
+  float marginalHitRate;
   Supplier<KeySample> rangeKeys = () -> KeySample.EMPTY;
 
   private final Map<String, SegmentVersion> versions = new HashMap<>();
@@ -66,7 +68,11 @@ final class PlannerFixture {
   }
 
   void addSegment(String name, int length, int probeRate) {
-    var object = new ObjectDescriptor(length, 0, 0, 0, 1, 0, 39_999);
+    addSegment(name, length, probeRate, 0, 39_999);
+  }
+
+  void addSegment(String name, int length, int probeRate, int firstKey, int lastKey) {
+    var object = new ObjectDescriptor(length, 0, 0, 0, 1, firstKey, lastKey);
     versions.put(name, new SegmentVersion(name, 1, 0, 0, object));
     probeRates.put(name, probeRate);
   }
@@ -112,6 +118,9 @@ final class PlannerFixture {
   private LoadReport createLoad() {
     List<SegmentLoad> segments = new ArrayList<>();
     probeRates.forEach((segment, rate) -> segments.add(new SegmentLoad(segment, rate, rate)));
-    return new LoadReport(segments, forwardedRates, rangeKeys.get());
+    return new LoadReport(
+        segments,
+        forwardedRates,
+        new CacheSample(rangeKeys.get(), KeySample.EMPTY, marginalHitRate));
   }
 }

@@ -2,10 +2,11 @@ package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roost.protocol.placement.KeyLoad;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
+import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentRule;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -22,7 +23,7 @@ final class RangePlannerTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @ParameterizedTest
-  @ValueSource(ints = {24, 200})
+  @ValueSource(ints = {24, 200, 1000})
   void spreadsANarrowHotRangeOverAllReadersAndThenMovesNothing(int memberCount) {
     PlannerFixture fleet = createFleet(memberCount, () -> 20_000 + random.nextInt(KEY_COUNT / 50));
     assertThat(measureImbalance(fleet)).isGreaterThan(3);
@@ -53,11 +54,33 @@ final class RangePlannerTest {
         new MemberStatus(
             fleet.reportingMembers.getFirst(), false, false, 3000L << 20, 1, List.of());
     for (int second = 0; second < 60; second++) {
-      fleet.planner.recordReport(
-          status, new LoadReport(List.of(), Map.of(), KeySample.UNAVAILABLE));
+      fleet.planner.recordReport(status, new LoadReport(List.of(), Map.of(), null));
       fleet.runSeconds(1);
     }
     assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void placesTenantsByRangeOnceTheirChecksAreForwarded() {
+    var fleet = new PlannerFixture(9, 200 << 20);
+    fleet.addSegment("opted-out", 12 << 20, 10_000);
+    fleet.addSegment("audience", 1000, 100, 20_000, 25_000);
+    fleet.addSegment("suppressed", 1000, 100, 20_100, 24_000);
+    fleet.forwardedRates.put(List.of("audience", "opted-out"), 100);
+    fleet.runSeconds(10);
+    assertThat(fleet.getAssignment().target().topology().getScheme().isRefined()).isFalse();
+
+    fleet.forwardedRates.put(List.of("audience", "suppressed", "opted-out"), 100);
+    fleet.runSeconds(5);
+    fleet.forwardedRates.clear();
+    fleet.runSeconds(30);
+    Placement serving = fleet.getAssignment().serving();
+    assertThat(
+            serving
+                .locateSegment("unprobed", PartitionScheme.chooseLayout(1000, 0, 5000))
+                .getRule())
+        .isEqualTo(SegmentRule.BY_RANGE);
+    assertThat(serving.getRule("opted-out").isByRange()).isTrue();
   }
 
   private static PlannerFixture createFleet(int memberCount, IntSupplier keys) {
@@ -70,9 +93,11 @@ final class RangePlannerTest {
   }
 
   private static double measureImbalance(PlannerFixture fleet) {
-    var load = new KeyLoad();
+    var load = new KeyHistogram();
     IntStream.range(0, 20).forEach(_ -> load.addSample(fleet.rangeKeys.get()));
     Placement serving = fleet.getAssignment().serving();
-    return load.computeImbalance(serving.topology(), serving.getRule("global").replicaCount());
+    return serving
+        .topology()
+        .computeImbalance(load.endPeriod(), serving.getRule("global").replicaCount());
   }
 }
