@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * re-enters a connection.
  */
 final class ConnectionScheduler {
-  /** Bounds the timer's rate. */
-  private static final long MIN_TIMER_DELAY_NANOS = 1_000_000;
+  /** Bounds the timer's rate, and so is the resolution of every deadline. */
+  static final long MIN_TIMER_DELAY_NANOS = 1_000_000;
 
   /** Bounds the time between two socket reads while callers keep submitting. */
   private static final int MAX_BATCH_SIZE = 1024;

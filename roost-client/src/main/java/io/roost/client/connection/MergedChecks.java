@@ -23,9 +23,6 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
   /** Ids times operands, which a reader probes in about 0.2 ms. */
   private static final int MAX_PROBE_COUNT = 3072;
 
-  /** The resolution of a frame's deadline, by which a check may outlast its own. */
-  private static final long MAX_DEADLINE_SPREAD_NANOS = 1_000_000;
-
   private final ReaderConnection connection;
   private final CheckSource<T> source;
   private final List<SingleCheck<T>> checks = new ArrayList<>();
@@ -50,13 +47,14 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
     checks.add(first);
   }
 
+  /** Refuses a check whose deadline the timer could distinguish from another's. */
   @SuppressWarnings({"ReferenceEquality", "unchecked"}) // The same source has the same type.
   boolean tryAdd(SingleCheck<?> check) {
     long nanos = check.deadlineNanos;
     if (check.source != source
         || checks.size() == maxCheckCount
-        || nanos - earliestDeadlineNanos > MAX_DEADLINE_SPREAD_NANOS
-        || latestDeadlineNanos - nanos > MAX_DEADLINE_SPREAD_NANOS) {
+        || nanos - earliestDeadlineNanos > ConnectionScheduler.MIN_TIMER_DELAY_NANOS
+        || latestDeadlineNanos - nanos > ConnectionScheduler.MIN_TIMER_DELAY_NANOS) {
       return false;
     }
     earliestDeadlineNanos += Math.min(0, nanos - earliestDeadlineNanos);

@@ -3,6 +3,8 @@ package io.roost.client.connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.roost.client.rpc.FailureDetector;
+import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
 import io.roost.protocol.RequestContext;
@@ -31,11 +33,7 @@ import org.jspecify.annotations.Nullable;
  * unresponsive if nothing arrives in the other half either.
  */
 final class ReaderConnection {
-  /** Repeating a count elsewhere can read gigabytes, so a short pause must not cause it. */
-  private static final long COSTLY_CALL_PING_TIMEOUT_NANOS = 750_000_000;
-
   private static final long RECONNECT_NANOS = 5_000_000_000L;
-  private static final long MIN_BALANCED_CONNECTION_NANOS = 1_000_000_000L;
 
   /** A slower handshake is followed by a ping, which measures the round trip alone. */
   private static final long MAX_HANDSHAKE_NANOS = 10_000_000;
@@ -289,7 +287,7 @@ final class ReaderConnection {
   private boolean shouldReconnect(Call<?> refused) {
     return endpoint.storeBinding != null
         && endpoint.incarnation == Member.ANY_INCARNATION
-        && idleStartNanos - establishedNanos >= MIN_BALANCED_CONNECTION_NANOS
+        && idleStartNanos - establishedNanos >= FailureDetector.STORE_FAILURE_NANOS
         && pendingCalls.values().stream()
             .allMatch(call -> call.isUnacknowledged || call.equals(refused));
   }
@@ -409,7 +407,8 @@ final class ReaderConnection {
     } else if (nowNanos - nextReportNanos >= 0) {
       // The timer also fires for other connections, and a report visits every pending call.
       nextReportNanos = nowNanos + idleNanos / 4;
-      reportUnresponsive(idleNanos >= COSTLY_CALL_PING_TIMEOUT_NANOS);
+      // Repeating a count elsewhere can read gigabytes, so it has the longest timeout.
+      reportUnresponsive(idleNanos >= FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS / 2);
     }
   }
 

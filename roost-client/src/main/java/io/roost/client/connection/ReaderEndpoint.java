@@ -1,8 +1,10 @@
 package io.roost.client.connection;
 
+import io.roost.client.rpc.Backoff;
 import io.roost.client.rpc.CallListener;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.FailureDetector;
+import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RequestClass;
@@ -24,10 +26,6 @@ import org.jspecify.annotations.Nullable;
  * while one event loop of the reader keeps up, and spread over more loops when it does not.
  */
 public final class ReaderEndpoint implements Endpoint {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
-  private static final int MIN_PROBE_DELAY_MILLIS = 25;
-  private static final int MAX_PROBE_DELAY_MILLIS = 500;
-
   /** Under 1 ms of a reader's event loop. */
   private static final int MAX_BACKLOG_ID_COUNT = 4096;
 
@@ -107,25 +105,25 @@ public final class ReaderEndpoint implements Endpoint {
    * Sends {@code request} for a caller that has an alternative: the future fails with {@link
    * UnreachableException} as soon as the reader is unresponsive. Cancelling it cancels the request.
    */
-  public <T> CompletableFuture<T> send(Request<T> request) {
-    return sendWhileResponsive(request, DEFAULT_TIMEOUT);
-  }
-
-  /** As {@link #send(Request)}, but also fails after {@code timeout}. */
   public <T> CompletableFuture<T> sendWhileResponsive(Request<T> request, Duration timeout) {
     return sendWhileResponsive(request, createControlContext(timeout));
   }
 
-  /** As {@link #send(Request)}, on behalf of the request of {@code context}. */
+  /** As the other {@code sendWhileResponsive}, on behalf of the request of {@code context}. */
   public <T> CompletableFuture<T> sendWhileResponsive(Request<T> request, RequestContext context) {
     return new ReplyFuture<T>(true).start(request, context);
+  }
+
+  /** A silent reader ends such a call by the read idle timeout, or by the reconnection. */
+  private static RequestContext createUnlimitedContext() {
+    return RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.CONTROL);
   }
 
   private static RequestContext createControlContext(Duration timeout) {
     return RequestContext.of(Deadline.after(timeout), RequestClass.CONTROL);
   }
 
-  /** As {@link #send(Request)}, but waits for an unresponsive reader until {@code timeout}. */
+  /** Sends {@code request}, and waits for an unresponsive reader until {@code timeout}. */
   public <T> CompletableFuture<T> send(Request<T> request, Duration timeout) {
     return new ReplyFuture<T>(false).start(request, createControlContext(timeout));
   }
@@ -169,7 +167,7 @@ public final class ReaderEndpoint implements Endpoint {
 
   void markUnresponsive() {
     if (failureDetector.setResponsive(false)) {
-      sendProbe(MIN_PROBE_DELAY_MILLIS);
+      sendProbe(0);
     }
   }
 
@@ -184,21 +182,21 @@ public final class ReaderEndpoint implements Endpoint {
     }
   }
 
-  private void sendProbe(int retryDelayMillis) {
+  private void sendProbe(int failureCount) {
     if (isRetired) {
       return;
     }
     ConnectionScheduler scheduler = selectConnection().scheduler;
-    int nextDelayMillis = Math.min(2 * retryDelayMillis, MAX_PROBE_DELAY_MILLIS);
+    long delayNanos =
+        Backoff.computeDelayNanos(FleetLatency.MIN_READ_IDLE_TIMEOUT_NANOS / 2, failureCount);
     var unused =
-        send(Requests.PING, DEFAULT_TIMEOUT)
+        new ReplyFuture<Boolean>(false)
+            .start(Requests.PING, createUnlimitedContext())
             .whenComplete((reply, failure) -> {
               if (failure == null) {
                 failureDetector.setResponsive(true);
               } else {
-                var unusedTimer =
-                    scheduler.schedule(
-                        () -> sendProbe(nextDelayMillis), retryDelayMillis * 1_000_000L);
+                var unusedTimer = scheduler.schedule(() -> sendProbe(failureCount + 1), delayNanos);
               }
             });
   }

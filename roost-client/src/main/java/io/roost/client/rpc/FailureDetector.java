@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * </ul>
  */
 public final class FailureDetector {
-  static final long STORE_FAILURE_NANOS = 1_000_000_000;
+  /** How long a reader that cannot reach the store is avoided. */
+  public static final long STORE_FAILURE_NANOS = 1_000_000_000;
 
   /**
    * Samples lose weight with time and not with their number. So one pause hardly affects a busy

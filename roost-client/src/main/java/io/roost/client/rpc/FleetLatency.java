@@ -6,11 +6,10 @@ package io.roost.client.rpc;
  */
 public final class FleetLatency {
   static final int MIN_HEDGE_DELAY_NANOS = 3_000_000;
-  static final long MIN_READ_IDLE_TIMEOUT_NANOS = 100_000_000;
+  public static final long MIN_READ_IDLE_TIMEOUT_NANOS = 100_000_000;
+  public static final long MAX_READ_IDLE_TIMEOUT_NANOS = 1_500_000_000;
 
-  private static final long MAX_READ_IDLE_TIMEOUT_NANOS = 1_500_000_000;
   private static final int HEDGE_DELAYS_PER_READ_IDLE_TIMEOUT = 12;
-  private static final float MAX_ESTIMATE_NANOS = 1e9f;
   private static final float MIN_MEDIAN_NANOS = 100_000;
 
   /** The share of normal readers' responses that take longer than the hedge delay. */
@@ -61,6 +60,7 @@ public final class FleetLatency {
   }
 
   private static float applyStep(float estimateNanos, float step, float minNanos) {
-    return Math.min(MAX_ESTIMATE_NANOS, Math.max(minNanos, estimateNanos * (1 + step)));
+    return Math.min(
+        (float) MAX_READ_IDLE_TIMEOUT_NANOS, Math.max(minNanos, estimateNanos * (1 + step)));
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,6 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   private static final int MAX_ATTEMPTS_AFTER_ERROR = 3;
 
   private static final int MAX_ATTEMPTS_PER_ROUND = 16;
-  private static final int MIN_RETRY_DELAY_MILLIS = 5;
 
   /** A reader's last attempt, which does without the peers that have failed. */
   public interface Fallback<T> {
@@ -328,10 +326,11 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   /** Does not wait for the attempts in flight, because an unresponsive reader may never answer. */
   private void scheduleRound(RoostException failure) {
     long hintNanos =
-        TimeUnit.MILLISECONDS.toNanos(
-            Math.max(failure.getRetryAfterMillis(), MIN_RETRY_DELAY_MILLIS));
+        Math.max(
+            TimeUnit.MILLISECONDS.toNanos(failure.getRetryAfterMillis()),
+            FleetLatency.MIN_HEDGE_DELAY_NANOS);
     boolean isOverload = failure.getCode() == ErrorCode.OVERLOADED;
-    long delayNanos = hintNanos + ThreadLocalRandom.current().nextLong(hintNanos / 2);
+    long delayNanos;
     RetryBudget.Schedule schedule;
     long nowNanos = context.getNowNanos();
     synchronized (this) {
@@ -339,9 +338,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         return;
       }
       long maxWaitNanos = deadline.getRemainingNanos(nowNanos);
-      if (isOverload) {
-        delayNanos = RetryBudget.computeBackoffNanos(delayNanos, refusalCount++);
-      } else {
+      delayNanos = Backoff.computeDelayNanos(hintNanos, isOverload ? refusalCount++ : 0);
+      if (!isOverload) {
         maxWaitNanos = Math.min(maxWaitNanos, context.maxOutageNanos - outageNanos);
       }
       isRoundScheduled = delayNanos < maxWaitNanos;

@@ -28,9 +28,6 @@ final class RetryBudget {
   /** Leaving an unresponsive reader costs what its reply earns, and may overdraw this much. */
   static final int MAX_FAILOVER_COUNT = 2500;
 
-  /** Each consecutive refusal for overload doubles a delay, up to 8 times the hint. */
-  private static final int MAX_BACKOFF_SHIFT = 3;
-
   private static final int REPLIES_PER_ANSWERED_RETRY = REPLIES_PER_TOKEN * 3 / 2;
 
   /** A call whose backoff has ended. At most one method is called, once, and without a lock. */
@@ -90,10 +87,6 @@ final class RetryBudget {
   RetryBudget(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer) {
     this.nanoClock = nanoClock;
     this.timer = timer;
-  }
-
-  static long computeBackoffNanos(long hintNanos, int earlierRefusalCount) {
-    return hintNanos << Math.min(earlierRefusalCount, MAX_BACKOFF_SHIFT);
   }
 
   void recordReplies(int count) {
@@ -179,8 +172,9 @@ final class RetryBudget {
         isProbeScheduled = true;
         Schedule schedule = waiters.first().schedule;
         intervalNanos =
-            computeBackoffNanos(schedule.hintNanos, schedule.isOverload ? unansweredProbeCount : 0);
-        unansweredProbeCount = Math.min(unansweredProbeCount + 1, MAX_BACKOFF_SHIFT);
+            Backoff.computeDelayNanos(
+                schedule.hintNanos, schedule.isOverload ? unansweredProbeCount : 0);
+        unansweredProbeCount++;
         retry = removeWaiter(waiters.first());
       }
       if (retry != null && retry.start()) {
