@@ -113,8 +113,8 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
             Requests.createContains(source.createQuery(), check.id),
             source.createContext(check.deadlineNanos),
             getAttempt(index));
-    deferredCalls[index] = deferred;
     connection.registerDeferredCall(deferred, requireNonNull(call).requestId + 1 + index);
+    deferredCalls[index] = deferred;
     if (check.isDone()) {
       connection.cancel(deferred);
     }
