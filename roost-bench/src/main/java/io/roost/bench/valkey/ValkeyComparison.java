@@ -30,6 +30,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class ValkeyComparison {
 
   private static final Duration WARM_UP = Duration.ofSeconds(1);
   private static final Duration MAX_CACHE_FILL_TIME = Duration.ofMinutes(2);
-  private static final String ROW_FORMAT = "%-9s %-22s %17s %9s %9s %7s %7s\n";
+  private static final String ROW_FORMAT = "%-9s %-22s %17s %9s %9s %7s %7s %7s\n";
 
   /**
    * The size of a comparison.
@@ -76,13 +77,18 @@ public final class ValkeyComparison {
   }
 
   private record Sample(
-      double nanosPerId, double idsPerSecond, long missCount, long failureCount) {}
+      double nanosPerId,
+      double idsPerSecond,
+      long missCount,
+      long failureCount,
+      double medianMicros) {}
 
   private final Settings settings;
   private final Consumer<String> progress;
   private final Query query;
   private final Map<Case, List<Sample>> samples = new LinkedHashMap<>();
   private final LongAdder wrongBatchCount = new LongAdder();
+  private final Recorder pacedLatencyNanos = new Recorder(3);
 
   public ValkeyComparison(Settings settings, Consumer<String> progress) {
     this.settings = settings;
@@ -140,6 +146,19 @@ public final class ValkeyComparison {
               valkey::readCpuMicros,
               null));
       addRoostCase(single, "1 reader, native", _ -> oneReader.openSingleCheckSession(), oneReader);
+      var paced = new Load("1,500/s", shuffled.batches, 1);
+      addCase(
+          new Case(
+              paced,
+              "Valkey, GETBIT",
+              _ -> new PacedSession(valkey.openPipelineSession(), pacedLatencyNanos::recordValue),
+              valkey::readCpuMicros,
+              null));
+      addRoostCase(
+          paced,
+          "1 reader, native",
+          _ -> new PacedSession(oneReader.openSingleCheckSession(), pacedLatencyNanos::recordValue),
+          oneReader);
       samples.keySet().forEach(this::fillCaches);
       for (int round = 1; round <= settings.roundCount; round++) {
         progress.accept("Round " + round + " of " + settings.roundCount);
@@ -198,7 +217,8 @@ public final class ValkeyComparison {
         cpuNanos / idCount.doubleValue(),
         idCount.doubleValue() / seconds,
         measured.readCounter(Metric.CACHE_MISSES) - startMissCount,
-        failureCount.sum());
+        failureCount.sum(),
+        pacedLatencyNanos.getIntervalHistogram().getValueAtPercentile(50) / 1e3);
   }
 
   private void runCaller(
@@ -230,13 +250,15 @@ public final class ValkeyComparison {
                 "of Valkey",
                 "1000 id/s",
                 "Misses",
-                "Failed"));
+                "Failed",
+                "p50 us"));
     List<Sample> valkeySamples = List.of();
     for (var entry : samples.entrySet()) {
       List<Sample> results = entry.getValue();
       valkeySamples = entry.getKey().roost == null ? results : valkeySamples;
       List<Sample> reference = valkeySamples;
       double[] nanos = results.stream().mapToDouble(Sample::nanosPerId).sorted().toArray();
+      double medianMicros = computeMedian(results.stream().mapToDouble(Sample::medianMicros));
       DoubleStream ratios =
           IntStream.range(0, results.size())
               .mapToDouble(
@@ -254,7 +276,8 @@ public final class ValkeyComparison {
               formatDecimal(
                   computeMedian(results.stream().mapToDouble(Sample::idsPerSecond)) / 1e3, 0),
               results.stream().mapToLong(Sample::missCount).sum(),
-              results.stream().mapToLong(Sample::failureCount).sum()));
+              results.stream().mapToLong(Sample::failureCount).sum(),
+              medianMicros > 0 ? formatDecimal(medianMicros, 0) : ""));
     }
     return text.append("Batches with a wrong answer: ")
         .append(wrongBatchCount.sum())
