@@ -1,5 +1,7 @@
 # The disk tier
 
+[Blocks](disk-blocks.md) have since replaced this layout and its filler.
+
 ## Problem
 
 Above 1% of misses, p99 is the store's latency: 61 ms on `flat` and 94 ms on `largest-hottest`, with a policy close to its bound.

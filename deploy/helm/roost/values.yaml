@@ -28,7 +28,7 @@ reader:
   # A request only: throttling by a CPU limit would add its pauses to the checks' latency.
   cpu: 2
   disk:
-    # The size of the disk tier, or empty for none.
+    # The size of the disk tier, which is recommended wherever nodes have an SSD, or empty for none.
     limit: ""
     # Without a class the tier is an emptyDir, which is lost with its pod.
     storageClassName: ""

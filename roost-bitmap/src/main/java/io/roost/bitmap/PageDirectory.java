@@ -83,6 +83,29 @@ public final class PageDirectory {
         pageCount == 0 ? 0 : directory.getLastKey(pageCount - 1));
   }
 
+  /**
+   * Derives and verifies the directory of an object that has one page or none, from that page.
+   *
+   * @throws CorruptDataException if {@code page}, which is empty for none, is not the object's
+   */
+  public static PageDirectory deriveFromPage(ObjectDescriptor descriptor, MemorySegment page) {
+    byte[] entry =
+        encodeEntry(
+            descriptor.firstKey(),
+            descriptor.lastKey(),
+            ObjectFormat.HEADER_LENGTH + (int) page.byteSize(),
+            Checksums.computeChecksum(page),
+            (int) descriptor.cardinality());
+    byte[] bytes = Arrays.copyOf(encodeHeader(), HEADER_LENGTH + ENTRY_LENGTH);
+    System.arraycopy(entry, 0, bytes, HEADER_LENGTH, ENTRY_LENGTH);
+    return parse(descriptor, MemorySegment.ofArray(bytes));
+  }
+
+  /** Returns the number of pages of the object that {@code descriptor} describes. */
+  public static int countPages(ObjectDescriptor descriptor) {
+    return (descriptor.directoryLength() - HEADER_LENGTH) / ENTRY_LENGTH;
+  }
+
   private static PageDirectory decodeEntries(MemorySegment bytes, int length, int checksum) {
     if (length < HEADER_LENGTH || (length - HEADER_LENGTH) % ENTRY_LENGTH != 0) {
       throw new CorruptDataException(

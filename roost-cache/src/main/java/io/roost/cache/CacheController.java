@@ -10,6 +10,7 @@ import io.roost.cache.index.MetadataBudget;
 import io.roost.cache.index.ProbeBuffer;
 import io.roost.cache.index.VersionIndex;
 import io.roost.cache.load.DirectoryLoader;
+import io.roost.cache.load.LocalDisk;
 import io.roost.cache.load.PageLoader;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.Priority;
@@ -55,6 +56,8 @@ final class CacheController {
   final PageLoader pageLoader;
   final BatchLoader batchLoader = new BatchLoader(this);
   final DirectoryLoader directoryLoader;
+  final LocalDisk disk;
+  final DiskLoader diskLoader;
   final VersionLifecycle versions;
   final PageImporter importer;
   final DerivedPages derivedPages;
@@ -69,6 +72,8 @@ final class CacheController {
     metadataBudget = new MetadataBudget(settings.metadataBytes());
     directoryLoader = new DirectoryLoader(pageSource, cacheThread, metadataBudget);
     index = new VersionIndex(metadataBudget);
+    disk = pageSource.getDisk();
+    diskLoader = new DiskLoader(disk, this, cacheThread);
     queue = new EvictionQueue(store);
     derivedPages = new DerivedPages(store, probes, clock);
     popularity = new Popularity(settings, clock);
@@ -205,6 +210,7 @@ final class CacheController {
 
   void runMaintenance(boolean hasProbes) {
     probes.drainPages(counter::countNewProbes);
+    diskLoader.countSingleProbes();
     clock.advanceTick(hasProbes);
     counter.drainOutdatedVersions(versions::rateVersion);
     missWindow.unpinExpiredPages();

@@ -29,6 +29,9 @@ final class FleetUpdates {
   /** The cost of looking up a version's placement, in table entries. */
   private static final int VERSION_COST_ENTRIES = 50;
 
+  /** A disk serves about this many times the misses that a reader's share of the store does. */
+  private static final int DISK_READS_PER_STORE_READ = 50;
+
   private final CacheController controller;
   private final VersionIndex index;
   private final VersionLifecycle versions;
@@ -92,6 +95,11 @@ final class FleetUpdates {
       SegmentRoles roles = index.findRoles(cached.version);
       for (int entry = 0; entry < cached.table.getEntryCount(); entry++) {
         double rate = controller.ranker.getMissingHitRate(cached, entry, minRank);
+        if (rate > 0
+            && controller.disk.holdsKeys(
+                cached.version, cached.table.getFirstKey(entry), cached.table.getLastKey(entry))) {
+          rate /= DISK_READS_PER_STORE_READ;
+        }
         if (rate > 0 && roles != null && !isServed(roles, cached.table, entry)) {
           incomingRate += rate;
         } else {

@@ -134,7 +134,8 @@ public final class SegmentCache {
    */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
-    return submit(result -> controller.answerMiss(version, id, result));
+    return controller.diskLoader.load(
+        version, id, () -> submit(result -> controller.answerMiss(version, id, result)));
   }
 
   /**
@@ -146,7 +147,10 @@ public final class SegmentCache {
   public CompletableFuture<boolean[]> loadAll(
       SegmentVersion version, int[] sortedIds, int maxReadCount) {
     missCount.add(sortedIds.length);
-    return submit(result -> controller.batchLoader.startLoad(version, sortedIds, result));
+    return controller.diskLoader.loadAll(
+        version,
+        sortedIds,
+        ids -> submit(result -> controller.batchLoader.startLoad(version, ids, result)));
   }
 
   public CompletableFuture<Boolean> load(SegmentVersion version, int id, RequestContext context) {
@@ -160,7 +164,9 @@ public final class SegmentCache {
 
   /** Estimates what a {@link #load} of {@code id} would cost now. Takes no lock. */
   public ReadCost getReadCost(SegmentVersion version, int id) {
-    return controller.pageLoader.getReadCost(index.findVersion(version), id >>> 16);
+    return controller.disk.holdsKeys(version, id >>> 16, id >>> 16)
+        ? ReadCost.DISK
+        : controller.pageLoader.getReadCost(index.findVersion(version), id >>> 16);
   }
 
   /** Loads the pages of a newly published version whose predecessors were worth caching. */
@@ -269,12 +275,6 @@ public final class SegmentCache {
     return index.getAssignment();
   }
 
-  /** Returns a recent estimate of the segment's probes per second, or 0 if it is not indexed. */
-  public double getProbeRate(String segment) {
-    CachedVersion newest = index.findNewest(segment);
-    return newest == null ? 0 : Math.max(newest.history.fleetRate, newest.history.hitRate);
-  }
-
   /** Returns the probes that were answered or loaded since the last call. */
   public CompletableFuture<List<SegmentLoad>> drainLoad() {
     return CompletableFuture.supplyAsync(
@@ -298,6 +298,7 @@ public final class SegmentCache {
   /** Takes in fleet-wide rates, and starts to prefetch this reader's share of their segments. */
   public CompletableFuture<Void> applyRates(
       List<SegmentRate> rates, Function<String, @Nullable SegmentVersion> findLatestVersion) {
+    controller.disk.applyRates(rates);
     return CompletableFuture.runAsync(
         () -> fleetUpdates.applyRates(rates, findLatestVersion), cacheThread);
   }

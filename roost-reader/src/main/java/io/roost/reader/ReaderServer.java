@@ -6,7 +6,6 @@ import io.roost.cache.CacheWarmer;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.VersionDeriver;
 import io.roost.cache.disk.DiskSettings;
-import io.roost.cache.disk.DiskTier;
 import io.roost.cache.disk.FillEnvironment;
 import io.roost.cache.load.StorePageSource;
 import io.roost.cache.peer.BufferAllocator;
@@ -125,7 +124,7 @@ public final class ReaderServer implements AutoCloseable {
     MemoryPlan memory =
         diskSettings == null
             ? settings.memory()
-            : settings.memory().addRuntimeBytes("--disk-cache", DiskTier.OFF_HEAP_BYTES);
+            : settings.memory().addRuntimeBytes("--disk-cache", diskSettings.getOffHeapBytes());
     var fetcher =
         new FetchScheduler(
             openStore(stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT), memory.fetchBytes());
@@ -191,10 +190,10 @@ public final class ReaderServer implements AutoCloseable {
             fetcher.reserveRequests(openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT)),
             pointerStore,
             entry -> {
+              disk.onSegmentChange(entry.segment());
               if (entry.data() == null) {
                 cache.onDelete(entry.segment());
               } else {
-                disk.onNewVersion(entry.data());
                 deriver.onNewVersion(entry.data());
               }
             });
@@ -253,7 +252,10 @@ public final class ReaderServer implements AutoCloseable {
     disk.startFill(
         fills.getPageSource(),
         new FillEnvironment(
-            resolver::listLatestVersions, fleet::getAssignment, cache::getProbeRate));
+            resolver::listLatestVersions,
+            resolver::findLatestVersion,
+            new ChangeSetReader(pointerStore)::readRecord,
+            fleet::getAssignment));
     Catalog catalog = Catalog.of(resolver);
     fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));
     var scanRunner = new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher);

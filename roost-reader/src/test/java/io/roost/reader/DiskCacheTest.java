@@ -23,11 +23,11 @@ final class DiskCacheTest {
     try (var fleet = new ReaderFleet()) {
       fleet.diskSettings = new DiskSettings(directory, 16 * MIB, 32 * MIB, MIB);
       try (ReaderServer first = fleet.startReader()) {
-        waitForFiles(first);
+        waitForObjects(first);
         first.drain();
       }
       ReaderServer second = fleet.startReader();
-      waitForFiles(second);
+      waitForObjects(second);
       var readKeys = new CopyOnWriteArrayList<String>();
       fleet.storeHook = readKeys::add;
 
@@ -47,8 +47,8 @@ final class DiskCacheTest {
     }
   }
 
-  private static void waitForFiles(ReaderServer reader) {
-    waitUntil(() -> readMetrics(reader).contains("\nroost_disk_files 3.0\n"));
+  private static void waitForObjects(ReaderServer reader) {
+    waitUntil(() -> readMetrics(reader).contains("\nroost_disk_objects 3.0\n"));
   }
 
   private static String readMetrics(ReaderServer reader) {

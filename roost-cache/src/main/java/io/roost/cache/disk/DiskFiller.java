@@ -1,115 +1,130 @@
 package io.roost.cache.disk;
 
 import io.roost.bitmap.CorruptDataException;
-import io.roost.cache.load.DirectoryRequest;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDeriver;
+import io.roost.cache.disk.FillPlan.Candidate;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.RangeFutures;
 import io.roost.protocol.RoostException;
-import io.roost.protocol.placement.Placement;
-import io.roost.storage.SegmentVersion;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what the {@link FillPlan} selects and writes it to disk, within the write rate. One thread
- * runs it, and nothing waits for that thread, so a disk that hangs only stops the fill.
+ * Runs the {@link FillPlan}'s candidates in the order of their ranks, within the write rate and a
+ * limit on reads in flight. One thread runs it and makes every change to the disk. Nothing waits
+ * for that thread, so a disk that hangs only stops the fill.
  */
 final class DiskFiller {
-  /** How often the directory is checked and the catalog is ranked. */
-  static final Duration PLAN_INTERVAL = Duration.ofSeconds(15);
-
   /** Unused write budget accumulates for this long, so that a new version loads at full speed. */
-  static final Duration MAX_BURST = Duration.ofSeconds(2);
+  private static final Duration MAX_BURST = Duration.ofSeconds(2);
 
-  /** Per segment and plan interval, so that one segment cannot use the whole write budget. */
-  static final int MAX_RELOAD_COUNT = 3;
+  /** How often the files are checked, and opened again after a failure. */
+  static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
-  /** The interval after a change of placement or a failure. */
-  private static final Duration MIN_PLAN_INTERVAL = Duration.ofSeconds(2);
+  /** A crash loses what was written in this time. */
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
 
-  private static final Duration MAX_PLAN_INTERVAL = Duration.ofMinutes(1);
+  /** No read starts for this long after the store or a peer has refused one. */
+  private static final Duration REFUSAL_PAUSE = Duration.ofMillis(100);
 
-  /** Ranking a large catalog takes at most one part in this many of the time. */
-  private static final int PLAN_TIME_DIVISOR = 20;
+  /** With 64 reads of 50 ms, a reader loads 1,280 small objects a second. */
+  private static final int MAX_PENDING_READS = 64;
 
-  private static final int MAX_PENDING_READS = 16;
+  /** A fifth of the smallest pool of fetch buffers. */
+  private static final int MAX_PENDING_BYTES = 6 << 20;
 
-  /** No read starts above this, so the fill holds under twice as much of the fetch buffers. */
-  private static final int MAX_PENDING_BYTES = 3 << 20;
+  /** New versions and finished reads wait for at most this many steps. */
+  private static final int MAX_STEPS_IN_A_ROW = 32;
 
-  private static final int MAX_QUEUED_VERSIONS = 1024;
-
-  /** A read in flight. {@code diskBytes} is 0 if its bytes are already on disk. */
-  private record PendingRead(
-      VersionShare share,
-      RangeRequest request,
-      int diskBytes,
-      CompletableFuture<FetchedRange> result) {
-    /** A directory stays on the heap until its pages are loaded, so it counts as more. */
-    int getWeight() {
-      return request instanceof DirectoryRequest
-          ? Math.min(request.version().object().length(), VersionShare.MAX_WHOLE_OBJECT_BYTES)
-          : request.getLength();
-    }
+  interface BytesConsumer {
+    void acceptBytes(MemorySegment bytes) throws IOException;
   }
 
-  final LongAdder writtenBytes = new LongAdder();
-  private final ExtentFiles files;
-  private final FillPlan plan;
+  /** {@code action} runs once {@code result} is done, and {@code discard} instead at a shutdown. */
+  private record PendingRead(
+      VersionFill fill,
+      int length,
+      int blockCount,
+      CompletableFuture<?> result,
+      Runnable action,
+      Runnable discard) {}
+
+  final BlockStore store;
+  final FillPlan plan;
+  final BlockWriter writer;
+  final RangeReader reader;
+  final PageDeriver deriver = new PageDeriver();
+  final MemorySegment derivedPages =
+      MemorySegment.ofArray(new byte[VersionFill.MAX_DERIVED_LENGTH + Page.MAX_LENGTH]);
   private final PageSource source;
   private final FillEnvironment environment;
   private final LongSupplier nanoClock;
-  private final double nanosPerByte;
-  private final Queue<SegmentVersion> newVersions = new ArrayBlockingQueue<>(MAX_QUEUED_VERSIONS);
+  private final double nanosPerBlock;
+  private final Queue<String> changedSegments = new ArrayBlockingQueue<>(4096);
   private final Semaphore wakeUps = new Semaphore(0);
   private final List<PendingRead> pendingReads = new ArrayList<>();
-  private final Map<String, Integer> reloadCounts = new HashMap<>();
+  private final Map<String, VersionFill> fillsBySegment = new HashMap<>();
 
-  /** The target placement of the last plan, or null if that plan failed. */
-  private @Nullable Placement plannedPlacement;
+  /** The fills that have a next step. */
+  private final NavigableSet<VersionFill> readyFills =
+      new TreeSet<>(
+          Comparator.<VersionFill>comparingInt(fill -> fill.rank)
+              .thenComparing(fill -> fill.share.version.segment()));
 
-  private long earliestPlanNanos;
-  private long periodicPlanNanos;
+  private long refreshNanos;
+  private long saveNanos;
 
   /** The time at which the write budget covers all reads started so far. */
   private long budgetNanos;
 
-  private volatile int backlogCount;
+  private volatile int backlogCount = 1;
+  private volatile boolean isStopping;
 
   DiskFiller(
       DiskSettings settings,
-      ExtentFiles files,
+      BlockStore store,
       PageSource source,
       FillEnvironment environment,
+      RateTable rates,
       LongSupplier nanoClock) {
-    this.files = files;
+    this.store = store;
     this.source = source;
     this.environment = environment;
     this.nanoClock = nanoClock;
-    plan = new FillPlan(files, environment, settings.indexBytes());
-    nanosPerByte = 1e9 / settings.writeBytesPerSecond();
+    plan = new FillPlan(store, environment, rates, nanoClock);
+    writer = new BlockWriter(store);
+    reader = new RangeReader(store);
+    nanosPerBlock = 1e9 * DiskBlock.LENGTH / (double) settings.writeBytesPerSecond();
     budgetNanos = nanoClock.getAsLong();
-    earliestPlanNanos = budgetNanos;
-    periodicPlanNanos = budgetNanos;
+    refreshNanos = budgetNanos;
+    saveNanos = budgetNanos;
   }
 
-  /** Thread-safe. If the queue is full, the next plan finds the version. */
-  void offerVersion(SegmentVersion version) {
-    if (newVersions.offer(version)) {
+  /** Thread-safe. If the queue is full, the next sweep finds the change. */
+  void offerChangedSegment(String segment) {
+    if (changedSegments.offer(segment)) {
       wakeUps.release();
     }
   }
@@ -119,133 +134,204 @@ final class DiskFiller {
     return backlogCount;
   }
 
-  /** Fills until the thread is interrupted. */
+  /** Thread-safe. */
+  void requestStop() {
+    isStopping = true;
+    wakeUps.release();
+  }
+
   void runLoop() {
     try {
-      while (true) {
+      while (!isStopping) {
+        boolean hasMoreWork = false;
         try {
-          runStep();
+          hasMoreWork = runStep();
         } catch (RuntimeException failure) {
-          files.failures.recordFailure(DiskFailure.WRITE, failure.toString());
+          store.stopWrites(failure);
         }
-        var _ = wakeUps.tryAcquire(backlogCount == 0 ? 500 : 20, TimeUnit.MILLISECONDS);
+        if (!hasMoreWork) {
+          var _ = wakeUps.tryAcquire(backlogCount == 0 ? 500 : 10, TimeUnit.MILLISECONDS);
+        }
+        var _ = wakeUps.drainPermits();
       }
     } catch (InterruptedException _) {
-      close();
+      // Nothing but the end of the process interrupts this thread.
     }
+    close();
   }
 
   void close() {
-    pendingReads.forEach(read -> RangeFutures.discardResult(read.result));
-    files.releaseLock();
+    pendingReads.forEach(read -> read.discard.run());
+    pendingReads.clear();
+    store.saveIndex();
+    store.closeFiles();
   }
 
-  void runStep() {
-    for (PendingRead read : List.copyOf(pendingReads)) {
-      if (read.result.isDone()) {
-        pendingReads.remove(read);
-        finishRead(read);
-      }
+  /** Returns whether the next step has work without waiting. */
+  boolean runStep() {
+    for (PendingRead read : pendingReads.stream().filter(read -> read.result.isDone()).toList()) {
+      pendingReads.remove(read);
+      read.fill.pendingCount--;
+      read.action.run();
+      continueFill(read.fill);
     }
-    updatePlan();
-    for (SegmentVersion version; (version = newVersions.poll()) != null; ) {
-      if (reloadCounts.size() < MAX_QUEUED_VERSIONS
-          && reloadCounts.merge(version.segment(), 1, Integer::sum) <= MAX_RELOAD_COUNT) {
-        plan.replaceVersion(version);
-      }
+    maintainFiles();
+    for (String segment; (segment = changedSegments.poll()) != null; ) {
+      plan.considerSegment(segment, true);
     }
-    for (VersionShare share; canStartRead() && (share = plan.pollCandidate()) != null; ) {
-      startRead(share);
+    boolean hasMoreWork = store.isWritable() && plan.updatePlan();
+    int stepCount = 0;
+    while (stepCount < MAX_STEPS_IN_A_ROW && canStartStep() && runBestStep()) {
+      stepCount++;
     }
-    backlogCount = plan.getCandidateCount() + pendingReads.size();
+    backlogCount = store.isWritable() ? plan.countBacklog() + fillsBySegment.size() : 0;
+    return hasMoreWork || stepCount == MAX_STEPS_IN_A_ROW;
   }
 
-  private void updatePlan() {
+  /** Frees space for {@code length} bytes and charges the write budget, or fails the fill. */
+  boolean reserveSpace(VersionFill fill, int length) {
+    // A whole object's directory starts a block of its own.
+    int blockCount = BlockWriter.countBlocks(length) + 1;
+    int reservedCount = pendingReads.stream().mapToInt(PendingRead::blockCount).sum();
+    if (!plan.space.freeBlocks(reservedCount + blockCount, fill.rank)) {
+      fill.hasFailed = true;
+      plan.rejectRank(fill.rank);
+      plan.retireBases(fill.share);
+      return false;
+    }
     long now = nanoClock.getAsLong();
-    Placement placement = environment.assignment().get().getAssignment().target();
-    // Without an assignment, every extent would count as another reader's.
-    if (now - earliestPlanNanos < 0 || placement.topology().getMemberCount() == 0) {
-      return;
-    }
-    if (now - periodicPlanNanos >= 0) {
-      periodicPlanNanos = now + PLAN_INTERVAL.toNanos();
-      reloadCounts.clear();
-    } else if (placement.equals(plannedPlacement) && !files.isLockLost()) {
-      return;
-    }
-    plannedPlacement = null;
-    files.refreshDirectory();
-    long startNanos = nanoClock.getAsLong();
-    try {
-      if (files.isWritable()) {
-        plan.rankCatalog();
-        plannedPlacement = placement;
-      }
-    } catch (RoostException _) {
-      // The catalog is not fresh, so the files stay until the next attempt.
-    }
-    long pauseNanos =
-        Math.clamp(
-            PLAN_TIME_DIVISOR * (nanoClock.getAsLong() - startNanos),
-            MIN_PLAN_INTERVAL.toNanos(),
-            MAX_PLAN_INTERVAL.toNanos());
-    earliestPlanNanos = startNanos + pauseNanos;
-    // The limit may be lower than before a restart, or the file system may have filled up.
-    plan.invalidateEvictionOrder();
-    var _ = plan.freeSpace(0, 0, Float.POSITIVE_INFINITY);
+    long unusedNanos = Math.min(now - budgetNanos, MAX_BURST.toNanos());
+    budgetNanos = now - unusedNanos + (long) (blockCount * nanosPerBlock);
+    return true;
   }
 
-  private boolean canStartRead() {
-    return files.isWritable()
+  /** Passes the bytes to {@code consumer} in a later step, or fails the fill. */
+  void startRead(
+      VersionFill fill, RangeRequest request, boolean willWrite, BytesConsumer consumer) {
+    if (willWrite && !reserveSpace(fill, request.getLength())) {
+      return;
+    }
+    CompletableFuture<FetchedRange> result = source.readRange(request);
+    addRead(
+        new PendingRead(
+            fill,
+            request.getLength(),
+            willWrite ? BlockWriter.countBlocks(request.getLength()) + 1 : 0,
+            result,
+            () -> finishRead(fill, result, consumer),
+            () -> RangeFutures.discardResult(result)));
+  }
+
+  /** It counts as a long read, which bounds the ids on the heap. */
+  void startChangeRead(VersionFill fill, Consumer<Optional<VersionChange>> consumer) {
+    var result = VersionChange.readChange(fill.share.version, store.index, environment);
+    Runnable action = () -> consumer.accept(result.exceptionally(_ -> Optional.empty()).join());
+    addRead(new PendingRead(fill, VersionFill.MAX_READ_LENGTH / 2, 0, result, action, () -> {}));
+  }
+
+  private void addRead(PendingRead read) {
+    pendingReads.add(read);
+    read.fill.pendingCount++;
+    var _ = read.result.whenComplete((_, _) -> wakeUps.release());
+  }
+
+  private void finishRead(
+      VersionFill fill, CompletableFuture<FetchedRange> result, BytesConsumer consumer) {
+    try (FetchedRange range = result.join()) {
+      fill.hasFailed |= !store.isWritable();
+      if (store.isWritable()) {
+        consumer.acceptBytes(range.getBytes());
+      }
+    } catch (CompletionException | CancellationException | CorruptDataException failure) {
+      // The source reports its own failures.
+      fill.hasFailed = true;
+      if (RoostException.from(failure).getCode().isRetryable()) {
+        plan.dropCandidate(fill.rank);
+        long pauseEndNanos = nanoClock.getAsLong() + REFUSAL_PAUSE.toNanos();
+        budgetNanos += Math.max(0, pauseEndNanos - budgetNanos);
+      }
+    } catch (IOException | RuntimeException failure) {
+      failWrite(fill, failure);
+    }
+  }
+
+  private void failWrite(VersionFill fill, Exception cause) {
+    fill.hasFailed = true;
+    plan.dropCandidate(fill.rank);
+    store.stopWrites(cause);
+  }
+
+  private void maintainFiles() {
+    long now = nanoClock.getAsLong();
+    if (now - refreshNanos >= 0) {
+      refreshNanos = now + REFRESH_INTERVAL.toNanos();
+      if (store.refreshFiles()) {
+        plan.resetRanks();
+      }
+    }
+    store.removeDamagedRuns(segment -> plan.considerSegment(segment, false));
+    if (now - saveNanos >= 0) {
+      saveNanos = now + SAVE_INTERVAL.toNanos();
+      store.saveIndex();
+    }
+  }
+
+  private boolean canStartStep() {
+    return store.isWritable()
+        && plan.hasRanks()
         && nanoClock.getAsLong() - budgetNanos >= 0
         && pendingReads.size() < MAX_PENDING_READS
-        && pendingReads.stream().mapToInt(PendingRead::getWeight).sum() < MAX_PENDING_BYTES;
+        && pendingReads.stream().mapToInt(PendingRead::length).sum() < MAX_PENDING_BYTES;
   }
 
-  /** Drops the share until the next plan if its next extent does not fit. */
-  private void startRead(VersionShare share) {
-    RangeRequest request = share.takeNextRequest();
-    int diskBytes = overlapsExtent(request) ? 0 : Extent.getDiskBytes(request.getLength());
-    long reservedBytes = pendingReads.stream().mapToLong(PendingRead::diskBytes).sum();
-    if (diskBytes > 0
-        && !plan.freeSpace(reservedBytes + diskBytes, pendingReads.size() + 1, share.rank)) {
+  /** Returns false if there is nothing to do. */
+  private boolean runBestStep() {
+    if (!readyFills.isEmpty() && readyFills.last().rank >= plan.getBestRank()) {
+      VersionFill fill = readyFills.last();
+      try {
+        fill.runNextStep();
+      } catch (IOException | RuntimeException failure) {
+        failWrite(fill, failure);
+      }
+      continueFill(fill);
+    } else if (plan.getBestRank() > 0) {
+      startFill(plan.takeCandidate());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void startFill(Candidate candidate) {
+    VersionShare share = plan.findLatestShare(candidate.segment());
+    Role role =
+        share == null ? Role.NONE : share.findIncompleteRole(store.index.findObject(share.id));
+    if (share == null || role == Role.NONE) {
       return;
     }
-    long now = nanoClock.getAsLong();
-    budgetNanos =
-        now - Math.min(now - budgetNanos, MAX_BURST.toNanos()) + (long) (diskBytes * nanosPerByte);
-    CompletableFuture<FetchedRange> result = source.readRange(request);
-    pendingReads.add(new PendingRead(share, request, diskBytes, result));
-    var _ = result.whenComplete((_, _) -> wakeUps.release());
-    plan.resumeShare(share);
-  }
-
-  private void finishRead(PendingRead read) {
-    RangeRequest request = read.request;
-    try (FetchedRange range = read.result.join()) {
-      if (read.diskBytes > 0
-          && !overlapsExtent(request)
-          && plan.freeSpace(read.diskBytes, 1, read.share.rank)
-          && files.isWritable()) {
-        // A source verifies only the directory of a whole object.
-        request.verifyBytes(range.getBytes());
-        var extent = new Extent(request.version(), request.getOffset(), request.getLength());
-        extent.rank = read.share.rank;
-        if (files.writeExtent(extent, range.getBytes())) {
-          writtenBytes.add(read.diskBytes);
-        }
-      }
-      if (request instanceof DirectoryRequest directory && !directory.includesPages()) {
-        read.share.setDirectory(directory.parseDirectory(range.getBytes()), files.index);
-        plan.resumeShare(read.share);
-      }
-    } catch (CompletionException | CorruptDataException _) {
-      // The source reports its own failures, and the next plan finds the missing bytes.
+    VersionFill fill = fillsBySegment.get(candidate.segment());
+    if (fill == null) {
+      fill = new VersionFill(this, share, role, candidate.isNewVersion());
+      fillsBySegment.put(candidate.segment(), fill);
+      fill.startFirstReads();
+    } else {
+      fill.isSuperseded |= !fill.share.id.equals(share.id) || fill.rank < share.getRank(role);
     }
+    continueFill(fill);
   }
 
-  private boolean overlapsExtent(RangeRequest request) {
-    return files.index.findOverlap(request.version(), request.getOffset(), request.getLength())
-        != null;
+  private void continueFill(VersionFill fill) {
+    String segment = fill.share.version.segment();
+    if (fill.hasNextStep()) {
+      readyFills.add(fill);
+      return;
+    }
+    readyFills.remove(fill);
+    if (fill.pendingCount == 0) {
+      fillsBySegment.remove(segment);
+      if (!fill.hasFailed || fill.isSuperseded) {
+        plan.considerSegment(segment, fill.isSuperseded);
+      }
+    }
   }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
 public record DiskStatistics(
     long usedBytes,
     long capacityBytes,
-    int fileCount,
+    int objectCount,
     int backlogCount,
     long readCount,
     long checkReadCount,

@@ -1,6 +1,8 @@
 package io.roost.cache.disk;
 
+import io.roost.cache.index.CachedVersion;
 import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.LocalDisk;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
@@ -8,15 +10,12 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.cache.peer.RangeFutures;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,85 +26,118 @@ import org.jspecify.annotations.Nullable;
  * {@link #close} blocks.
  *
  * <p>Invariant: the disk cannot change an answer. Callers name an immutable object that they have
- * resolved under the freshness rules, every read is verified against their checksums, and any other
- * outcome is a miss. A miss writes nothing: only the {@link DiskFiller} does.
+ * resolved under the freshness rules. A block is used only if its checksum and its header show that
+ * it was cut from verified bytes of that object and range, a restored page must also match the
+ * caller's checksum, and any other outcome is a miss. A miss writes nothing: only the {@link
+ * DiskFiller} does.
  */
-public final class DiskTier implements AutoCloseable {
-  /** The memory outside the heap: 3 MiB of buffers, ten threads, classes and compiled code. */
-  public static final long OFF_HEAP_BYTES = 8 << 20;
+public final class DiskTier implements LocalDisk, AutoCloseable {
+  /** Each runs up to 32 reads at once. More workers would make smaller, costlier batches. */
+  static final int PROBE_WORKER_COUNT = 2;
 
-  /** About the store's latency, so a slow disk at most doubles the time of a miss. */
-  static final Duration CHECK_TIMEOUT = Duration.ofMillis(50);
-
-  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(1);
-  private static final int TIMER_INTERVAL_MILLIS = 25;
-  private static final int WORKERS_PER_POOL = 4;
-  private static final int CHECK_BUFFER_BYTES = 128 << 10;
-  private static final int BULK_BUFFER_BYTES = 512 << 10;
+  /** Probes have workers of their own, so that they never queue behind a scan. */
+  private static final int RANGE_WORKER_COUNT = 3;
 
   private final DiskSettings settings;
   private final BufferAllocator allocator;
+  private final ThreadFactory threadFactory;
   private final LongSupplier nanoClock;
-  private final ExtentFiles files;
-  private final ScheduledExecutorService threads;
-
-  /** Checks have workers of their own, so that they never queue behind a scan. */
-  private final ReadPool checkReads;
-
-  private final ReadPool bulkReads;
+  private final BlockStore store;
+  private final RateTable rates = new RateTable();
+  private final ReadPool<Probe.Part> probeReads;
+  private final ReadPool<RangeRead> rangeReads;
   private final LongAdder readCount = new LongAdder();
-  private final LongAdder checkReadCount = new LongAdder();
   private final LongAdder readBytes = new LongAdder();
+  private final LongAdder checkReadCount = new LongAdder();
   private volatile @Nullable DiskFiller filler;
+  private volatile @Nullable Thread fillerThread;
 
   /** Creates a tier that is empty until {@link #startFill}. */
   public DiskTier(DiskSettings settings, BufferAllocator allocator, ThreadFactory threadFactory) {
-    this(settings, allocator, threadFactory, FileChannel::open, System::nanoTime);
+    this(settings, allocator, threadFactory, new BlockFiles(), System::nanoTime);
   }
 
   DiskTier(
       DiskSettings settings,
       BufferAllocator allocator,
       ThreadFactory threadFactory,
-      ExtentFiles.FileOpener opener,
+      BlockFiles files,
       LongSupplier nanoClock) {
     this.settings = settings;
     this.allocator = allocator;
+    this.threadFactory = threadFactory;
     this.nanoClock = nanoClock;
-    files = new ExtentFiles(settings, opener);
-    checkReads = new ReadPool(files, nanoClock, CHECK_TIMEOUT);
-    bulkReads = new ReadPool(files, nanoClock, BULK_TIMEOUT);
-    // The filler and the timer take one thread each.
-    threads = Executors.newScheduledThreadPool(2 * WORKERS_PER_POOL + 2, threadFactory);
-    for (int i = 0; i < WORKERS_PER_POOL; i++) {
-      threads.execute(() -> checkReads.runWorker(CHECK_BUFFER_BYTES));
-      threads.execute(() -> bulkReads.runWorker(BULK_BUFFER_BYTES));
+    store = new BlockStore(settings, files);
+    probeReads = new ReadPool<>(store.failures, nanoClock);
+    rangeReads = new ReadPool<>(store.failures, nanoClock);
+    for (int i = 0; i < PROBE_WORKER_COUNT; i++) {
+      threadFactory.newThread(new ProbeWorker(store, probeReads)).start();
     }
-    var _ =
-        threads.scheduleWithFixedDelay(
-            () -> List.of(checkReads, bulkReads).forEach(ReadPool::applyTimeouts),
-            TIMER_INTERVAL_MILLIS,
-            TIMER_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+    for (int i = 0; i < RANGE_WORKER_COUNT; i++) {
+      var reader = new RangeReader(store);
+      threadFactory
+          .newThread(
+              () -> rangeReads.runWorker(1, _ -> 1, reads -> reads.getFirst().readBytes(reader)))
+          .start();
+    }
   }
 
   /** Opens the directory in the background, and keeps it filled from {@code source}. */
   public void startFill(PageSource source, FillEnvironment environment) {
-    threads.execute(createFiller(source, environment)::runLoop);
+    Thread thread = threadFactory.newThread(createFiller(source, environment)::runLoop);
+    fillerThread = thread;
+    thread.start();
   }
 
   DiskFiller createFiller(PageSource source, FillEnvironment environment) {
-    var created = new DiskFiller(settings, files, wrapSource(source), environment, nanoClock);
+    var created =
+        new DiskFiller(settings, store, wrapSource(source), environment, rates, nanoClock);
     filler = created;
     return created;
   }
 
-  /** Starts to load this reader's share of a newly published version. */
-  public void onNewVersion(SegmentVersion version) {
+  /** Starts to follow a segment's new version or its deletion. */
+  public void onSegmentChange(String segment) {
     DiskFiller current = filler;
     if (current != null) {
-      current.offerVersion(version);
+      current.offerChangedSegment(segment);
     }
+  }
+
+  @Override
+  public void applyRates(List<SegmentRate> newRates) {
+    newRates.forEach(rate -> rates.setRate(rate.segment(), rate.probeRate()));
+  }
+
+  @Override
+  public boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey) {
+    StoredObject object = findObject(version, probeReads);
+    return object != null
+        && object.holdsKeys(
+            Math.max(firstKey, version.object().firstKey()),
+            Math.min(lastKey, version.object().lastKey()));
+  }
+
+  @Override
+  public @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck) {
+    StoredObject object = findObject(version, probeReads);
+    if (object == null) {
+      return null;
+    }
+    var probe = new Probe(store, version, object, sortedIds);
+    int blockCount = 0;
+    for (Probe.Part part : probe.parts) {
+      blockCount += part.getBlockCount();
+    }
+    readCount.add(probe.parts.size());
+    checkReadCount.add(probe.parts.size());
+    readBytes.add((long) blockCount * DiskBlock.LENGTH);
+    int probedCount = object.probedBlockCount + blockCount;
+    var opening = new DirectoryRequest(version, CachedVersion.isReadWhole(version), Priority.CHECK);
+    boolean isWorthOpening = probedCount > BlockWriter.countBlocks(opening.getLength());
+    object.probedBlockCount = (char) (isWorthOpening ? 0 : probedCount);
+    probeReads.submitReads(probe.parts, isCheck);
+    return new Lookup(probe.result, isWorthOpening);
   }
 
   /** Returns a source that prefers the disk to {@code fallback}. */
@@ -123,7 +155,12 @@ public final class DiskTier implements AutoCloseable {
 
       @Override
       public boolean isOnDisk(RangeRequest request) {
-        return !findExtents(request).isEmpty();
+        return holdsBytes(request);
+      }
+
+      @Override
+      public LocalDisk getDisk() {
+        return DiskTier.this;
       }
     };
   }
@@ -137,9 +174,7 @@ public final class DiskTier implements AutoCloseable {
       RangeRequest request,
       CompletableFuture<?> bufferRequest,
       Supplier<CompletableFuture<FetchedRange>> fallback) {
-    ReadPool pool = selectPool(request);
-    List<Extent> extents = findExtents(request);
-    if (extents.isEmpty()) {
+    if (!holdsBytes(request)) {
       return fallback.get();
     }
     var result = new CompletableFuture<FetchedRange>();
@@ -147,63 +182,58 @@ public final class DiskTier implements AutoCloseable {
         bufferRequest.thenRun(() ->
             RangeFutures.fillBuffer(
                 allocator.allocateBuffer(request.getLength(), request.priority()),
-                bytes -> pool.submitRead(request, extents, bytes).thenRun(() -> countRead(request)),
+                bytes -> {
+                  var read = new RangeRead(request, bytes);
+                  rangeReads.submitReads(List.of(read), request.priority() == Priority.CHECK);
+                  return read.result.thenRun(() -> countRead(request));
+                },
                 result,
                 _ -> fallback.get()));
     return result;
   }
 
-  private ReadPool selectPool(RangeRequest request) {
-    return request.priority() == Priority.CHECK ? checkReads : bulkReads;
+  private boolean holdsBytes(RangeRequest request) {
+    StoredObject object = findObject(request.version(), rangeReads);
+    return object != null && RangeRead.isHeldBy(object, request);
   }
 
-  private List<Extent> findExtents(RangeRequest request) {
-    return selectPool(request).isBypassed()
-        ? List.of()
-        : files.index.findExtents(request.version(), request.getOffset(), request.getLength());
+  private @Nullable StoredObject findObject(SegmentVersion version, ReadPool<?> pool) {
+    return pool.isBypassed() ? null : store.index.findObject(ObjectId.of(version));
   }
 
   private void countRead(RangeRequest request) {
     readCount.increment();
-    checkReadCount.add(request.priority() == Priority.CHECK ? 1 : 0);
     readBytes.add(request.getLength());
   }
 
   public DiskStatistics getStatistics() {
     DiskFiller current = filler;
     return new DiskStatistics(
-        files.index.getUsedBytes(),
-        files.getCapacityBytes(),
-        files.index.getExtentCount(),
+        (long) store.index.blocks.getUsedCount() * DiskBlock.LENGTH,
+        (long) store.getCapacityBlocks() * DiskBlock.LENGTH,
+        store.index.getObjectCount(),
         current == null ? 0 : current.getBacklogCount(),
         readCount.sum(),
         checkReadCount.sum(),
         readBytes.sum(),
-        current == null ? 0 : current.writtenBytes.sum(),
-        files.failures.getCounts());
+        current == null ? 0 : current.writer.writtenBytes.sum(),
+        store.failures.getCounts());
   }
 
-  /** Leaves the files for the next start. Waits up to a second for the directory's release. */
+  /** Leaves the files for the next start. Waits up to a second for the index to be saved. */
   @Override
   public void close() {
-    checkReads.close();
-    bulkReads.close();
-    // Interrupting a thread in a file operation blocks, with the pool's lock held, until that
-    // system call returns.
-    Runnable shutdown =
-        () -> {
-          threads.shutdownNow();
-          threads.close();
-        };
-    try {
-      var _ =
-          Thread.ofPlatform()
-              .daemon()
-              .name("roost-disk-close")
-              .start(shutdown)
-              .join(Duration.ofSeconds(1));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    probeReads.close();
+    rangeReads.close();
+    DiskFiller current = filler;
+    Thread thread = fillerThread;
+    if (current != null && thread != null) {
+      current.requestStop();
+      try {
+        var _ = thread.join(Duration.ofSeconds(1));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 }

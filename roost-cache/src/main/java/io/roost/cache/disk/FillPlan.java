@@ -1,131 +1,244 @@
 package io.roost.cache.disk;
 
+import io.roost.cache.index.CachedVersion;
+import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.Placement;
 import io.roost.storage.SegmentVersion;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what to load and what to evict, by hits per byte. Confined to the filler's thread. */
+/**
+ * Decides what to load and what to remove. It follows new versions as they come, and a sweep over
+ * the catalog repairs everything else. Confined to the filler's thread.
+ */
 final class FillPlan {
-  /** A replaced version is still served for 2 s, so its files outlast this many listings. */
-  static final int MAX_UNLISTED_COUNT = 2;
+  /** Readers may serve a replaced version for 2 s. */
+  static final Duration RETIREMENT_DELAY = Duration.ofSeconds(3);
 
-  /** Bounds the heap. The next listing finds the shares that did not fit. */
-  private static final int MAX_CANDIDATE_COUNT = 4096;
+  /** Bounds the heap. The next sweep finds those that did not fit. */
+  static final int MAX_CANDIDATE_COUNT = 16_384;
 
-  /** An extent displaces only those with less than its rank over this, which limits rewrites. */
-  private static final int EVICTION_MARGIN = 2;
+  /**
+   * A segment whose latest version lacks bytes on disk.
+   *
+   * @param isNewVersion whether checks may be about to switch to it
+   */
+  record Candidate(int rank, String segment, boolean isNewVersion) {}
 
-  private final ExtentFiles files;
-  private final ExtentIndex index;
+  private record Retirement(ObjectId id, String segment, long deadlineNanos) {}
+
+  final DiskSpace space;
+  private final DiskIndex index;
   private final FillEnvironment environment;
-  private final long maxExtentCount;
+  private final RateTable rates;
+  private final LongSupplier nanoClock;
+  private final SweepSchedule schedule;
+  private final Queue<Retirement> retirements = new ArrayDeque<>();
+  private final NavigableSet<Candidate> candidates =
+      new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparing(Candidate::segment));
 
-  /** Incomplete shares in ascending rank. */
-  private final NavigableSet<VersionShare> candidates =
-      new TreeSet<>(
-          Comparator.<VersionShare>comparingDouble(share -> share.rank)
-              .thenComparing(share -> share.version.segment())
-              .thenComparingLong(share -> share.version.version()));
+  /** The last segment of the sweep in progress, or null if there is none. */
+  private @Nullable String sweptSegment;
 
-  /** Extents in ascending rank, or null if ranks have changed since they were sorted. */
-  private @Nullable Deque<Extent> evictionOrder;
+  /** The highest rank of the candidates that were dropped since the last sweep began, or 0. */
+  private int droppedRank;
 
-  FillPlan(ExtentFiles files, FillEnvironment environment, long indexBytes) {
-    this.files = files;
+  private Placement placement = Assignment.EMPTY.target();
+  private boolean hasRanks;
+  private boolean isCatalogAvailable = true;
+
+  FillPlan(BlockStore store, FillEnvironment environment, RateTable rates, LongSupplier nanoClock) {
     this.environment = environment;
-    index = files.index;
-    maxExtentCount = indexBytes / Extent.HEAP_BYTES;
+    this.rates = rates;
+    this.nanoClock = nanoClock;
+    index = store.index;
+    space = new DiskSpace(store);
+    schedule = new SweepSchedule(nanoClock.getAsLong());
+  }
+
+  /** Returns the number of candidates, and one more while a sweep is requested or running. */
+  int countBacklog() {
+    boolean isSweepPending = sweptSegment != null || schedule.isRequested();
+    return candidates.size() + (isSweepPending && isCatalogAvailable ? 1 : 0);
+  }
+
+  /** Returns the highest rank, or 0 if there is no candidate. */
+  int getBestRank() {
+    return candidates.isEmpty() ? 0 : candidates.last().rank;
+  }
+
+  Candidate takeCandidate() {
+    return candidates.removeLast();
+  }
+
+  /** Notes that data of {@code rank} is missing, and that only a sweep will queue it again. */
+  void dropCandidate(int rank) {
+    droppedRank = Math.max(droppedRank, rank);
+  }
+
+  /** Forgets what ranks below data that did not fit. */
+  void rejectRank(int rank) {
+    candidates.headSet(new Candidate(rank, "", false)).clear();
+    droppedRank = droppedRank <= rank ? 0 : droppedRank;
+  }
+
+  /** Returns whether a sweep has ranked what is on disk, without which nothing may be evicted. */
+  boolean hasRanks() {
+    return hasRanks;
+  }
+
+  /** Call it when another index was loaded. */
+  void resetRanks() {
+    hasRanks = false;
+    sweptSegment = null;
+    schedule.requestSweep();
+  }
+
+  /** Does a short part of the periodic work, and returns whether more is waiting. */
+  boolean updatePlan() {
+    removeRetiredObjects();
+    Placement target = environment.assignment().get().getAssignment().target();
+    // Without an assignment, everything would count as another reader's.
+    if (target.topology().getMemberCount() == 0) {
+      return false;
+    }
+    followPlacement(target);
+    if (droppedRank > getBestRank()) {
+      schedule.requestSweep();
+    }
+    long startNanos = nanoClock.getAsLong();
+    if (sweptSegment == null && schedule.tryStartSweep(startNanos)) {
+      sweptSegment = "";
+      droppedRank = 0;
+      index.sweepNumber++;
+      rates.decayRates();
+    }
+    if (sweptSegment != null) {
+      isCatalogAvailable = continueSweep(sweptSegment);
+      schedule.recordStep(startNanos, nanoClock.getAsLong());
+    }
+    return sweptSegment != null && isCatalogAvailable;
+  }
+
+  /** Rules change often and concern few segments, so they need no sweep. */
+  @SuppressWarnings("ReferenceEquality") // Comparing equal rules at each step would be slow.
+  private void followPlacement(Placement target) {
+    Placement previous = placement;
+    placement = target;
+    if (!target.topology().equals(previous.topology())) {
+      schedule.requestSweep();
+    } else if (target != previous) {
+      Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
+          .filter(segment ->
+              !Objects.equals(previous.rules().get(segment), target.rules().get(segment)))
+          .forEach(segment -> considerSegment(segment, false));
+    }
   }
 
   /**
-   * Ranks every version in the catalog, and deletes the extents of other objects.
-   *
-   * @throws io.roost.protocol.RoostException if the catalog cannot be listed
+   * Ranks the next versions, and at the catalog's end removes the objects of other segments.
+   * Returns false if the catalog cannot be listed now.
    */
-  void rankCatalog() {
-    List<SegmentVersion> versions = environment.catalog().apply("");
-    candidates.clear();
-    evictionOrder = null;
-    for (Extent extent : index.getExtents()) {
-      extent.unlistedCount++;
-      if (extent.isDamaged) {
-        files.deleteExtent(extent);
-      }
+  private boolean continueSweep(String startAfter) {
+    List<SegmentVersion> versions;
+    try {
+      versions = environment.catalog().apply(startAfter);
+    } catch (RoostException _) {
+      return false;
     }
-    while (!versions.isEmpty()) {
-      versions.forEach(this::rankVersion);
-      versions = environment.catalog().apply(versions.getLast().segment());
-    }
-    for (Extent extent : index.getExtents()) {
-      if (extent.unlistedCount > MAX_UNLISTED_COUNT) {
-        files.deleteExtent(extent);
-      } else if (extent.unlistedCount > 0) {
-        extent.rank = 0;
-      }
-    }
-  }
-
-  /** Queues a new version, and makes its predecessors the first to be evicted. */
-  void replaceVersion(SegmentVersion version) {
-    candidates.removeIf(share -> share.version.segment().equals(version.segment()));
-    for (Extent extent : index.getSegmentExtents(version.segment())) {
-      extent.rank = 0;
-      evictionOrder = null;
-    }
-    rankVersion(version);
-  }
-
-  /** Queues a share again if it has missing pages. */
-  void resumeShare(VersionShare share) {
-    if (share.hasMissingPages()) {
-      candidates.add(share);
-    }
-  }
-
-  /** Removes and returns the incomplete share with the highest rank. */
-  @Nullable VersionShare pollCandidate() {
-    return candidates.pollLast();
-  }
-
-  int getCandidateCount() {
-    return candidates.size();
-  }
-
-  void invalidateEvictionOrder() {
-    evictionOrder = null;
-  }
-
-  /** Evicts extents that rank well below {@code rank}, and returns whether the new ones fit. */
-  boolean freeSpace(long diskBytes, int extentCount, float rank) {
-    while (index.getUsedBytes() + diskBytes > files.getCapacityBytes()
-        || index.getExtentCount() > maxExtentCount - extentCount) {
-      if (evictionOrder == null) {
-        evictionOrder =
-            new ArrayDeque<>(
-                index.getExtents().stream()
-                    .sorted(Comparator.comparingDouble(extent -> extent.rank))
-                    .toList());
-      }
-      if (evictionOrder.isEmpty() || evictionOrder.getFirst().rank * EVICTION_MARGIN >= rank) {
-        return false;
-      }
-      files.deleteExtent(evictionOrder.removeFirst());
+    versions.forEach(version -> considerShare(createShare(version), false));
+    sweptSegment = versions.isEmpty() ? null : versions.getLast().segment();
+    if (sweptSegment == null) {
+      index.forEachObject(object -> {
+        if (object.sweepNumber != index.sweepNumber && !object.isRetiring) {
+          index.removeRuns(object.getId(), _ -> true);
+        }
+      });
+      space.findLowestRank();
+      hasRanks = true;
     }
     return true;
   }
 
-  private void rankVersion(SegmentVersion version) {
-    var share = new VersionShare(version, environment);
-    share.rankExtents(index);
-    if (!share.isComplete(index)
-        && candidates.add(share)
-        && candidates.size() > MAX_CANDIDATE_COUNT) {
-      candidates.removeFirst();
+  /** Queues the segment's latest version if it lacks bytes, and retires the others. */
+  void considerSegment(String segment, boolean isNewVersion) {
+    if (placement.topology().getMemberCount() == 0 || (!hasRanks && sweptSegment == null)) {
+      // The first sweep is yet to start.
+      return;
+    }
+    VersionShare share = findLatestShare(segment);
+    if (share != null) {
+      considerShare(share, isNewVersion);
+    } else {
+      index.listVersions(ObjectId.hashSegment(segment)).forEach(old -> retireObject(old, segment));
+    }
+  }
+
+  @Nullable VersionShare findLatestShare(String segment) {
+    SegmentVersion version = environment.latestVersions().apply(segment);
+    return version == null ? null : createShare(version);
+  }
+
+  /** Returns the segment's other objects on disk that a change set could start from. */
+  List<StoredObject> listBases(VersionShare share) {
+    List<StoredObject> objects = index.listVersions(share.id.segmentHash());
+    objects.removeIf(object -> object.isRetiring || object.objectHash == share.id.objectHash());
+    return objects;
+  }
+
+  void retireBases(VersionShare share) {
+    listBases(share).forEach(base -> retireObject(base, share.version.segment()));
+  }
+
+  private void removeRetiredObjects() {
+    long now = nanoClock.getAsLong();
+    while (!retirements.isEmpty() && now - retirements.element().deadlineNanos >= 0) {
+      Retirement retirement = retirements.remove();
+      index.removeRuns(retirement.id, _ -> true);
+      // Its successor may have lacked the space.
+      considerSegment(retirement.segment, false);
+    }
+  }
+
+  private VersionShare createShare(SegmentVersion version) {
+    return new VersionShare(version, environment.assignment().get(), rates);
+  }
+
+  private void considerShare(VersionShare share, boolean isNewVersion) {
+    StoredObject stored = index.findObject(share.id);
+    Role role = share.findIncompleteRole(stored);
+    for (StoredObject object : index.listVersions(share.id.segmentHash())) {
+      object.sweepNumber = index.sweepNumber;
+      index.rankRuns(object, share::rankRun);
+    }
+    if (role == Role.NONE || CachedVersion.isReadWhole(share.version)) {
+      retireBases(share);
+    }
+    if (role != Role.NONE) {
+      candidates.add(new Candidate(share.getRank(role), share.version.segment(), isNewVersion));
+      if (candidates.size() > MAX_CANDIDATE_COUNT) {
+        dropCandidate(candidates.removeFirst().rank);
+      }
+    }
+  }
+
+  private void retireObject(StoredObject object, String segment) {
+    if (!object.isRetiring) {
+      object.isRetiring = true;
+      retirements.add(
+          new Retirement(
+              object.getId(), segment, nanoClock.getAsLong() + RETIREMENT_DELAY.toNanos()));
     }
   }
 }

@@ -1,156 +1,177 @@
 package io.roost.cache.disk;
 
-import io.roost.cache.load.RangeRequest;
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
-import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 
 /**
- * A bounded queue of disk reads, which worker threads read and verify. Thread-safe.
+ * Bounded queues of disk reads, which worker threads take in batches. Checks' reads go first.
+ * Thread-safe.
  *
- * <p>Invariant: nothing touches a read's destination once its future is complete. A system call
- * cannot be cancelled, so it fills the worker's own buffer, and the copy shares a lock with the
- * timeout. A disk that hangs therefore holds only the workers.
+ * <p>A system call cannot be cancelled, so it fills its worker's own buffer, and a timer fails the
+ * reads that take too long. A disk that hangs therefore holds only the workers, and while it holds
+ * all of them, the pool refuses reads at once.
  */
-final class ReadPool {
-  /** After a timeout, reads skip the disk for this long instead of queueing behind it. */
-  static final Duration BYPASS_DURATION = Duration.ofMillis(250);
+final class ReadPool<T extends ReadPool.Read> {
+  /** About the store's latency, so a slow disk at most doubles the time of a miss. */
+  static final Duration CHECK_TIMEOUT = Duration.ofMillis(50);
 
-  private static final int MAX_QUEUED_READS = 512;
+  static final Duration BULK_TIMEOUT = Duration.ofSeconds(1);
 
-  private final ExtentFiles files;
+  private static final int MAX_QUEUED_READS = 16_384;
+  private static final Executor TIMER =
+      CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
+
+  abstract static class Read {
+    long deadlineNanos;
+
+    /** Ends the read without a result, unless it has ended. Nothing touches its result later. */
+    abstract void cancelRead();
+  }
+
+  /** A worker's reads in progress. */
+  private final class Batch {
+    List<T> reads = List.of();
+    boolean isOverdue;
+  }
+
+  private final FailureCounter failures;
   private final LongSupplier nanoClock;
-  private final Duration timeout;
-  private final BlockingQueue<Read> queue = new ArrayBlockingQueue<>(MAX_QUEUED_READS);
-  private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
-  private volatile long bypassEndNanos;
-  private volatile boolean isClosed;
+  private final Deque<T> checkReads = new ArrayDeque<>();
+  private final Deque<T> bulkReads = new ArrayDeque<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private boolean isTimerScheduled;
+  private boolean isClosed;
+  private volatile boolean isBypassed;
 
-  ReadPool(ExtentFiles files, LongSupplier nanoClock, Duration timeout) {
-    this.files = files;
+  ReadPool(FailureCounter failures, LongSupplier nanoClock) {
+    this.failures = failures;
     this.nanoClock = nanoClock;
-    this.timeout = timeout;
-    bypassEndNanos = nanoClock.getAsLong();
   }
 
   boolean isBypassed() {
-    return nanoClock.getAsLong() - bypassEndNanos < 0;
+    return isBypassed;
   }
 
-  /** Writes the request's verified bytes to {@code destination}, or fails. */
-  CompletableFuture<Void> submitRead(
-      RangeRequest request, List<Extent> extents, MemorySegment destination) {
-    var read = new Read(request, extents, destination);
-    pendingReads.add(read);
-    if (isClosed || !queue.offer(read)) {
-      read.completeRead(false);
-    }
-    return read.result;
-  }
-
-  /** Serves reads until the thread is interrupted. */
-  void runWorker(int bufferBytes) {
-    MemorySegment buffer = ExtentFiles.allocateBuffer(bufferBytes);
-    try {
-      while (!isClosed) {
-        Read read = queue.take();
-        read.completeRead(read.copyExtents(buffer) && read.verifyBytes());
+  void submitReads(List<T> reads, boolean isCheck) {
+    long deadlineNanos = nanoClock.getAsLong() + (isCheck ? CHECK_TIMEOUT : BULK_TIMEOUT).toNanos();
+    reads.forEach(read -> read.deadlineNanos = deadlineNanos);
+    synchronized (this) {
+      Deque<T> queue = isCheck ? checkReads : bulkReads;
+      if (!isBypassed && queue.size() < MAX_QUEUED_READS) {
+        queue.addAll(reads);
+        scheduleTimer();
+        wakeWorker();
+        return;
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
+    reads.forEach(Read::cancelRead);
   }
 
-  void applyTimeouts() {
-    long now = nanoClock.getAsLong();
-    for (Read read : pendingReads) {
-      if (now - read.startNanos > timeout.toNanos()) {
-        bypassEndNanos = now + BYPASS_DURATION.toNanos();
-        files.failures.recordFailure(
-            DiskFailure.TIMEOUT, "a read took over " + timeout.toMillis() + " ms");
-        read.completeRead(false);
+  /** Passes batches that weigh up to {@code maxWeight} to {@code reader}, until {@link #close}. */
+  void runWorker(int maxWeight, ToIntFunction<T> weigher, Consumer<List<T>> reader) {
+    var batch = new Batch();
+    synchronized (this) {
+      batches.add(batch);
+    }
+    while (true) {
+      List<T> reads = takeReads(batch, maxWeight, weigher);
+      if (reads.isEmpty()) {
+        return;
+      }
+      try {
+        reader.accept(reads);
+      } catch (RuntimeException failure) {
+        failures.recordFailure(DiskFailure.READ, failure.toString());
+        reads.forEach(Read::cancelRead);
       }
     }
   }
 
   void close() {
-    isClosed = true;
-    pendingReads.forEach(read -> read.completeRead(false));
+    synchronized (this) {
+      isClosed = true;
+      notifyAll();
+    }
+    applyTimeouts();
   }
 
-  private final class Read {
-    final CompletableFuture<Void> result = new CompletableFuture<>();
-    final long startNanos = nanoClock.getAsLong();
-    private final RangeRequest request;
-    private final List<Extent> extents;
-    private final MemorySegment destination;
-
-    Read(RangeRequest request, List<Extent> extents, MemorySegment destination) {
-      this.request = request;
-      this.extents = extents;
-      this.destination = destination;
-    }
-
-    void completeRead(boolean isVerified) {
-      synchronized (this) {
-        pendingReads.remove(this);
+  private synchronized List<T> takeReads(Batch batch, int maxWeight, ToIntFunction<T> weigher) {
+    batch.reads = List.of();
+    batch.isOverdue = false;
+    isBypassed = isClosed;
+    try {
+      while (!isClosed && checkReads.isEmpty() && bulkReads.isEmpty()) {
+        wait();
       }
-      if (isVerified) {
-        result.complete(null);
-      } else {
-        result.completeExceptionally(
-            new RoostException(
-                ErrorCode.READER_UNAVAILABLE,
-                "the disk did not supply the bytes at offset " + request.getOffset()));
-      }
+    } catch (InterruptedException _) {
+      return List.of();
     }
+    List<T> reads = new ArrayList<>();
+    Deque<T> queue = checkReads.isEmpty() ? bulkReads : checkReads;
+    int weight = 0;
+    while (!isClosed
+        && !queue.isEmpty()
+        && weight + weigher.applyAsInt(queue.peek()) <= maxWeight) {
+      weight += weigher.applyAsInt(queue.peek());
+      reads.add(queue.remove());
+    }
+    batch.reads = reads;
+    wakeWorker();
+    return reads;
+  }
 
-    boolean copyExtents(MemorySegment buffer) {
-      int offset = request.getOffset();
-      int endOffset = offset + request.getLength();
-      for (Extent extent : extents) {
-        try {
-          while (offset < Math.min(endOffset, extent.getEndOffset()) && !result.isDone()) {
-            MemorySegment bytes = files.readBytes(extent, offset, endOffset, buffer);
-            copyBytes(bytes, offset - request.getOffset());
-            offset += (int) bytes.byteSize();
-          }
-        } catch (IOException | RuntimeException failure) {
-          if (!isClosed) {
-            files.markDamaged(extent, DiskFailure.READ, failure);
-          }
-          return false;
+  private synchronized void wakeWorker() {
+    if (!checkReads.isEmpty() || !bulkReads.isEmpty()) {
+      notify();
+    }
+  }
+
+  private void scheduleTimer() {
+    if (!isTimerScheduled) {
+      isTimerScheduled = true;
+      TIMER.execute(this::applyTimeouts);
+    }
+  }
+
+  private void applyTimeouts() {
+    List<T> expired = new ArrayList<>();
+    synchronized (this) {
+      long now = nanoClock.getAsLong();
+      for (Batch batch : batches) {
+        if (!batch.isOverdue
+            && !batch.reads.isEmpty()
+            && (isClosed || now - batch.reads.getFirst().deadlineNanos > 0)) {
+          batch.isOverdue = true;
+          expired.addAll(batch.reads);
         }
       }
-      return true;
-    }
-
-    synchronized boolean verifyBytes() {
-      if (!pendingReads.contains(this)) {
-        return false;
+      isBypassed =
+          isClosed || (!batches.isEmpty() && batches.stream().allMatch(batch -> batch.isOverdue));
+      for (Deque<T> queue : List.of(checkReads, bulkReads)) {
+        while (!queue.isEmpty() && (isBypassed || now - queue.peek().deadlineNanos > 0)) {
+          expired.add(queue.remove());
+        }
       }
-      try {
-        request.verifyBytes(destination);
-        return true;
-      } catch (RuntimeException failure) {
-        extents.forEach(extent -> files.markDamaged(extent, DiskFailure.CORRUPT, failure));
-        return false;
+      if (!expired.isEmpty() && !isClosed) {
+        failures.recordFailure(
+            DiskFailure.TIMEOUT, "a check's read took over 50 ms, or another 1 s");
       }
-    }
-
-    private synchronized void copyBytes(MemorySegment bytes, int position) {
-      if (pendingReads.contains(this)) {
-        destination.asSlice(position).copyFrom(bytes);
+      isTimerScheduled = false;
+      if (!checkReads.isEmpty()
+          || !bulkReads.isEmpty()
+          || batches.stream().anyMatch(batch -> !batch.isOverdue && !batch.reads.isEmpty())) {
+        scheduleTimer();
       }
     }
+    expired.forEach(Read::cancelRead);
   }
 }

@@ -107,13 +107,7 @@ public final class PageLoader {
     }
     PageTable table = version.table;
     int entry = table.findEntry(key);
-    if (!table.isPage(entry)) {
-      return ReadCost.STORE;
-    } else if (!table.needsRead(entry)) {
-      return ReadCost.NONE;
-    }
-    var request = new PageRequest(version.version, List.of(getEntry(table, entry)), Priority.CHECK);
-    return pageSource.isOnDisk(request) ? ReadCost.DISK : ReadCost.STORE;
+    return table.isPage(entry) && !table.needsRead(entry) ? ReadCost.NONE : ReadCost.STORE;
   }
 
   private static PageEntry getEntry(PageTable table, int entry) {

@@ -21,6 +21,11 @@ public interface PageSource {
     return false;
   }
 
+  /** Returns the disk that this source reads first. */
+  default LocalDisk getDisk() {
+    return LocalDisk.NONE;
+  }
+
   /** Calls the method for the request's type. */
   default CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     return switch (request) {

@@ -1,19 +1,24 @@
 package io.roost.cache.disk;
 
 import static io.roost.cache.disk.DiskFixture.MIB;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.roost.bitmap.CorruptDataException;
+import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.cache.memory.PageStore;
 import io.roost.storage.SegmentVersion;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.spi.AbstractInterruptibleChannel;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,9 +31,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Every read in these tests is also compared with the stored object. */
+/** Every read and answer in these tests is also compared with the stored object. */
 final class DiskFaultTest {
+  private static final int BLOCK = DiskBlock.LENGTH;
+
   @AutoClose private final DiskFixture disk;
   private final Path directory;
   private final SegmentVersion version;
@@ -36,11 +44,11 @@ final class DiskFaultTest {
   DiskFaultTest(@TempDir Path directory) {
     this.directory = directory;
     disk = new DiskFixture(directory);
-    version = disk.publishSegment("large", 4200);
+    version = disk.publishSegment("large", 2200);
   }
 
   @Test
-  void replacesAFileWithAFlippedBit() throws IOException {
+  void replacesABlockWithAFlippedBit() throws IOException {
     damageFile(bytes -> {
       bytes[100_000] ^= 1;
       return bytes;
@@ -49,8 +57,26 @@ final class DiskFaultTest {
   }
 
   @Test
+  void answersNothingFromABlockWithAnyFlippedByte() {
+    var run = new BlockRun(7, 10, 20, 3, 1, 0);
+    MemorySegment block = DiskBlock.allocateBlocks(1);
+    DiskBlock.setPositions(block, 10, 20);
+    DiskBlock.sealBlock(block, 3, 7);
+    DiskBlock.verifyBlock(block, 3, run, 10, 20);
+
+    for (int offset = 0; offset < BLOCK; offset++) {
+      block.set(JAVA_BYTE, offset, (byte) ~block.get(JAVA_BYTE, offset));
+      assertThatExceptionOfType(CorruptDataException.class)
+          .isThrownBy(() -> DiskBlock.verifyBlock(block, 3, run, 15, 15));
+      block.set(JAVA_BYTE, offset, (byte) ~block.get(JAVA_BYTE, offset));
+    }
+    assertThatExceptionOfType(CorruptDataException.class)
+        .isThrownBy(() -> DiskBlock.verifyBlock(block, 3, run, 15, 21));
+  }
+
+  @Test
   void replacesATornWriteAfterARestart() throws IOException {
-    damageFile(bytes -> Arrays.copyOf(Arrays.copyOf(bytes, 65_536), bytes.length));
+    damageFile(bytes -> Arrays.copyOf(Arrays.copyOf(bytes, 66_048), bytes.length));
     disk.startTier(8 * MIB);
     assertFallbackAndRecovery(DiskFailure.CORRUPT);
   }
@@ -62,18 +88,79 @@ final class DiskFaultTest {
   }
 
   @Test
-  void rejectsValidPagesAtAnotherOffset() throws IOException {
-    disk.startTier(8 * MIB);
-    List<Path> files = disk.listFiles(version);
-    Files.copy(files.get(0), files.get(1), REPLACE_EXISTING);
+  void rejectsValidBlocksAtAnotherOffset() throws IOException {
+    damageFile(bytes -> Arrays.copyOfRange(bytes, BLOCK, bytes.length + BLOCK));
+    assertThat(disk.countUnansweredIds(version, disk.listSampleIds(version)))
+        .isEqualTo(disk.listSampleIds(version).length);
     assertFallbackAndRecovery(DiskFailure.CORRUPT);
+  }
+
+  /** A power loss can keep the index and lose the writes of blocks, or the reverse. */
+  @Test
+  void rejectsValidBlocksOfAnotherVersionAtTheSameOffset() throws IOException {
+    disk.startTier(3 * MIB);
+    byte[] oldBlocks = Files.readAllBytes(disk.getFirstFile());
+    disk.catalog.clear();
+    disk.runNextSweep();
+    SegmentVersion next = disk.publishSegment("large", 2200);
+    disk.startTier(3 * MIB);
+    Files.write(disk.getFirstFile(), oldBlocks);
+
+    assertThat(disk.countUnansweredIds(next, disk.listSampleIds(next)))
+        .isEqualTo(disk.listSampleIds(next).length);
+  }
+
+  @Test
+  void losesOnlyTheRecordsFromADamagedOneOn() throws IOException {
+    IntStream.range(0, 20).forEach(i -> disk.publishIds("tiny-" + i, RoaringBitmap.bitmapOf(i)));
+    disk.startTier(8 * MIB);
+    disk.close();
+    Path log = disk.fileDirectory.resolve(BlockStore.LOG_NAME);
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length - 9] ^= 1;
+    Files.write(log, bytes);
+    disk.openTier(8 * MIB);
+    assertThat(disk.tier.getStatistics().objectCount()).isEqualTo(20);
+
+    disk.finishFill();
+    disk.openTier(8 * MIB);
+    assertThat(disk.catalog.values()).allMatch(stored -> disk.countMisses(stored) == 0);
+  }
+
+  @Test
+  void keepsTheIndexLogShort() throws IOException {
+    disk.publishSegment("large", 160);
+    for (int i = 0; i < 200; i++) {
+      SegmentVersion next = disk.publishChange("large", RoaringBitmap.bitmapOf(i));
+      if (i % 50 == 0) {
+        disk.startTier(MIB);
+      }
+      disk.advanceClock(Duration.ofSeconds(1));
+      disk.followSegment(next.segment());
+    }
+    disk.openTier(MIB);
+
+    assertThat(Files.size(disk.fileDirectory.resolve(BlockStore.LOG_NAME))).isLessThan(MIB / 32);
+    assertThat(disk.countMisses(disk.catalog.get("large"))).isZero();
+  }
+
+  @Test
+  void keepsBlocksThatAPeerDescribesWrongly() {
+    disk.startTier(8 * MIB);
+    PageEntry page = disk.listPageRequests(version).getFirst().pages().getFirst();
+    var wrong = new PageEntry(0, 100, page.offset(), page.length(), page.checksum());
+
+    assertThat(disk.isServedByDisk(new PageRequest(version, List.of(wrong), Priority.CHECK)))
+        .isFalse();
+    disk.finishFill();
+    assertThat(disk.tier.getStatistics().failureCounts()).isEmpty();
   }
 
   @Test
   void recoversFromReadErrors() {
     disk.startTier(8 * MIB);
-    disk.opener =
-        (_, _) -> {
+    disk.readFault =
+        () -> {
           throw new IOException("Input/output error");
         };
     assertFallbackAndRecovery(DiskFailure.READ);
@@ -81,12 +168,11 @@ final class DiskFaultTest {
 
   @Test
   void restrictsAnExistingDirectoryToItsOwner() throws IOException {
-    Files.createDirectories(disk.extentDirectory);
-    Files.setPosixFilePermissions(
-        disk.extentDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.createDirectories(disk.fileDirectory);
+    Files.setPosixFilePermissions(disk.fileDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
     disk.startTier(8 * MIB);
 
-    assertThat(Files.getPosixFilePermissions(disk.extentDirectory))
+    assertThat(Files.getPosixFilePermissions(disk.fileDirectory))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(disk.countMisses(version)).isZero();
   }
@@ -94,112 +180,109 @@ final class DiskFaultTest {
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void writesNothingToADirectoryOfAnotherUser() throws IOException {
-    Files.createDirectories(disk.extentDirectory);
-    assumeThatCode(() -> Files.setAttribute(disk.extentDirectory, "unix:uid", 1))
+    Files.createDirectories(disk.fileDirectory);
+    assumeThatCode(() -> Files.setAttribute(disk.fileDirectory, "unix:uid", 1))
         .doesNotThrowAnyException();
     disk.startTier(8 * MIB);
 
-    assertThat(disk.extentDirectory).isEmptyDirectory();
+    assertThat(disk.fileDirectory).isEmptyDirectory();
     assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.DIRECTORY);
   }
 
   @Test
   void recreatesADeletedDirectory() throws IOException {
     disk.startTier(8 * MIB);
-    for (File file : disk.extentDirectory.toFile().listFiles()) {
+    for (File file : disk.fileDirectory.toFile().listFiles()) {
       Files.delete(file.toPath());
     }
-    Files.delete(disk.extentDirectory);
-    assertFallbackAndRecovery(DiskFailure.DIRECTORY);
+    Files.delete(disk.fileDirectory);
+    disk.runNextSweep();
+    assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.DIRECTORY);
+
+    disk.openTier(8 * MIB);
+    assertThat(disk.countMisses(version)).isZero();
   }
 
   @Test
-  void deletesThePartialFileOfAFailedWrite() {
+  void resumesAfterAFailedWrite() {
     var writeCount = new AtomicInteger();
-    disk.opener =
-        (file, options) -> {
-          if (List.of(options).contains(StandardOpenOption.CREATE_NEW)
-              && writeCount.incrementAndGet() == 2) {
-            Files.write(file, new byte[8192]);
+    disk.writeFault =
+        () -> {
+          if (writeCount.incrementAndGet() == 3) {
             throw new IOException("No space left on device");
           }
-          return FileChannel.open(file, options);
         };
     disk.startTier(8 * MIB);
-    disk.runNextPlan();
-
-    assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.WRITE);
-    assertThat(disk.countMisses(version)).isZero();
+    assertFallbackAndRecovery(DiskFailure.WRITE);
   }
 
   @Test
   void bypassesADiskThatHangs() {
     disk.startTier(8 * MIB);
     var resumption = new CompletableFuture<Void>();
-    var openCount = new AtomicInteger();
-    disk.opener =
-        (file, options) -> {
-          if (openCount.incrementAndGet() == 1) {
-            disk.advanceClock(DiskTier.CHECK_TIMEOUT.multipliedBy(2));
-            resumption.join();
-          }
-          return FileChannel.open(file, options);
-        };
-    assertThat(disk.listPageRequests(version)).noneMatch(disk::isServedByDisk);
-    assertThat(openCount).hasValue(1);
-    assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.TIMEOUT);
-
-    resumption.complete(null);
-    disk.advanceClock(ReadPool.BYPASS_DURATION);
-    assertThat(disk.countMisses(version)).isZero();
-  }
-
-  @Test
-  void leavesTheReserveIfAnotherProgramWritesBetweenPlans() {
-    disk.opener =
-        (file, options) -> {
-          if (List.of(options).contains(StandardOpenOption.CREATE_NEW)) {
-            disk.maxUsableBytes = 64 * MIB;
-          }
-          return FileChannel.open(file, options);
-        };
-    disk.startTier(8 * MIB);
-    assertThat(disk.listFiles(version)).hasSize(1);
-
-    disk.opener = FileChannel::open;
-    disk.maxUsableBytes = Long.MAX_VALUE;
-    disk.runNextPlan();
-    assertThat(disk.countMisses(version)).isZero();
-  }
-
-  @Test
-  void closesWhileAReadHangs() {
-    disk.startTier(8 * MIB);
-    var resumption = new CompletableFuture<Void>();
-    var hungChannel =
-        new AbstractInterruptibleChannel() {
-          void blockInRead() {
-            begin();
-            disk.advanceClock(DiskTier.CHECK_TIMEOUT.multipliedBy(2));
-            resumption.join();
-          }
-
-          @Override
-          protected void implCloseChannel() {
-            resumption.join();
-          }
-        };
-    disk.opener =
-        (_, _) -> {
-          hungChannel.blockInRead();
-          throw new IOException("Input/output error");
+    var readCount = new AtomicInteger();
+    disk.readFault =
+        () -> {
+          readCount.incrementAndGet();
+          disk.advanceClock(ReadPool.CHECK_TIMEOUT.multipliedBy(2));
+          resumption.join();
         };
     try {
-      assertThat(disk.isServedByDisk(disk.listPageRequests(version).getFirst())).isFalse();
-      assertTimeoutPreemptively(Duration.ofSeconds(30), disk.tier::close);
+      for (int id = 0; id < 10; id++) {
+        assertThat(disk.countUnansweredIds(version, id)).isOne();
+      }
+      assertThat(readCount).hasValue(DiskTier.PROBE_WORKER_COUNT);
+      assertThat(disk.tier.holdsKeys(version, 0, 0)).isFalse();
+      assertThat(disk.listPageRequests(version)).noneMatch(disk::isServedByDisk);
+      assertThat(disk.tier.getStatistics().failureCounts()).containsOnlyKeys(DiskFailure.TIMEOUT);
+      disk.readFault = () -> {};
     } finally {
       resumption.complete(null);
     }
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(30),
+        () -> {
+          while (disk.countMisses(version) > 0) {
+            Thread.sleep(1);
+          }
+        });
+  }
+
+  @Test
+  void endsAReadThatHangsWhenItCloses() {
+    disk.startTier(8 * MIB);
+    var start = new CompletableFuture<Void>();
+    var resumption = new CompletableFuture<Void>();
+    disk.readFault =
+        () -> {
+          start.complete(null);
+          resumption.join();
+        };
+    try {
+      var answers = disk.tier.probeIds(version, new int[] {1}, true).answers();
+      start.join();
+      assertTimeoutPreemptively(Duration.ofSeconds(30), disk.tier::close);
+      assertThat(answers.join()).containsExactly(PageStore.NOT_CACHED);
+    } finally {
+      resumption.complete(null);
+    }
+  }
+
+  @Test
+  void leavesTheReserveIfAnotherProgramWritesDuringTheFill() {
+    SegmentVersion other = disk.publishSegment("other", 5000);
+    disk.writeFault = () -> disk.fileSystemBytes = (64 + 3) * MIB;
+    disk.startTier(8 * MIB);
+    assertThat(disk.sumFileLengths()).isBetween(2 * MIB, 3 * MIB + 65_536);
+
+    disk.writeFault = () -> {};
+    disk.fileSystemBytes = (64 + 1) * MIB;
+    disk.runNextSweep();
+    assertThat(disk.sumFileLengths()).isLessThan(MIB + 65_536);
+
+    disk.fileSystemBytes = 1024 * MIB;
+    assertFallbackAndRecovery(DiskFailure.FULL);
+    assertThat(disk.countMisses(other)).isZero();
   }
 
   @Test
@@ -208,96 +291,72 @@ final class DiskFaultTest {
       SegmentVersion otherVersion = other.publishSegment("other", 64);
       other.startTier(MIB);
       disk.startTier(8 * MIB);
-      IntStream.range(0, 5).forEach(_ -> disk.runNextPlan());
+      IntStream.range(0, 5).forEach(_ -> disk.runNextSweep());
 
-      assertThat(disk.listFiles(version)).isEmpty();
       assertThat(other.countMisses(otherVersion)).isZero();
     }
     assertFallbackAndRecovery(DiskFailure.DIRECTORY);
   }
 
   @Test
-  void replacesTheFilesOfAnotherStore() {
+  void replacesTheBlocksOfAnotherStoreWithEqualNamesAndNumbers() {
     try (var other = new DiskFixture(directory)) {
-      other.publishSegment("large", 4000);
-      other.startTier(5 * MIB);
+      other.publishSegment("large", 2000);
+      other.startTier(3 * MIB);
     }
-    disk.startTier(5 * MIB);
+    disk.openTier(3 * MIB);
+    assertThat(disk.hasObject(version)).isFalse();
 
+    disk.finishFill();
+    disk.runNextSweep();
     assertThat(disk.countMisses(version)).isZero();
-    assertThat(disk.sumFileLengths()).isLessThan(5 * MIB);
+    assertThat(disk.sumFileLengths()).isLessThan(3 * MIB);
   }
 
   @Test
-  void staysWithinItsLimitWhenFilesAreRenamed() throws IOException {
-    disk.startTier(5 * MIB);
-    for (Path file : disk.listFiles(version)) {
-      Files.move(file, file.resolveSibling("0000" + file.getFileName().toString().substring(4)));
-    }
-    SegmentVersion next = disk.publishSegment("large", 4200);
-    for (int i = 0; i < 2; i++) {
-      disk.runNextPlan();
-      assertThat(disk.sumFileLengths()).isLessThan(5 * MIB);
-    }
-    assertThat(disk.countMisses(next)).isZero();
-  }
-
-  @Test
-  void findsAllMissingFilesWithOneListing() throws IOException {
-    SegmentVersion other = disk.publishSegment("other", 64);
-    disk.startTier(8 * MIB);
-    Files.delete(disk.listFiles(version).getFirst());
-    Files.delete(disk.listFiles(other).getFirst());
-    assertThat(disk.countMisses(other)).isPositive();
-    disk.runNextPlan();
-    disk.runNextPlan();
-
-    assertThat(disk.countMisses(other)).isZero();
-    assertThat(disk.countMisses(version)).isZero();
-  }
-
-  @Test
-  void leavesFilesThatNoReaderCreated() throws IOException {
-    String extentName = new Extent(version, 7, 9).getFileName();
-    Files.createDirectories(disk.extentDirectory);
-    Path outside = Files.writeString(directory.resolve(extentName), "text");
+  void deletesTheFilesOfTheEarlierLayoutAndNoOthers() throws IOException {
+    String name = "0000002a-00000000000000ff-%d-9.extent";
+    Files.createDirectories(disk.fileDirectory);
+    Path extent = Files.writeString(disk.fileDirectory.resolve(name.formatted(0)), "text");
+    Path outside = Files.writeString(directory.resolve(name.formatted(7)), "text");
     List<Path> files =
         List.of(
             outside,
-            Files.writeString(disk.extentDirectory.resolve("notes.extent"), "text"),
-            Files.createSymbolicLink(disk.extentDirectory.resolve(extentName), outside));
+            Files.writeString(disk.fileDirectory.resolve("notes.extent"), "text"),
+            Files.createSymbolicLink(disk.fileDirectory.resolve(name.formatted(7)), outside),
+            Files.createSymbolicLink(disk.getFirstFile(), outside));
     disk.startTier(MIB);
-    IntStream.range(0, 5).forEach(_ -> disk.runNextPlan());
+    disk.runNextSweep();
 
+    assertThat(extent).doesNotExist();
     assertThat(files).allSatisfy(file -> assertThat(file).hasContent("text"));
   }
 
   @Test
-  void opensEveryExtentForDirectIo() {
-    disk.opener =
-        (file, options) -> {
-          if (!file.endsWith("lock") && !List.of(options).contains(ExtentFiles.DIRECT)) {
-            throw new IOException("buffered I/O on " + file);
-          }
-          return FileChannel.open(file, options);
-        };
-    disk.startTier(8 * MIB);
-
-    assertThat(disk.countMisses(version)).isZero();
+  void writesOnlyWithDirectIo() throws IOException {
+    var files = new BlockFiles();
+    var opened = new DiskDirectory(directory);
+    opened.acquireLock();
+    try {
+      files.openFiles(opened);
+      assertThatIOException()
+          .isThrownBy(() -> files.writeBlocks(0, DiskBlock.allocateBlocks(1).asSlice(0, 100)))
+          .withMessageContaining("block size");
+    } finally {
+      files.closeFiles();
+      opened.closeFiles();
+    }
   }
 
   private void damageFile(UnaryOperator<byte[]> change) throws IOException {
     disk.startTier(8 * MIB);
-    // The second plan marks the share as complete, which the damage must undo.
-    disk.runNextPlan();
-    Path file = disk.listFiles(version).getFirst();
-    Files.write(file, change.apply(Files.readAllBytes(file)));
+    Files.write(disk.getFirstFile(), change.apply(Files.readAllBytes(disk.getFirstFile())));
   }
 
   private void assertFallbackAndRecovery(DiskFailure expectedFailure) {
     assertThat(disk.countMisses(version)).isPositive();
-    disk.opener = FileChannel::open;
-    disk.runNextPlan();
+    disk.readFault = () -> {};
+    disk.runNextSweep();
 
     assertThat(disk.tier.getStatistics().failureCounts()).containsKey(expectedFailure);
     assertThat(disk.countMisses(version)).isZero();

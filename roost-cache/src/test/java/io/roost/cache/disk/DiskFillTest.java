@@ -3,6 +3,7 @@ package io.roost.cache.disk;
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 
 final class DiskFillTest {
   @AutoClose private final DiskFixture disk;
@@ -25,22 +27,45 @@ final class DiskFillTest {
 
   @Test
   void fillsSegmentsWithoutChecksInLargeReads() {
+    SegmentVersion tiny = disk.publishIds("tiny", RoaringBitmap.bitmapOf(7, -1));
     SegmentVersion small = disk.publishSegment("small", 64);
-    SegmentVersion empty = disk.publishSegment("empty", 0);
     SegmentVersion large = disk.publishSegment("large", 5000);
+    disk.publishSegment("empty", 0);
     disk.startTier(8 * MIB);
 
-    assertThat(disk.storeReadCount).hasValue(1 + 1 + 4);
-    assertThat(List.of(small, empty, large)).allMatch(version -> disk.countMisses(version) == 0);
+    assertThat(disk.storeReadCount).hasValue(1 + 1 + 1 + 6);
+    assertThat(List.of(tiny, small, large)).allMatch(version -> disk.countMisses(version) == 0);
+    assertThat(List.of(tiny, small))
+        .allMatch(
+            version -> disk.isServedByDisk(new DirectoryRequest(version, true, Priority.CHECK)));
     assertThat(disk.tier.getStatistics().failureCounts()).isEmpty();
   }
 
   @Test
-  void servesAScanReadThatSpansTwoFiles() {
+  void readsOneBlockForACheckAndAtMostTwoForEachIdOfABatch() {
     SegmentVersion version = disk.publishSegment("large", 3000);
     disk.startTier(8 * MIB);
+
+    assertThat(disk.countUnansweredIds(version, 300 << 16)).isZero();
+    assertThat(disk.tier.getStatistics().readBytes()).isEqualTo(4096);
+    assertThat(
+            disk.countUnansweredIds(version, IntStream.range(0, 99).map(i -> i * 99_999).toArray()))
+        .isZero();
+    assertThat(disk.tier.getStatistics().readBytes()).isLessThanOrEqualTo(100 * 8192);
+
+    long initialCount = disk.tier.getStatistics().readCount();
+    assertThat(
+            disk.countUnansweredIds(version, IntStream.range(0, 999).map(i -> i << 14).toArray()))
+        .isZero();
+    assertThat(disk.tier.getStatistics().readCount() - initialCount).isLessThan(30);
+  }
+
+  @Test
+  void servesAScanReadThatSpansTwoFiles() {
+    SegmentVersion version = disk.publishSegment("large", 5000);
+    disk.startTier(8 * MIB);
     List<PageEntry> pages =
-        disk.listPageRequests(version).subList(30, 90).stream()
+        disk.listPageRequests(version).subList(90, 150).stream()
             .map(request -> request.pages().getFirst())
             .toList();
 
@@ -48,39 +73,56 @@ final class DiskFillTest {
   }
 
   @Test
-  void holdsExactlyItsShareAndFollowsTheAssignment() {
-    SegmentVersion version = disk.publishSegment("large", 6000);
-    disk.assignment = DiskFixture.createAssignment(2);
-    disk.startTier(8 * MIB);
+  void holdsItsReplicasAndStandbyCopiesAndFollowsTheAssignment() {
+    SegmentVersion version = disk.publishSegment("large", 12_000);
+    disk.assignment = DiskFixture.createAssignment(3);
+    disk.startTier(16 * MIB);
 
-    var roles = disk.assignment.getRoles("large", version.chooseLayout());
-    for (PageRequest request : disk.listPageRequests(version)) {
-      PageEntry page = request.pages().getFirst();
-      assertThat(disk.isServedByDisk(request))
-          .isEqualTo(roles.getRole(page.firstKey(), page.lastKey()) == Role.REPLICA);
+    for (Role role : Role.values()) {
+      assertThat(listRequests(version, role))
+          .isNotEmpty()
+          .allMatch(request -> disk.isServedByDisk(request) == (role != Role.NONE));
     }
-    assertThat(disk.sumFileLengths()).isBetween(MIB / 4, 5 * MIB);
 
     disk.assignment = DiskFixture.createAssignment(1);
-    disk.advanceClock(DiskFiller.PLAN_INTERVAL.dividedBy(2));
     disk.finishFill();
     assertThat(disk.countMisses(version)).isZero();
-    assertThat(disk.tier.getStatistics().writtenBytes()).isLessThan(6 * MIB);
+    assertThat(disk.tier.getStatistics().writtenBytes()).isLessThan(13 * MIB);
   }
 
   @Test
-  void aRestartReusesCurrentFilesAndDeletesTheOthers() {
+  void standbyCopiesNeverDisplaceReplicas() {
+    List<SegmentVersion> versions =
+        IntStream.range(0, 20).mapToObj(i -> disk.publishSegment("segment-" + i, 256)).toList();
+    disk.assignment = DiskFixture.createAssignment(2);
+    List<SegmentVersion> standbyCopies =
+        versions.stream().filter(version -> listRequests(version, Role.REPLICA).isEmpty()).toList();
+    disk.openTier((20 - standbyCopies.size() + 2) * 280L * 1024);
+    disk.setRate(standbyCopies.getLast().segment(), 1000);
+    disk.finishFill();
+
+    assertThat(versions)
+        .filteredOn(version -> !standbyCopies.contains(version))
+        .allMatch(version -> disk.countMisses(version) == 0);
+    assertThat(disk.countMisses(standbyCopies.getLast())).isZero();
+    assertThat(standbyCopies).anyMatch(version -> !disk.hasObject(version));
+  }
+
+  @Test
+  void aRestartReusesCurrentVersionsAndRemovesTheOthers() {
     SegmentVersion current = disk.publishSegment("current", 3000);
     SegmentVersion replaced = disk.publishSegment("changed", 64);
+    SegmentVersion deleted = disk.publishSegment("deleted", 64);
     disk.startTier(8 * MIB);
     SegmentVersion successor = disk.publishSegment("changed", 64);
+    disk.catalog.remove("deleted");
     disk.storeReadCount.set(0);
     disk.startTier(8 * MIB);
-    IntStream.range(0, FillPlan.MAX_UNLISTED_COUNT).forEach(_ -> disk.runNextPlan());
+    disk.runNextSweep();
 
     assertThat(disk.storeReadCount).hasValue(1);
     assertThat(disk.countMisses(current) + disk.countMisses(successor)).isZero();
-    assertThat(disk.listFiles(replaced)).isEmpty();
+    assertThat(List.of(replaced, deleted)).noneMatch(disk::hasObject);
   }
 
   @Test
@@ -95,65 +137,55 @@ final class DiskFillTest {
   }
 
   @Test
-  void keepsItsFilesWhileTheCatalogIsUnavailable() {
+  void keepsItsDataWhileTheCatalogIsUnavailable() {
     SegmentVersion version = disk.publishSegment("small", 64);
     disk.startTier(MIB);
     disk.isCatalogFresh = false;
     disk.startTier(MIB);
-    IntStream.range(0, 10).forEach(_ -> disk.runNextPlan());
+    IntStream.range(0, 10).forEach(_ -> disk.runNextSweep());
 
     assertThat(disk.countMisses(version)).isZero();
   }
 
   @Test
-  void aNewVersionDisplacesItsPredecessorWithoutAPlan() {
-    disk.publishSegment("changed", 600);
-    SegmentVersion other = disk.publishSegment("other", 1000);
+  void aNewVersionTakesTheSpaceOfItsPredecessorAfterTheSwitch() {
+    SegmentVersion replaced = disk.publishSegment("changed", 600);
+    SegmentVersion other = disk.publishSegment("other", 800);
     disk.startTier(2 * MIB);
     SegmentVersion successor = disk.publishSegment("changed", 600);
-    disk.tier.onNewVersion(successor);
-    disk.finishFill();
+    disk.followSegment("changed");
+    assertThat(disk.countMisses(replaced)).isZero();
 
+    disk.advanceClock(FillPlan.RETIREMENT_DELAY);
+    disk.finishFill();
     assertThat(disk.countMisses(successor) + disk.countMisses(other)).isZero();
     assertThat(disk.sumFileLengths()).isLessThan(2 * MIB);
-  }
-
-  @Test
-  void limitsTheReloadsOfOneSegment() {
-    disk.startTier(8 * MIB);
-    for (int i = 0; i < 20; i++) {
-      disk.tier.onNewVersion(disk.publishSegment("busy", 8));
-      disk.finishFill();
-    }
-    assertThat(disk.storeReadCount).hasValue(DiskFiller.MAX_RELOAD_COUNT);
-
-    disk.runNextPlan();
-    assertThat(disk.countMisses(disk.catalog.get("busy"))).isZero();
   }
 
   @Test
   void evictsOnlyForClearlyMoreHitsPerByte() {
     SegmentVersion first = disk.publishSegment("first", 800);
     SegmentVersion second = disk.publishSegment("second", 800);
-    disk.probeRates.put("first", 10.0);
-    disk.startTier(MIB);
-    disk.probeRates.put("second", 15.0);
-    disk.runNextPlan();
+    disk.openTier(MIB);
+    disk.setRate("first", 10);
+    disk.finishFill();
+    disk.setRate("first", 10);
+    disk.setRate("second", 13);
+    disk.runNextSweep();
     assertThat(disk.countMisses(first)).isZero();
 
-    disk.probeRates.put("second", 30.0);
-    disk.runNextPlan();
+    disk.setRate("second", 30);
+    disk.runNextSweep();
     assertThat(disk.countMisses(second)).isZero();
-    assertThat(disk.listFiles(first)).isEmpty();
   }
 
   @Test
   void aFullTierStopsReadingTheStore() {
     List.of("a", "b", "c").forEach(name -> disk.publishSegment(name, 3000));
     disk.startTier(6 * MIB);
-    disk.runNextPlan();
+    disk.runNextSweep();
     disk.storeReadCount.set(0);
-    IntStream.range(0, 5).forEach(_ -> disk.runNextPlan());
+    IntStream.range(0, 5).forEach(_ -> disk.runNextSweep());
 
     assertThat(disk.storeReadCount).hasValue(0);
     assertThat(disk.sumFileLengths()).isBetween(4 * MIB, 6 * MIB);
@@ -170,10 +202,31 @@ final class DiskFillTest {
 
   @Test
   void limitsTheIndex() {
-    IntStream.range(0, 20).forEach(index -> disk.publishSegment("segment-" + index, 8));
-    disk.indexBytes = 7 * Extent.HEAP_BYTES;
+    IntStream.range(0, 200).forEach(i -> disk.publishIds("tiny-" + i, RoaringBitmap.bitmapOf(i)));
+    disk.indexBytes = 6000;
     disk.startTier(8 * MIB);
 
-    assertThat(disk.tier.getStatistics().fileCount()).isEqualTo(7);
+    assertThat(disk.tier.getStatistics().objectCount()).isBetween(90, 6000 / 56 + 32);
+  }
+
+  @Test
+  void loadsMoreObjectsThanOneSweepQueuesWithoutWaitingForThePeriod() {
+    int count = FillPlan.MAX_CANDIDATE_COUNT + 100;
+    IntStream.range(0, count).forEach(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)));
+    disk.startTier(80 * MIB);
+    disk.startTier(80 * MIB);
+
+    assertThat(disk.tier.getStatistics().objectCount()).isEqualTo(count);
+    assertThat(disk.storeReadCount).hasValue(count);
+  }
+
+  private List<PageRequest> listRequests(SegmentVersion version, Role role) {
+    var roles = disk.assignment.getRoles(version.segment(), version.chooseLayout());
+    return disk.listPageRequests(version).stream()
+        .filter(request -> {
+          PageEntry page = request.pages().getFirst();
+          return roles.getRole(page.firstKey(), page.lastKey()) == role;
+        })
+        .toList();
   }
 }

@@ -3,65 +3,82 @@ package io.roost.cache.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
+import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.PageDirectory;
 import io.roost.bitmap.SegmentObject;
 import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.LocalDisk.Lookup;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
+import io.roost.cache.memory.PageStore;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeSet;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A disk tier over in-memory objects, with a manual clock and a filler that the test steps. */
 final class DiskFixture implements PageSource, AutoCloseable {
   static final long MIB = 1 << 20;
 
+  /** Runs before a read or a write of blocks. */
+  interface Fault {
+    void injectFault() throws IOException;
+  }
+
   final NavigableMap<String, SegmentVersion> catalog = new TreeMap<>();
-  final Map<String, Double> probeRates = new HashMap<>();
+  final Map<SegmentVersion, ChangeSet> changeSets = new HashMap<>();
   final AtomicInteger storeReadCount = new AtomicInteger();
-  final Path extentDirectory;
-  volatile ExtentFiles.FileOpener opener = FileChannel::open;
+  final AtomicLong storeReadBytes = new AtomicLong();
+  final Path fileDirectory;
+  volatile Fault readFault = () -> {};
+  volatile Fault writeFault = () -> {};
   LocalAssignment assignment = createAssignment(1);
   long writeBytesPerSecond = 1024 * MIB;
   long indexBytes = MIB;
-  long maxUsableBytes = Long.MAX_VALUE;
+  long fileSystemBytes = 1024 * MIB;
   boolean isCatalogFresh = true;
+
+  /** Whether {@link #close} expects every buffer to be released. */
+  boolean checksBuffers = true;
+
   DiskTier tier;
 
   private final Path directory;
   private final Map<SegmentVersion, SegmentObject> objects = new HashMap<>();
+  private final Map<SegmentVersion, RoaringBitmap> idSets = new HashMap<>();
   private final AtomicLong nanoTime = new AtomicLong();
   private final AtomicInteger openBufferCount = new AtomicInteger();
   private DiskFiller filler;
 
   DiskFixture(Path directory) {
     this.directory = directory;
-    extentDirectory = directory.resolve(ExtentFiles.SUBDIRECTORY);
+    fileDirectory = directory.resolve(DiskDirectory.SUBDIRECTORY);
   }
 
   /** Returns the first reader's view of a fleet with partitions of 1 MiB. */
@@ -75,44 +92,72 @@ final class DiskFixture implements PageSource, AutoCloseable {
 
   /** Starts a tier on the directory, after stopping the previous one, and lets it fill. */
   void startTier(long limitBytes) {
+    openTier(limitBytes);
+    finishFill();
+  }
+
+  /** As {@link #startTier}, but only loads the index. */
+  void openTier(long limitBytes) {
     close();
     tier =
         new DiskTier(
             new DiskSettings(directory, limitBytes, writeBytesPerSecond, indexBytes),
             (length, _) -> CompletableFuture.completedFuture(allocateBuffer(length)),
             Thread.ofPlatform().daemon().factory(),
-            new ExtentFiles.FileOpener() {
-              @Override
-              public FileChannel openFile(Path file, OpenOption... options) throws IOException {
-                return opener.openFile(file, options);
-              }
-
-              @Override
-              public long measureUsableBytes(Path path) throws IOException {
-                return Math.min(maxUsableBytes, opener.measureUsableBytes(path));
-              }
-            },
+            new FaultyFiles(),
             nanoTime::get);
     filler =
         tier.createFiller(
             this,
             new FillEnvironment(
-                this::listVersions, () -> assignment, name -> probeRates.getOrDefault(name, 0.0)));
-    finishFill();
+                this::listVersions,
+                catalog::get,
+                version ->
+                    CompletableFuture.completedFuture(Optional.ofNullable(changeSets.get(version))),
+                () -> assignment));
+    filler.store.refreshFiles();
   }
 
   /** Publishes bitmap containers of about {@code kibibytes} in all. */
   SegmentVersion publishSegment(String segment, int kibibytes) {
     int number = objects.size() + 1;
-    int[] ids =
-        IntStream.range(0, kibibytes / 8 * 4100)
-            .map(index -> ((index / 4100) << 16) + index % 4100 * 2 + number)
-            .toArray();
-    SegmentObject object = SegmentObject.encode(IdSet.of(ids));
+    return publishIds(
+        segment,
+        RoaringBitmap.bitmapOf(
+            IntStream.range(0, kibibytes / 8 * 4100)
+                .map(index -> ((index / 4100) << 16) + index % 4100 * 2 + number)
+                .toArray()));
+  }
+
+  SegmentVersion publishIds(String segment, RoaringBitmap ids) {
+    int number = objects.size() + 1;
+    SegmentObject object = SegmentObject.encode(IdSet.of(ids.toArray()));
     var version = new SegmentVersion(segment, number, 0, number * 7919L, object.getDescriptor());
     objects.put(version, object);
+    idSets.put(version, ids);
     catalog.put(segment, version);
     return version;
+  }
+
+  /** Publishes the next version with a change set, in which {@code invertedIds} differ. */
+  SegmentVersion publishChange(String segment, RoaringBitmap invertedIds) {
+    SegmentVersion base = catalog.get(segment);
+    SegmentVersion version = publishIds(segment, RoaringBitmap.xor(getIds(base), invertedIds));
+    changeSets.put(version, new ChangeSet(base, InvertedIds.of(invertedIds.stream())));
+    return version;
+  }
+
+  RoaringBitmap getIds(SegmentVersion version) {
+    return idSets.get(version);
+  }
+
+  void setRate(String segment, float probeRate) {
+    tier.applyRates(List.of(new SegmentRate(segment, probeRate, 0, 1)));
+  }
+
+  void followSegment(String segment) {
+    tier.onSegmentChange(segment);
+    finishFill();
   }
 
   void advanceClock(Duration duration) {
@@ -131,8 +176,10 @@ final class DiskFixture implements PageSource, AutoCloseable {
     } while (tier.getStatistics().backlogCount() > 0);
   }
 
-  void runNextPlan() {
-    advanceClock(DiskFiller.PLAN_INTERVAL);
+  void runNextSweep() {
+    advanceClock(SweepSchedule.PERIOD);
+    finishFill();
+    advanceClock(FillPlan.RETIREMENT_DELAY);
     finishFill();
   }
 
@@ -143,12 +190,43 @@ final class DiskFixture implements PageSource, AutoCloseable {
         .toList();
   }
 
-  /** Reads the directory and each page, and returns how many of those reads used the store. */
+  /** Reads the directory and each page, probes ids, and returns how many of those missed. */
   long countMisses(SegmentVersion version) {
-    return Stream.concat(
-            listPageRequests(version).stream(),
-            Stream.of(new DirectoryRequest(version, false, Priority.CHECK)))
-        .filter(request -> !isServedByDisk(request))
+    return countUnansweredIds(version, listSampleIds(version))
+        + Stream.concat(
+                listPageRequests(version).stream(),
+                Stream.of(new DirectoryRequest(version, false, Priority.CHECK)))
+            .filter(request -> !isServedByDisk(request))
+            .count();
+  }
+
+  /** Returns members and their neighbours, several for each block. */
+  int[] listSampleIds(SegmentVersion version) {
+    int[] members = getIds(version).toArray();
+    var sample = new RoaringBitmap();
+    for (int i = 0; i < members.length; i += 199) {
+      sample.add(members[i]);
+      sample.add(members[i] + 1);
+    }
+    return sample.toArray();
+  }
+
+  /** Probes the disk, and asserts that each answer is right. */
+  long countUnansweredIds(SegmentVersion version, int... sortedIds) {
+    Lookup lookup = tier.probeIds(version, sortedIds, sortedIds.length == 1);
+    if (lookup == null) {
+      return sortedIds.length;
+    }
+    byte[] answers = lookup.answers().join();
+    RoaringBitmap ids = getIds(version);
+    assertThat(
+            IntStream.range(0, answers.length)
+                .filter(i ->
+                    answers[i]
+                        == (ids.contains(sortedIds[i]) ? PageStore.ABSENT : PageStore.PRESENT)))
+        .isEmpty();
+    return IntStream.range(0, answers.length)
+        .filter(i -> answers[i] == PageStore.NOT_CACHED)
         .count();
   }
 
@@ -161,17 +239,17 @@ final class DiskFixture implements PageSource, AutoCloseable {
     return storeReadCount.get() == initialCount;
   }
 
-  /** Returns the files that hold the version, largest first. */
-  List<Path> listFiles(SegmentVersion version) {
-    String prefix = new Extent(version, 0, 1).getFileName().replace("0-1.extent", "");
-    return Stream.of(extentDirectory.toFile().listFiles((_, name) -> name.startsWith(prefix)))
-        .sorted((first, second) -> Long.compare(second.length(), first.length()))
-        .map(File::toPath)
-        .toList();
+  boolean hasObject(SegmentVersion version) {
+    return filler.store.index.findObject(ObjectId.of(version)) != null;
+  }
+
+  /** Returns the file of the first 4 MiB of blocks. */
+  Path getFirstFile() {
+    return fileDirectory.resolve(BlockFiles.NAME_PREFIX + 0);
   }
 
   long sumFileLengths() {
-    return Stream.of(extentDirectory.toFile().listFiles()).mapToLong(File::length).sum();
+    return Stream.of(fileDirectory.toFile().listFiles()).mapToLong(File::length).sum();
   }
 
   @Override
@@ -187,6 +265,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
   @Override
   public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     storeReadCount.incrementAndGet();
+    storeReadBytes.addAndGet(request.getLength());
     FetchedRange range = allocateBuffer(request.getLength());
     range.getBytes().copyFrom(getStoredBytes(request));
     return CompletableFuture.completedFuture(range);
@@ -198,7 +277,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
       filler.close();
       tier.close();
     }
-    assertThat(openBufferCount).hasValue(0);
+    assertThat(checksBuffers ? openBufferCount.get() : 0).isZero();
   }
 
   private MemorySegment getStoredBytes(RangeRequest request) {
@@ -212,7 +291,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
     if (!isCatalogFresh) {
       throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "injected outage");
     }
-    return catalog.tailMap(startAfter, false).values().stream().limit(2).toList();
+    return catalog.tailMap(startAfter, false).values().stream().limit(100).toList();
   }
 
   private FetchedRange allocateBuffer(int length) {
@@ -229,5 +308,30 @@ final class DiskFixture implements PageSource, AutoCloseable {
         openBufferCount.decrementAndGet();
       }
     };
+  }
+
+  private final class FaultyFiles extends BlockFiles {
+    @Override
+    void readBlocks(BlockRead read) throws IOException {
+      readFault.injectFault();
+      super.readBlocks(read);
+    }
+
+    @Override
+    long readBlocks(List<BlockRead> reads, AsyncReads asyncReads) throws IOException {
+      readFault.injectFault();
+      return super.readBlocks(reads, asyncReads);
+    }
+
+    @Override
+    void writeBlocks(int firstBlock, MemorySegment blocks) throws IOException {
+      writeFault.injectFault();
+      super.writeBlocks(firstBlock, blocks);
+    }
+
+    @Override
+    long measureUsableBytes(Path path) throws IOException {
+      return fileSystemBytes - sumFileLengths();
+    }
   }
 }

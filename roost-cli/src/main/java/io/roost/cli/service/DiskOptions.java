@@ -7,18 +7,22 @@ import io.roost.query.memory.MemoryPlan;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
- * The options of a reader's disk tier, which turns a store read of 20-80 ms into a local read. It
- * is off by default because it needs a directory. Turn it on if the reader has a local SSD and
- * misses matter. See journal/disk-tier.md.
+ * The options of a reader's disk tier, which turns a store read of 20-80 ms into a local read of
+ * 0.1 ms and keeps a reader's data over a restart. It is off by default only because it needs a
+ * directory. Turn it on whenever the reader has an SSD. See journal/disk-tier.md.
  */
 final class DiskOptions {
-  private static final String DEFAULT_WRITE_RATE = "32MiB";
+  private static final String DEFAULT_WRITE_RATE = "64MiB";
 
   /** The tier's index may take one part in this many of the heap. */
-  private static final int INDEX_HEAP_DIVISOR = 32;
+  private static final int INDEX_HEAP_DIVISOR = 16;
+
+  /** Its table of blocks may take one part in this many of what the JVM leaves. */
+  private static final int TABLE_MEMORY_DIVISOR = 5;
 
   @Option(
       names = "--disk-cache",
@@ -48,9 +52,21 @@ final class DiskOptions {
     if (directory == null || directory.toString().isEmpty() || limit == null) {
       throw Arguments.createError("A disk cache needs both --disk-cache DIR and --disk-limit SIZE");
     }
+    long limitBytes = Sizes.parseSize("--disk-limit", limit);
+    long maxLimitBytes =
+        DiskSettings.getMaxLimitBytes(
+            (memory.limitBytes() - memory.heapBytes() - memory.runtimeBytes())
+                / TABLE_MEMORY_DIVISOR);
+    if (limitBytes > maxLimitBytes) {
+      LoggerFactory.getLogger(DiskOptions.class)
+          .warn(
+              "The disk cache uses only {} GiB of --disk-limit {}, because a larger index needs a higher --memory-limit.",
+              maxLimitBytes >> 30,
+              limit);
+    }
     return new DiskSettings(
         directory,
-        Sizes.parseSize("--disk-limit", limit),
+        Math.min(limitBytes, maxLimitBytes),
         Sizes.parseSize(
             "--disk-write-rate", Objects.requireNonNullElse(writeRate, DEFAULT_WRITE_RATE)),
         memory.heapBytes() / INDEX_HEAP_DIVISOR);

@@ -18,7 +18,13 @@ final class DiskOptionsTest {
   void isOffUnlessADirectoryAndALimitAreGiven() {
     assertThat(parseOptions()).isNull();
     assertThat(parseOptions("--disk-cache=cache", "--disk-limit=3Gi"))
-        .isEqualTo(new DiskSettings(Path.of("cache"), 3072 * MIB, 32 * MIB, 4 * MIB));
+        .isEqualTo(new DiskSettings(Path.of("cache"), 3072 * MIB, 64 * MIB, 8 * MIB));
+  }
+
+  @Test
+  void usesOnlyTheSpaceWhoseIndexFitsInMemory() {
+    assertThat(parseOptions("--disk-cache=cache", "--disk-limit=4000Gi").getOffHeapBytes())
+        .isBetween(100 * MIB, 200 * MIB);
   }
 
   @ParameterizedTest

@@ -10,7 +10,6 @@ import io.roost.faults.trace.Event;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -26,15 +25,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
+import java.util.zip.CRC32C;
 
 /** Faults of the readers' disk caches. One runs at a time, and none excuses a failed query. */
 record DiskFaults(Testbed testbed, SplittableRandom random) {
   /** The first reader's share fits on its disk, the second evicts, and the others have no disk. */
   static final List<Integer> LIMITS_MIB = List.of(256, 24);
 
-  private static final int PAGE_LENGTH_OFFSET = 4;
+  private static final int BLOCK_LENGTH = 4096;
 
-  /** Lets a log grow while the larger extent files cannot be written. */
+  /** Lets a log grow while the larger files of blocks cannot be written. */
   private static final int LOG_MARGIN_BYTES = 64 << 10;
 
   private interface DiskFault {
@@ -52,14 +52,15 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
         rewriteFiles("disk-truncated-files", (bytes, _) -> truncateBytes(bytes)),
         rewriteFiles(
             "disk-torn-writes", (bytes, _) -> Arrays.copyOf(truncateBytes(bytes), bytes.length)),
-        rewriteFiles("disk-pages-at-wrong-offset", (bytes, _) -> removeFirstPage(bytes)),
+        rewriteFiles("disk-pages-at-wrong-offset", (bytes, _) -> shiftBlocks(bytes)),
         rewriteFiles(
             "disk-pages-in-wrong-file", (bytes, other) -> Arrays.copyOf(other, bytes.length)),
-        nameFault("disk-hangs", this::blockReads),
+        nameFault("disk-hangs", this::blockOpen),
         nameFault("disk-io-errors", this::failReads),
         nameFault("disk-full", this::failWrites),
         nameFault("disk-deleted", (reader, _) -> deleteDirectory(reader)),
         nameFault("disk-of-another-store", (reader, _) -> renameObjects(reader)),
+        nameFault("disk-stale-index", this::restoreIndex),
         nameFault("disk-in-use", this::lockDirectory));
   }
 
@@ -97,7 +98,7 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
         name,
         (reader, duration) -> {
           byte[][] previous = {new byte[0]};
-          changeExtents(
+          changeFiles(
               reader,
               file -> {
                 byte[] original = Files.readAllBytes(file);
@@ -126,36 +127,23 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
     return Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
   }
 
-  /** Moves the later pages to the front. A file that starts with no page moves by any distance. */
-  private static byte[] removeFirstPage(byte[] bytes) {
-    if (bytes.length < Long.BYTES) {
-      return bytes;
-    }
-    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(PAGE_LENGTH_OFFSET);
-    int start = Math.clamp(length, 0, bytes.length);
+  private static byte[] shiftBlocks(byte[] bytes) {
+    int start = Math.min(BLOCK_LENGTH, bytes.length);
     return Arrays.copyOfRange(bytes, start, start + bytes.length);
   }
 
-  /** Replaces the files with links to a FIFO, whose readers block until it has a writer. */
-  private void blockReads(ManagedProcess reader, Duration duration)
+  /** Replaces the lock with a FIFO, whose opening for writes blocks until it has a reader. */
+  private void blockOpen(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
+    Path lockFile = Files.createDirectories(getDirectory(reader)).resolve("lock");
     Path fifo = getDirectory(reader).resolveSibling("fifo");
-    Path link = fifo.resolveSibling("link");
     if (!runCommand("mkfifo", fifo.toString())) {
       throw new IOException("mkfifo " + fifo + " failed");
     }
-    List<Path> files =
-        changeExtents(
-            reader,
-            file ->
-                Files.move(
-                    Files.createSymbolicLink(link, fifo.toAbsolutePath()),
-                    file,
-                    StandardCopyOption.ATOMIC_MOVE));
-    Thread.sleep(duration);
-    try (var _ = FileChannel.open(fifo, READ, WRITE)) {
-      deleteFiles(files);
-      Files.delete(fifo);
+    Files.move(fifo, lockFile, StandardCopyOption.ATOMIC_MOVE);
+    Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    try (var _ = FileChannel.open(lockFile, READ, WRITE)) {
+      Files.delete(lockFile);
     }
   }
 
@@ -163,7 +151,7 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
   private void failReads(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
     List<Path> files =
-        changeExtents(
+        changeFiles(
             reader,
             file -> {
               Files.delete(file);
@@ -198,14 +186,43 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
     var _ = getDirectory(reader).toFile().delete();
   }
 
-  /** Gives the files the names of objects that the store lacks, and makes the reader list them. */
+  /** Gives the index's records the names of objects that the store lacks. */
   private void renameObjects(ManagedProcess reader) throws IOException {
-    changeExtents(
-        reader,
-        file ->
-            Files.move(
-                file, file.resolveSibling("0000" + file.getFileName().toString().substring(4))));
-    Files.deleteIfExists(getDirectory(reader).resolve("lock"));
+    var log = ByteBuffer.wrap(readIndex(reader));
+    while (log.remaining() > 2 * Integer.BYTES) {
+      int length = log.getInt();
+      int start = log.position() + Integer.BYTES;
+      if (length <= 0 || length > log.limit() - start) {
+        break;
+      }
+      log.put(start, (byte) ~log.get(start));
+      var checksum = new CRC32C();
+      checksum.update(log.array(), start, length);
+      log.putInt((int) checksum.getValue()).position(start + length);
+    }
+    replaceIndex(reader, log.array());
+  }
+
+  /** As after a power loss, the index then names blocks that other versions have overwritten. */
+  private void restoreIndex(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    byte[] log = readIndex(reader);
+    Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    replaceIndex(reader, log);
+  }
+
+  private byte[] readIndex(ManagedProcess reader) throws IOException {
+    Path file = getDirectory(reader).resolve("index");
+    return Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+  }
+
+  /** The reader notices the new file, and loads it. */
+  private void replaceIndex(ManagedProcess reader, byte[] log) throws IOException {
+    Path directory = Files.createDirectories(getDirectory(reader));
+    Files.move(
+        Files.write(directory.resolveSibling("other-index"), log),
+        directory.resolve("index"),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private void lockDirectory(ManagedProcess reader, Duration duration)
@@ -219,12 +236,14 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
     }
   }
 
-  /** Applies {@code action} to about half of the extent files, and returns those. */
-  private List<Path> changeExtents(ManagedProcess reader, FileAction action) throws IOException {
+  /**
+   * Applies {@code action} to about half of the files of blocks and the index, and returns those.
+   */
+  private List<Path> changeFiles(ManagedProcess reader, FileAction action) throws IOException {
     List<Path> changed = new ArrayList<>();
     for (File file : listFiles(reader)) {
       try {
-        if (file.getName().endsWith(".extent") && random.nextBoolean()) {
+        if (!file.getName().equals("lock") && file.length() > 0 && random.nextBoolean()) {
           action.changeFile(file.toPath());
           changed.add(file.toPath());
         }

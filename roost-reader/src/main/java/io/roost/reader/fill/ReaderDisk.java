@@ -8,7 +8,6 @@ import io.roost.cache.load.PageSource;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.system.TimeSlice;
-import io.roost.storage.SegmentVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a reader to its optional {@link DiskTier}. Without one, it wraps nothing. */
@@ -33,9 +32,9 @@ public final class ReaderDisk implements AutoCloseable {
     }
   }
 
-  public void onNewVersion(SegmentVersion version) {
+  public void onSegmentChange(String segment) {
     if (tier != null) {
-      tier.onNewVersion(version);
+      tier.onSegmentChange(segment);
     }
   }
 

@@ -129,9 +129,9 @@ final class MetricsPage {
   }
 
   private void addDiskStatistics(DiskStatistics disk) {
-    addGauge("roost_disk_used_bytes", "Space of the disk cache's files", disk.usedBytes());
-    addGauge("roost_disk_capacity_bytes", "Space that they may use", disk.capacityBytes());
-    addGauge("roost_disk_files", "Files of the disk cache", disk.fileCount());
+    addGauge("roost_disk_used_bytes", "Space of the disk cache's data", disk.usedBytes());
+    addGauge("roost_disk_capacity_bytes", "Space that it may use", disk.capacityBytes());
+    addGauge("roost_disk_objects", "Versions in the disk cache", disk.objectCount());
     addGauge(
         "roost_disk_backlog",
         "Versions and reads that the fill has yet to finish",

@@ -1,0 +1,140 @@
+package io.roost.cache.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/**
+ * The blocks, striped over a fixed number of files that stay open for direct I/O. Any thread may
+ * read, and only the filler's thread calls the rest. Tests override methods to inject faults.
+ *
+ * <p>A write that extends a file blocks its reads, which is why there are several.
+ */
+class BlockFiles {
+  static final String NAME_PREFIX = "blocks-";
+
+  private static final int FILE_COUNT = 16;
+  private static final int STRIPE_BLOCKS = 1024;
+  private static final OpenOption DIRECT = findDirectOption();
+
+  /** A read of adjacent blocks within one stripe. */
+  record BlockRead(int firstBlock, MemorySegment buffer) {}
+
+  private record OpenFile(FileChannel channel, int descriptor) {}
+
+  private final List<OpenFile> files = new CopyOnWriteArrayList<>();
+
+  /** Keeps a descriptor's number from being closed and reused during an asynchronous read. */
+  private final ReentrantReadWriteLock descriptorLock = new ReentrantReadWriteLock();
+
+  static int getStripeEnd(int block) {
+    return (block / STRIPE_BLOCKS + 1) * STRIPE_BLOCKS;
+  }
+
+  void openFiles(DiskDirectory directory) throws IOException {
+    for (int i = 0; i < FILE_COUNT; i++) {
+      String name = NAME_PREFIX + i;
+      FileChannel channel = directory.openFile(name, CREATE, READ, WRITE, DIRECT);
+      files.add(new OpenFile(channel, AsyncReads.openFile(directory.getPath().resolve(name))));
+    }
+  }
+
+  /** Waits for the asynchronous reads in flight. The directory closes the channels. */
+  void closeFiles() {
+    descriptorLock.writeLock().lock();
+    try {
+      files.stream()
+          .filter(file -> file.descriptor >= 0)
+          .forEach(file -> AsyncReads.closeFile(file.descriptor));
+      files.clear();
+    } finally {
+      descriptorLock.writeLock().unlock();
+    }
+  }
+
+  void readBlocks(BlockRead read) throws IOException {
+    FileChannel channel = getFile(read.firstBlock).channel;
+    if (channel.read(read.buffer.asByteBuffer(), getOffset(read.firstBlock))
+        < read.buffer.byteSize()) {
+      throw new EOFException("the file of block " + read.firstBlock + " is too short");
+    }
+  }
+
+  /** Runs the reads together, and returns a bit for each that succeeded. */
+  long readBlocks(List<BlockRead> reads, AsyncReads asyncReads) throws IOException {
+    descriptorLock.readLock().lock();
+    try {
+      if (files.size() < FILE_COUNT) {
+        return 0;
+      }
+      for (int i = 0; i < reads.size(); i++) {
+        int block = reads.get(i).firstBlock;
+        asyncReads.setRead(i, getFile(block).descriptor, getOffset(block), reads.get(i).buffer);
+      }
+      return asyncReads.runReads(reads.size());
+    } finally {
+      descriptorLock.readLock().unlock();
+    }
+  }
+
+  void writeBlocks(int firstBlock, MemorySegment blocks) throws IOException {
+    FileChannel channel = getFile(firstBlock).channel;
+    if (channel.write(blocks.asByteBuffer(), getOffset(firstBlock)) < blocks.byteSize()) {
+      throw new IOException("the write of block " + firstBlock + " was partial");
+    }
+  }
+
+  /** Returns the space of the blocks from {@code endBlock} on to the file system. */
+  void truncateFiles(int endBlock) throws IOException {
+    for (int i = 0, block = endBlock; i < FILE_COUNT; i++, block = getStripeEnd(block)) {
+      getFile(block).channel.truncate(getOffset(block));
+    }
+  }
+
+  long sumFileLengths() throws IOException {
+    long length = 0;
+    for (OpenFile file : files) {
+      length += file.channel.size();
+    }
+    return length;
+  }
+
+  long measureUsableBytes(Path directory) throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
+  }
+
+  private OpenFile getFile(int block) throws ClosedChannelException {
+    try {
+      return files.get(block / STRIPE_BLOCKS % FILE_COUNT);
+    } catch (IndexOutOfBoundsException _) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private static long getOffset(int block) {
+    long stripeIndex = block / STRIPE_BLOCKS / FILE_COUNT;
+    return (stripeIndex * STRIPE_BLOCKS + block % STRIPE_BLOCKS) * DiskBlock.LENGTH;
+  }
+
+  /** The module jdk.unsupported exports it, but naming it causes an unsuppressible warning. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("--disk-cache needs the JDK module jdk.unsupported", failure);
+    }
+  }
+}

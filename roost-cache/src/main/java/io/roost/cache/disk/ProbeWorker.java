@@ -1,0 +1,73 @@
+package io.roost.cache.disk;
+
+import io.roost.cache.disk.BlockFiles.BlockRead;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A thread that runs all the waiting reads of probes together, up to the size of its buffer. */
+final class ProbeWorker implements Runnable {
+  private static final int BUFFER_BLOCKS = 2 * Probe.MAX_READ_BLOCKS;
+
+  private final BlockStore store;
+  private final ReadPool<Probe.Part> pool;
+  private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
+  private @Nullable AsyncReads asyncReads;
+
+  ProbeWorker(BlockStore store, ReadPool<Probe.Part> pool) {
+    this.store = store;
+    this.pool = pool;
+  }
+
+  @Override
+  public void run() {
+    asyncReads = AsyncReads.tryCreate();
+    pool.runWorker(
+        BUFFER_BLOCKS,
+        part -> Math.max(part.getBlockCount(), BUFFER_BLOCKS / AsyncReads.MAX_READ_COUNT),
+        this::readParts);
+    closeAsyncReads();
+  }
+
+  private void readParts(List<Probe.Part> parts) {
+    List<BlockRead> reads = new ArrayList<>(parts.size());
+    int blockCount = 0;
+    for (Probe.Part part : parts) {
+      reads.add(
+          new BlockRead(
+              part.getFirstBlock(), DiskBlock.getBlocks(buffer, blockCount, part.getBlockCount())));
+      blockCount += part.getBlockCount();
+    }
+    long completeReads = readTogether(reads);
+    for (int i = 0; i < parts.size(); i++) {
+      try {
+        // A blocking read works on every platform, and its exception names the cause.
+        if ((completeReads >>> i & 1) == 0) {
+          store.files.readBlocks(reads.get(i));
+        }
+        parts.get(i).answerIds(reads.get(i).buffer());
+      } catch (IOException failure) {
+        parts.get(i).failRead(failure);
+      }
+    }
+  }
+
+  private long readTogether(List<BlockRead> reads) {
+    try {
+      return asyncReads == null ? 0 : store.files.readBlocks(reads, asyncReads);
+    } catch (IOException failure) {
+      store.failures.recordFailure(DiskFailure.READ, failure.toString());
+      closeAsyncReads();
+      return 0;
+    }
+  }
+
+  private void closeAsyncReads() {
+    if (asyncReads != null) {
+      asyncReads.close();
+      asyncReads = null;
+    }
+  }
+}

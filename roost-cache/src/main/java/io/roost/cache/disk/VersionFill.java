@@ -1,0 +1,171 @@
+package io.roost.cache.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roost.bitmap.CorruptDataException;
+import io.roost.bitmap.Page;
+import io.roost.bitmap.PageDirectory;
+import io.roost.cache.index.CachedVersion;
+import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.PageEntry;
+import io.roost.cache.load.PageRequest;
+import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.protocol.placement.LocalAssignment.Role;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts this reader's chunks of one version in one role on disk. Confined to the filler's thread.
+ *
+ * <p>A small object takes one read. For a larger one it reads the directory, and the change sets if
+ * an earlier version is on disk. Unchanged pages then keep that version's blocks, changed ones are
+ * derived from them, and only the rest is read.
+ */
+final class VersionFill {
+  static final int MAX_READ_LENGTH = 1 << 20;
+  static final int MAX_DERIVED_LENGTH = 4 * Page.MAX_LENGTH;
+
+  final VersionShare share;
+  final int rank;
+
+  /** The reads in flight. */
+  int pendingCount;
+
+  /** Whether a newer version or a stronger role of the segment waits for this to end. */
+  boolean isSuperseded;
+
+  boolean hasFailed;
+
+  private final DiskFiller filler;
+  private final Role role;
+  private final Priority priority;
+  private final BitSet missingKeys = new BitSet(0);
+  private final BitSet derivableKeys = new BitSet(0);
+  private @Nullable PageDirectory directory;
+  private @Nullable VersionChange change;
+  private boolean isOpened;
+
+  VersionFill(DiskFiller filler, VersionShare share, Role role, boolean isNewVersion) {
+    this.filler = filler;
+    this.share = share;
+    this.role = role;
+    rank = share.getRank(role);
+    priority = isNewVersion && role == Role.REPLICA ? Priority.PREFETCH : Priority.SCAN;
+  }
+
+  /** A superseded version's derivation continues, because the next version builds on it. */
+  boolean hasNextStep() {
+    return !hasFailed
+        && (isOpened
+            ? !derivableKeys.isEmpty() || (!missingKeys.isEmpty() && !isSuperseded)
+            : directory != null && pendingCount == 0);
+  }
+
+  void startFirstReads() {
+    var object = share.version.object();
+    StoredObject stored = filler.store.index.findObject(share.id);
+    boolean isSmall = CachedVersion.isReadWhole(share.version);
+    boolean hasBase = stored == null && !isSmall && !filler.plan.listBases(share).isEmpty();
+    boolean isWhole =
+        isSmall
+            || (stored == null
+                && !hasBase
+                && object.length() <= MAX_READ_LENGTH
+                && share.listKeys(role).cardinality() > object.lastKey() - object.firstKey());
+    var request = new DirectoryRequest(share.version, isWhole, priority);
+    boolean isOnDisk = stored != null && RangeRead.isHeldBy(stored, request);
+    filler.startRead(this, request, !isOnDisk, bytes -> acceptDirectory(request, bytes, isOnDisk));
+    if (hasBase && !hasFailed) {
+      filler.startChangeRead(this, (Optional<VersionChange> found) -> change = found.orElse(null));
+    }
+  }
+
+  void runNextStep() throws IOException {
+    PageDirectory pages = requireNonNull(directory);
+    if (!isOpened) {
+      isOpened = true;
+      planKeys(pages);
+    } else if (!derivableKeys.isEmpty()) {
+      deriveRange(KeyRange.takeRange(derivableKeys, pages, MAX_DERIVED_LENGTH));
+    } else {
+      readRange(KeyRange.takeRange(missingKeys, pages, MAX_READ_LENGTH));
+    }
+    if (derivableKeys.isEmpty()) {
+      filler.plan.retireBases(share);
+    }
+  }
+
+  private void acceptDirectory(DirectoryRequest request, MemorySegment bytes, boolean isOnDisk)
+      throws IOException {
+    var object = share.version.object();
+    PageDirectory pages = request.parseDirectory(bytes);
+    if (request.includesPages()) {
+      // A source verifies only the directory of a whole object.
+      request.verifyBytes(bytes);
+      List<PageEntry> entries = PageEntry.listEntries(pages, 0, pages.getPageCount());
+      filler.writer.writePages(
+          share, 0, Character.MAX_VALUE, entries, bytes.asSlice(pages.getOffset(0)));
+    } else {
+      directory = pages;
+    }
+    if (!isOnDisk && RangeReader.isDirectoryStored(object)) {
+      filler.writer.writeDirectory(
+          share, bytes.asSlice((long) object.directoryOffset() - request.getOffset()));
+    }
+  }
+
+  private void planKeys(PageDirectory pages) {
+    DiskIndex index = filler.store.index;
+    if (change != null) {
+      try {
+        filler.reader.clearWindow();
+        BitSet changedKeys =
+            change.findChangedKeys(filler.reader.readDirectory(change.base()), pages);
+        index.replaceRuns(share.id, List.of(), change.listUnchangedRuns(index, changedKeys));
+        derivableKeys.or(share.listKeys(Role.STANDBY));
+        derivableKeys.and(KeyRange.listHeldKeys(index.findObject(ObjectId.of(change.base()))));
+        derivableKeys.and(changedKeys);
+      } catch (IOException | CorruptDataException _) {
+        // The base was evicted or is damaged, so the pages are read.
+      }
+    }
+    missingKeys.or(share.listKeys(role));
+    missingKeys.andNot(KeyRange.listHeldKeys(index.findObject(share.id)));
+  }
+
+  private void deriveRange(KeyRange range) throws IOException {
+    MemorySegment bytes = filler.derivedPages;
+    try {
+      filler.reader.clearWindow();
+      for (PageEntry page : range.pages()) {
+        long offset = (long) page.offset() - range.pages().getFirst().offset();
+        requireNonNull(change)
+            .derivePage(page, filler.reader, filler.deriver, bytes.asSlice(offset));
+      }
+    } catch (IOException | RuntimeException _) {
+      // Its keys stay in missingKeys.
+      return;
+    }
+    missingKeys.clear(range.firstKey(), range.lastKey() + 1);
+    if (filler.reserveSpace(this, range.getLength())) {
+      writeRange(range, bytes);
+    }
+  }
+
+  private void readRange(KeyRange range) throws IOException {
+    if (range.pages().isEmpty()) {
+      writeRange(range, MemorySegment.NULL);
+    } else {
+      var request = new PageRequest(share.version, range.pages(), priority);
+      filler.startRead(this, request, true, bytes -> writeRange(range, bytes));
+    }
+  }
+
+  private void writeRange(KeyRange range, MemorySegment bytes) throws IOException {
+    filler.writer.writePages(share, range.firstKey(), range.lastKey(), range.pages(), bytes);
+  }
+}

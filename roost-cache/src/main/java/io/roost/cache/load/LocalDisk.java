@@ -1,0 +1,52 @@
+package io.roost.cache.load;
+
+import io.roost.cache.memory.PageStore;
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.storage.SegmentVersion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The tier below memory, which answers ids without loading their pages. No method blocks. */
+public interface LocalDisk {
+  /** The tier of a reader without a disk. */
+  LocalDisk NONE =
+      new LocalDisk() {
+        @Override
+        public boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey) {
+          return false;
+        }
+
+        @Override
+        public @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck) {
+          return null;
+        }
+
+        @Override
+        public void applyRates(List<SegmentRate> rates) {}
+      };
+
+  /**
+   * Probes in progress.
+   *
+   * @param answers never fails, and has {@link PageStore#NOT_CACHED} for what the disk did not
+   *     answer
+   * @param isWorthOpening whether the version's probes have read as many bytes as reading its
+   *     directory takes, since this was last true. Opening it then at most doubles the disk's
+   *     reads.
+   */
+  record Lookup(CompletableFuture<byte[]> answers, boolean isWorthOpening) {}
+
+  /** Returns whether it would now answer every id of the chunks {@code firstKey..lastKey}. */
+  boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey);
+
+  /**
+   * Returns null if the disk has nothing of the version.
+   *
+   * @param isCheck whether the reads precede those of batches
+   */
+  @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck);
+
+  /** Takes in fleet-wide rates, which rank its content. */
+  void applyRates(List<SegmentRate> rates);
+}
