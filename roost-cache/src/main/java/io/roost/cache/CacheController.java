@@ -61,6 +61,7 @@ final class CacheController {
   final VersionLifecycle versions;
   final PageImporter importer;
   final DerivedPages derivedPages;
+  final DerivingPageSource derivingSource;
   private final PinWindow readAheadWindow;
   private final VersionSweeper sweeper;
   private final CacheSettings settings;
@@ -78,7 +79,8 @@ final class CacheController {
     derivedPages = new DerivedPages(store, probes, clock);
     popularity = new Popularity(settings, clock);
     ranker = new PageRanker(settings, clock, index, popularity, queue);
-    pageLoader = new PageLoader(pageSource, cacheThread, clock, ranker);
+    derivingSource = new DerivingPageSource(pageSource, index, store, derivedPages, cacheThread);
+    pageLoader = new PageLoader(derivingSource, cacheThread, clock, ranker);
     versions =
         new VersionLifecycle(clock, index, popularity, ranker, queue, pageLoader, directoryLoader);
     missWindow = createWindow(Feature.RECENCY_WINDOWS, MISS_WINDOW_SHARE, MISS_WINDOW_SECONDS);

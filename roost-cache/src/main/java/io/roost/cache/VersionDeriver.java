@@ -2,6 +2,7 @@ package io.roost.cache;
 
 import io.roost.bitmap.InvertedIds;
 import io.roost.bitmap.PageDirectory;
+import io.roost.cache.DerivingPageSource.Change;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
 import io.roost.cache.index.Successor;
@@ -123,6 +124,8 @@ public final class VersionDeriver {
     CachedVersion next = controller.versions.getOrAddVersion(version);
     next.isDerivationStarted = true;
     next.isDerivable = true;
+    var change = new CompletableFuture<Change>();
+    controller.derivingSource.changes.put(version, change);
     CompletableFuture<Optional<ChangeRecord>> read = changeSets.apply(version);
     CompletableFuture<PageDirectory> directory = cache.getDirectory(version);
     return previous
@@ -130,19 +133,24 @@ public final class VersionDeriver {
         .thenComposeAsync(
             changeSet ->
                 changeSet
-                    .map(found -> applyChangeSet(found, next, directory))
+                    .map(found -> applyChangeSet(found, next, directory, change))
                     .orElseGet(CompletableFuture::allOf),
             cacheThread)
         .handleAsync(
             (_, _) -> {
               next.isDerivable = false;
+              controller.derivingSource.changes.remove(version, change);
+              change.cancel(false);
               return next;
             },
             cacheThread);
   }
 
   private CompletableFuture<Void> applyChangeSet(
-      ChangeRecord changeSet, CachedVersion next, CompletableFuture<PageDirectory> directory) {
+      ChangeRecord changeSet,
+      CachedVersion next,
+      CompletableFuture<PageDirectory> directory,
+      CompletableFuture<Change> change) {
     CachedVersion known = controller.index.findVersion(changeSet.base());
     boolean isBaseSkipped =
         (known == null || !known.isDerivationStarted) && hasCachedPredecessor(changeSet.base());
@@ -154,13 +162,17 @@ public final class VersionDeriver {
               CachedVersion base = controller.index.findVersion(changeSet.base());
               return base == null || next.isRemoved
                   ? CompletableFuture.allOf()
-                  : derivePages(changeSet, base, next, directory.resultNow());
+                  : derivePages(changeSet, base, next, directory.resultNow(), change);
             },
             cacheThread);
   }
 
   private CompletableFuture<Void> derivePages(
-      ChangeRecord changeSet, CachedVersion base, CachedVersion next, PageDirectory directory) {
+      ChangeRecord changeSet,
+      CachedVersion base,
+      CachedVersion next,
+      PageDirectory directory,
+      CompletableFuture<Change> change) {
     // The table must be complete before the ids take their part of the metadata budget.
     next.includesStandbyPages |= base.includesStandbyPages;
     controller.versions.addRolePages(next.version, directory);
@@ -176,6 +188,7 @@ public final class VersionDeriver {
               var successor = new Successor(next, ids);
               base.successor = successor;
               controller.index.updateHeapBytes(base);
+              change.complete(new Change(base, ids, keys));
               return CompletableFuture.runAsync(
                   () -> replacePages(base, successor, directory, keys), worker);
             },

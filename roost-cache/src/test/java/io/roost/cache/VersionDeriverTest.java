@@ -114,6 +114,28 @@ final class VersionDeriverTest {
         .isBetween(cachedBytes, cachedBytes + 4096);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missesDuringADerivationReadTheStoreOnlyWithoutAChangeSet(boolean hasChangeSet) {
+    var random = new SplittableRandom(1);
+    loadFirstVersion(createSpreadIds(random, 1_000_000));
+    SegmentVersion next = publishChange(createSpreadIds(random, 100));
+    changeSets.values().removeIf(_ -> !hasChangeSet);
+    int[] ids = changedIds.toArray();
+
+    deriver.onNewVersion(next);
+    List<CompletableFuture<Boolean>> answers =
+        IntStream.of(ids).mapToObj(id -> fixture.cache.load(next, id)).toList();
+    fixture.runTasks();
+
+    assertThat(answers.stream().map(CompletableFuture::resultNow))
+        .isEqualTo(IntStream.of(ids).mapToObj(contents.getLast()::contains).toList());
+    assertThat(fixture.readBytes == next.object().directoryLength()).isEqualTo(hasChangeSet);
+    assertThat(fixture.cache.getStatistics().pageCount())
+        .isLessThanOrEqualTo((hasChangeSet ? 1L : 2L) * countPages(next));
+    assertAnswers(random);
+  }
+
   @Test
   void aVersionWithoutAChangeSetIsPrefetched() {
     var random = new SplittableRandom(1);

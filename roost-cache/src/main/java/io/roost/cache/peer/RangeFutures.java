@@ -11,7 +11,7 @@ public final class RangeFutures {
   private RangeFutures() {}
 
   /** Completes {@code target} like {@code source}, and discards that if the target fails first. */
-  static void forwardResult(
+  public static void forwardResult(
       CompletableFuture<FetchedRange> source, CompletableFuture<FetchedRange> target) {
     var _ =
         source.whenComplete((range, failure) -> {
