@@ -176,6 +176,9 @@ final class CacheController {
 
   /** Call once for each request that missed, after counting its probes. */
   void observeMiss(CachedVersion cached) {
+    if (cached.rankWeight < 1) {
+      var _ = versions.switches.updateWeights(cached.version.segment());
+    }
     if (popularity.detectSurge(cached) || cached.history.estimatedHitCount == 0) {
       versions.rateVersion(cached);
     }

@@ -67,14 +67,14 @@ public final class CacheWarmer {
         cache.cacheThread);
   }
 
-  /** Reports the announced probes, which also keeps pinned versions, and ends announcements. */
+  /** Reports the announced probes, and ends announcements. */
   static void runTick(CacheController controller) {
     controller.ranker.announcements.runTick((operand, probeCount, hasExpired) -> {
       CachedVersion cached = findVersion(controller, operand);
       if (cached != null && hasExpired) {
         controller.versions.rateVersion(cached);
-      } else if (cached != null) {
-        controller.counter.reportLoad(cached, probeCount, probeCount);
+      } else if (cached != null && probeCount > 0) {
+        controller.counter.reportAnnouncedLoad(cached, probeCount);
       }
     });
   }

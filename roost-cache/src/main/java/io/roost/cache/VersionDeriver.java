@@ -188,6 +188,7 @@ public final class VersionDeriver {
               var successor = new Successor(next, ids);
               base.successor = successor;
               controller.index.updateHeapBytes(base);
+              var _ = controller.versions.switches.updateWeights(next.version.segment());
               change.complete(new Change(base, ids, keys));
               return CompletableFuture.runAsync(
                   () -> replacePages(base, successor, directory, keys), worker);

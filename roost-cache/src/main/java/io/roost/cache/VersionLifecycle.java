@@ -40,6 +40,7 @@ final class VersionLifecycle {
   private record Retirement(CachedVersion version, int tick) {}
 
   final Prefetcher prefetcher;
+  final VersionSwitches switches;
   private final Queue<Retirement> retirements = new ArrayDeque<>();
   private final CacheClock clock;
   private final VersionIndex index;
@@ -65,6 +66,7 @@ final class VersionLifecycle {
     this.ranker = ranker;
     this.queue = queue;
     this.directoryLoader = directoryLoader;
+    switches = new VersionSwitches(clock, index, this::rateVersion);
     prefetcher =
         new Prefetcher(
             index,
@@ -90,6 +92,7 @@ final class VersionLifecycle {
       popularity.startHistory(cached, isNewest ? newest : null);
       if (newest != null) {
         markReplaced(isNewest ? newest : cached);
+        switches.startSwitch(cached);
       }
     }
     return cached;
@@ -171,14 +174,15 @@ final class VersionLifecycle {
     while (!retirements.isEmpty() && retirements.element().tick <= clock.getTick()) {
       CachedVersion cached = retirements.remove().version;
       cached.isRetired = true;
-      if (clock.getTick() - cached.lastProbeTick >= CacheClock.TICKS_PER_SECOND) {
+      if (!cached.isAnnouncedPin
+          && clock.getTick() - cached.lastProbeTick >= CacheClock.TICKS_PER_SECOND) {
         popularity.clearHistory(cached);
         removeVersion(cached);
         rateVersion(cached);
       }
     }
     long freedBytes = initialBytes - queue.getCachedBytes();
-    if (freedBytes > queue.getCapacityBytes() / 100) {
+    if (switches.updateWeights() || freedBytes > queue.getCapacityBytes() / 100) {
       prefetcher.considerAllVersions();
     }
   }

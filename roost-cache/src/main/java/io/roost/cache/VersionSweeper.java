@@ -41,7 +41,7 @@ final class VersionSweeper {
     }
     if (cached.history.hitCount == 0
         && cached.pinCount == 0
-        && !cached.isAnnounced
+        && !cached.isAnnouncedPin
         && cached.isRetired) {
       versions.removeVersion(cached);
     }

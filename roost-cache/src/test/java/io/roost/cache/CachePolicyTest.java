@@ -99,6 +99,29 @@ class CachePolicyTest {
   }
 
   @Test
+  void aNewVersionInAFullCacheTakesTheRoomOfTheOldOneAtTheSwitch() {
+    fixture = new CacheFixture(16 << 20, 4 << 20);
+    SegmentVersion hot = addObject("hot", 1, 3_000_000);
+    SegmentVersion other = addObject("other", 1, 4_000_000);
+    var _ = fixture.applyRate(hot, 1000);
+    var _ = fixture.applyRate(other, 400);
+    assertThat(runTicks(1) + runTicks(50, hot, other)).isZero();
+    int[] hotKeys = fixture.listCachedKeys(hot);
+    int[] otherKeys = fixture.listCachedKeys(other);
+
+    SegmentVersion next = fixture.copyObject("hot", 2, hot);
+    fixture.readBytes = 0;
+    fixture.cache.onNewVersion(next);
+    assertThat(runTicks(10, hot, other)).isZero();
+    assertThat(fixture.listCachedKeys(next)).hasSizeBetween(1, hotKeys.length / 2);
+
+    runTicks(3, next, other);
+    assertThat(fixture.listCachedKeys(next)).isEqualTo(hotKeys);
+    assertThat(fixture.listCachedKeys(other)).isEqualTo(otherKeys);
+    assertThat(fixture.readBytes).isLessThanOrEqualTo(next.object().length());
+  }
+
+  @Test
   void loadsEveryVersionOfASegmentThatIsPublishedFasterThanReadersSwitch() {
     List<SegmentVersion> versions = new ArrayList<>(List.of(addObject("a", 1, 150_000)));
     runTicks(100, versions.getFirst());

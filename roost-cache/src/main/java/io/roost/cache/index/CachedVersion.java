@@ -68,8 +68,14 @@ public final class CachedVersion {
   /** Whether it is an operand of an announced send. */
   public boolean isAnnounced;
 
+  /** Whether the announcement names this very version, and so keeps it after it is replaced. */
+  public boolean isAnnouncedPin;
+
   /** The announcement's budget covers the replica pages that start below this chunk key. */
   public int announcedKeyCount;
+
+  /** The factor of its hit rates in its pages' ranks, which is below 1 only around a switch. */
+  public float rankWeight = 1;
 
   public int lastProbeTick;
   public int nextRatingTick;

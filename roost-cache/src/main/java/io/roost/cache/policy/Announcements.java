@@ -93,12 +93,14 @@ public final class Announcements {
   void updateVersion(
       CachedVersion version, IntToDoubleFunction measuredRates, IntUnaryOperator cachedLengths) {
     version.isAnnounced = false;
+    version.isAnnouncedPin = false;
     version.announcedKeyCount = 0;
     if (announcements.isEmpty()) {
       return;
     }
     String segment = version.version.segment();
     Announcement announcement = announcements.get(new Operand(segment, version.version.version()));
+    version.isAnnouncedPin = announcement != null;
     if (announcement == null && !version.isRetired) {
       announcement = announcements.get(new Operand(segment, CURRENT_VERSION));
     }

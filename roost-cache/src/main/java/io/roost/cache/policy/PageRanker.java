@@ -166,7 +166,8 @@ public final class PageRanker {
     if (page != null && page.pinCount > 0) {
       return EvictionQueue.MAX_RANK;
     }
-    return EvictionQueue.getRank(getHitRate(version, entry) / estimateCachedLength(version, entry));
+    return EvictionQueue.getRank(
+        version.rankWeight * getHitRate(version, entry) / estimateCachedLength(version, entry));
   }
 
   private int estimateCachedLength(CachedVersion version, int entry) {

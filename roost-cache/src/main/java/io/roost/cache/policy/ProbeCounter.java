@@ -97,6 +97,13 @@ public final class ProbeCounter {
     }
   }
 
+  /** Reports probes that have been announced, which do not show that the version is in use. */
+  public void reportAnnouncedLoad(CachedVersion version, int probeCount) {
+    int lastProbeTick = version.lastProbeTick;
+    reportLoad(version, probeCount, probeCount);
+    version.lastProbeTick = lastProbeTick;
+  }
+
   /** Passes on the versions whose counts have outgrown their estimates. */
   public void drainOutdatedVersions(Consumer<CachedVersion> consumer) {
     while (!outdatedVersions.isEmpty()) {
