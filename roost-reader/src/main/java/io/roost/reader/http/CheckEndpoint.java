@@ -1,5 +1,8 @@
 package io.roost.reader.http;
 
+import static java.util.Objects.requireNonNull;
+
+import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RequestClass;
 import io.roost.query.check.BatchEvaluator;
@@ -11,13 +14,28 @@ import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.QueryParameters;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Answers {@code /v1/contains}. One event loop owns an instance. */
+/**
+ * Answers {@code /v1/contains}. One event loop owns an instance.
+ *
+ * <p>The single checks of different connections wait for {@link #answerSingleChecks}, at most until
+ * the end of the event loop's round, so that their DRAM accesses overlap.
+ */
 final class CheckEndpoint {
+  private static final int CAPACITY = 32;
+
   private final CheckEngine engine;
   private final BatchEvaluator evaluator;
+  private final BatchBodyParser parser = new BatchBodyParser();
   private final CheckResponseEncoder encoder = new CheckResponseEncoder();
+
+  private final Exchange[] exchanges = new Exchange[CAPACITY];
+  private final PreparedExpression[] expressions = new PreparedExpression[CAPACITY];
+  private final @Nullable ResolvedVersions[] versions = new ResolvedVersions[CAPACITY];
+  private final int[] ids = new int[CAPACITY];
+  private final byte[] results = new byte[CAPACITY];
+  private int count;
 
   CheckEndpoint(CheckEngine engine, BatchEvaluator evaluator) {
     this.engine = engine;
@@ -26,51 +44,89 @@ final class CheckEndpoint {
 
   void checkId(QueryParameters parameters, Exchange exchange) {
     PreparedExpression prepared = engine.prepare(parameters.getRequired("q"));
-    int[] ids = {Ids.parseId("id", parameters.getRequired("id"))};
-    answerCheck(prepared, ids, false, exchange);
+    addSingleCheck(prepared, Ids.parseId("id", parameters.getRequired("id")), exchange);
   }
 
   void checkId(CheckRequestMatcher matcher, Exchange exchange) {
     PreparedExpression prepared =
         engine.prepare(matcher.getExpression(), 0, matcher.getExpressionLength());
-    answerCheck(prepared, new int[] {matcher.getId()}, false, exchange);
+    addSingleCheck(prepared, matcher.getId(), exchange);
   }
 
-  void checkIds(ContainsBody body, Exchange exchange) {
-    answerCheck(engine.prepare(body.expression()), body.ids(), true, exchange);
+  private void addSingleCheck(PreparedExpression prepared, int id, Exchange exchange) {
+    exchanges[count] = exchange;
+    expressions[count] = prepared;
+    ids[count++] = id;
+    if (count == CAPACITY) {
+      answerSingleChecks();
+    }
   }
 
-  private void answerCheck(
-      PreparedExpression prepared, int[] ids, boolean isBatch, Exchange exchange) {
+  void answerSingleChecks() {
+    int checkCount = count;
+    if (checkCount == 0) {
+      return;
+    }
+    count = 0;
+    int index = 0;
+    try {
+      evaluator.resolveAll(expressions, checkCount, versions);
+      evaluator.checkAll(expressions, versions, ids, checkCount, results);
+      for (; index < checkCount; index++) {
+        if (results[index] == Expression.UNKNOWN) {
+          startSingleCheck(expressions[index], versions[index], ids[index], exchanges[index]);
+        } else {
+          sendMember(
+              results[index] == Expression.TRUE, requireNonNull(versions[index]), exchanges[index]);
+        }
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      for (; index < checkCount; index++) {
+        exchanges[index].getConnection().handleFailure(failure);
+      }
+    }
+  }
+
+  private void startSingleCheck(
+      PreparedExpression prepared, @Nullable ResolvedVersions resolved, int id, Exchange exchange) {
+    var context = exchange.createContext(RequestClass.CHECK);
+    exchange.awaitResult(
+        Operation.CHECK,
+        resolved == null
+            ? engine.check(context, prepared, RequestedVersions.NONE, new int[] {id}, true)
+            : engine.checkResolved(context, prepared, resolved, id, true),
+        result -> sendMember(result.isMember(0), result.versions(), exchange));
+  }
+
+  void checkIds(ReceivedRequest request, Exchange exchange) {
+    PreparedExpression prepared = engine.prepare(parser.parseBody(request));
+    int idCount = parser.getIdCount();
     CompletableFuture<CheckResult> pending =
         evaluator.check(
-            () -> exchange.createContext(ids.length > 1 ? RequestClass.BATCH : RequestClass.CHECK),
+            () -> exchange.createContext(idCount > 1 ? RequestClass.BATCH : RequestClass.CHECK),
             prepared,
             RequestedVersions.NONE,
-            ids,
-            ids.length,
+            parser.getIds(),
+            idCount,
             true);
     if (pending == null) {
-      sendAnswer(evaluator::isMember, ids.length, isBatch, evaluator.getVersions(), exchange);
+      sendMembers(evaluator.getMembers(), idCount, evaluator.getVersions(), exchange);
     } else {
       exchange.awaitResult(
           Operation.CHECK,
           pending,
-          result -> sendAnswer(result::isMember, ids.length, isBatch, result.versions(), exchange));
+          result -> sendMembers(result.members(), idCount, result.versions(), exchange));
     }
   }
 
-  private void sendAnswer(
-      IntPredicate isMember,
-      int idCount,
-      boolean isBatch,
-      ResolvedVersions versions,
-      Exchange exchange) {
-    if (isBatch) {
-      encoder.encodeMembers(isMember, idCount, versions);
-    } else {
-      encoder.encodeMember(isMember.test(0), versions);
-    }
+  private void sendMember(boolean isMember, ResolvedVersions resolved, Exchange exchange) {
+    encoder.encodeMember(isMember, resolved);
+    exchange.sendCheckResponse(encoder);
+  }
+
+  private void sendMembers(
+      long[] members, int idCount, ResolvedVersions resolved, Exchange exchange) {
+    encoder.encodeMembers(members, idCount, resolved);
     exchange.sendCheckResponse(encoder);
   }
 }

@@ -10,7 +10,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,9 @@ final class CheckResponseEncoder {
 
   private byte[] bytes = new byte[0];
   private int length;
+  private @Nullable ResolvedVersions lastVersions;
+  private byte[] lastVersionsText = new byte[0];
+  private int lastVersionsLength;
 
   /** Replaces the body with the answer to {@code GET /v1/contains}. */
   void encodeMember(boolean isMember, ResolvedVersions versions) {
@@ -37,7 +39,7 @@ final class CheckResponseEncoder {
   }
 
   /** Replaces the body with the answer to {@code POST /v1/contains}. */
-  void encodeMembers(IntPredicate isMember, int idCount, ResolvedVersions versions) {
+  void encodeMembers(long[] members, int idCount, ResolvedVersions versions) {
     length = 0;
     appendText("{\"members\":[");
     reserveBytes(idCount * MAX_ELEMENT_LENGTH + Long.BYTES);
@@ -45,7 +47,7 @@ final class CheckResponseEncoder {
     int offset = length;
     for (int index = 0; index < idCount; index++) {
       // Answers are unpredictable, so this has no branch.
-      int bit = isMember.test(index) ? 1 : 0;
+      int bit = (int) (members[index >>> 6] >>> index) & 1;
       LONGS.set(target, offset, FALSE_ELEMENT + bit * (TRUE_ELEMENT - FALSE_ELEMENT));
       offset += MAX_ELEMENT_LENGTH - bit;
     }
@@ -74,7 +76,25 @@ final class CheckResponseEncoder {
     output.writeBytes(bytes, bodyLength, length - bodyLength).writeBytes(bytes, 0, bodyLength);
   }
 
+  @SuppressWarnings("ReferenceEquality") // An expression reuses its resolution.
   private void appendVersions(ResolvedVersions versions) {
+    int start = length;
+    if (versions == lastVersions) {
+      reserveBytes(lastVersionsLength);
+      System.arraycopy(lastVersionsText, 0, bytes, start, lastVersionsLength);
+      length += lastVersionsLength;
+      return;
+    }
+    formatVersions(versions);
+    if (lastVersionsText.length < length - start) {
+      lastVersionsText = new byte[length - start];
+    }
+    lastVersionsLength = length - start;
+    System.arraycopy(bytes, start, lastVersionsText, 0, lastVersionsLength);
+    lastVersions = versions;
+  }
+
+  private void formatVersions(ResolvedVersions versions) {
     for (int index = 0; index < versions.getSegmentCount(); index++) {
       appendText(index == 0 ? ",\"versions\":{\"" : ",\"");
       appendText(versions.getVersion(index).segment());

@@ -3,7 +3,8 @@ package io.roost.reader.http;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
-import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,17 +19,21 @@ record ContainsBody(String expression, int[] ids) {
 
   /** Parses {@code {"q": EXPR, "ids": [...]}}, or throws {@code invalid_argument}. */
   static ContainsBody parse(byte[] body) {
-    return parseObject(body, "ids");
+    return parseObject(() -> JSON.createParser(ObjectReadContext.empty(), body), "ids");
+  }
+
+  static ContainsBody parse(String body) {
+    return parseObject(() -> JSON.createParser(ObjectReadContext.empty(), body), "ids");
   }
 
   /** Parses {@code {"q": EXPR, "id": N}}, or throws {@code invalid_argument}. */
   static ContainsBody parseSingleId(byte[] body) {
-    return parseObject(body, "id");
+    return parseObject(() -> JSON.createParser(ObjectReadContext.empty(), body), "id");
   }
 
-  private static ContainsBody parseObject(byte[] body, String idProperty) {
+  private static ContainsBody parseObject(Supplier<JsonParser> parser, String idProperty) {
     boolean isBatch = idProperty.equals("ids");
-    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), body)) {
+    try (JsonParser json = parser.get()) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw createError(isBatch, "it is not a JSON object");
       }
@@ -41,10 +46,7 @@ record ContainsBody(String expression, int[] ids) {
         } else if (name.equals(idProperty)
             && ids == null
             && isBatch == (value == JsonToken.START_ARRAY)) {
-          ids =
-              isBatch
-                  ? parseIds(json, Math.min(body.length / 2, Ids.MAX_BATCH_SIZE))
-                  : new int[] {Ids.parseId("id", json.getString())};
+          ids = isBatch ? parseIds(json) : new int[] {Ids.parseId("id", json.getString())};
         } else {
           throw createError(
               isBatch, Arguments.quoteValue(name) + " is unknown, repeated or of the wrong type");
@@ -63,18 +65,17 @@ record ContainsBody(String expression, int[] ids) {
     }
   }
 
-  private static int[] parseIds(JsonParser json, int maxIdCount) {
-    int[] ids = new int[maxIdCount];
-    int idCount = 0;
-    for (JsonToken token; (token = json.nextToken()) != JsonToken.END_ARRAY; ) {
-      Ids.checkBatchSize(idCount + 1);
-      boolean fitsLong = token == JsonToken.VALUE_NUMBER_INT && json.getStringLength() < 19;
-      ids[idCount++] =
+  private static int[] parseIds(JsonParser json) {
+    IntStream.Builder ids = IntStream.builder();
+    for (int idCount = 1; json.nextToken() != JsonToken.END_ARRAY; idCount++) {
+      Ids.checkBatchSize(idCount);
+      boolean fitsLong = json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getStringLength() < 19;
+      ids.add(
           fitsLong
               ? Ids.checkId("an element of ids", json.getLongValue())
-              : Ids.parseId("an element of ids", json.getString());
+              : Ids.parseId("an element of ids", json.getString()));
     }
-    return Arrays.copyOf(ids, idCount);
+    return ids.build().toArray();
   }
 
   private static RoostException createError(boolean isBatch, String reason) {

@@ -74,6 +74,10 @@ final class Exchange {
     this.cleanup = onEnd;
   }
 
+  Connection getConnection() {
+    return connection;
+  }
+
   /** Returns the instance of this connection's event loop. */
   CheckEndpoint getCheckEndpoint() {
     return frontEnd.checkEndpoint;

@@ -35,7 +35,7 @@ public final class HttpApi {
   private static final int MAX_LIST_LIMIT = 1000;
 
   private interface Handler {
-    void handle(QueryParameters parameters, byte[] body, Exchange exchange);
+    void handle(QueryParameters parameters, ReceivedRequest request, Exchange exchange);
   }
 
   /** An operation and the query parameters that it accepts. */
@@ -59,8 +59,8 @@ public final class HttpApi {
             "id"));
     routes.put(
         "POST /v1/contains",
-        new Route((_, body, exchange) ->
-            exchange.getCheckEndpoint().checkIds(ContainsBody.parse(body), exchange)));
+        new Route(
+            (_, request, exchange) -> exchange.getCheckEndpoint().checkIds(request, exchange)));
     routes.put(
         "GET /v1/explain",
         new Route(
@@ -71,9 +71,9 @@ public final class HttpApi {
             "id"));
     routes.put(
         "POST /v1/explain",
-        new Route((_, body, exchange) -> {
-          ContainsBody request = ContainsBody.parseSingleId(body);
-          explainId(request.expression(), request.ids()[0], exchange);
+        new Route((_, request, exchange) -> {
+          ContainsBody body = ContainsBody.parseSingleId(request.copyBody());
+          explainId(body.expression(), body.ids()[0], exchange);
         }));
     routes.put(
         "GET /v1/count",
@@ -105,7 +105,8 @@ public final class HttpApi {
             "to"));
     routes.put(
         "POST /v1/warm",
-        new Route((_, body, exchange) -> new WarmEndpoint(services).warmOperands(body, exchange)));
+        new Route((_, request, exchange) ->
+            new WarmEndpoint(services).warmOperands(request.copyBody(), exchange)));
     routes.put(
         "GET /v1/segments",
         new Route(
@@ -141,7 +142,7 @@ public final class HttpApi {
             "A reader has no endpoint " + Arguments.quoteValue(method + " " + path));
       }
       parameters.allowOnly(route.parameterNames());
-      route.handler().handle(parameters, request.body(), exchange);
+      route.handler().handle(parameters, request, exchange);
     } catch (RuntimeException failure) {
       exchange.sendError(RoostException.from(failure));
     }

@@ -107,7 +107,15 @@ final class HttpSession implements Session {
   }
 
   private boolean canDecode(ByteBuf input) {
+    if (isBlocked() && input.isReadable()) {
+      writeDeferredReplies();
+    }
     return !isBlocked() && input.isReadable() && connection.isWritable();
+  }
+
+  @Override
+  public void writeDeferredReplies() {
+    frontEnd.checkEndpoint.answerSingleChecks();
   }
 
   private @Nullable ReceivedRequest decodeRequest(
@@ -158,6 +166,7 @@ final class HttpSession implements Session {
 
   @Override
   public void writeFatalError(RoostException error) {
+    writeDeferredReplies();
     frontEnd.services.requestMetrics().recordError(error);
     if (exchange == null || !exchange.isStreaming()) {
       FullHttpResponse response = HttpResponses.createError(error);
@@ -168,6 +177,7 @@ final class HttpSession implements Session {
 
   @Override
   public void close() {
+    writeDeferredReplies();
     if (exchange != null) {
       exchange.releaseResources();
     }

@@ -3,7 +3,6 @@ package io.roost.reader.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -16,8 +15,8 @@ import io.netty.util.ReferenceCountUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +41,16 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private final List<Object> decoded = new ArrayList<>(2);
   private @Nullable HttpRequest head;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+  private byte[] body = new byte[ReceivedRequest.PADDING_BYTES];
+  private int bodyLength;
   private int consumedBytes;
 
   RequestDecoder() {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES));
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_BODY_BYTES));
   }
 
   /**
@@ -86,8 +87,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   }
 
   int getRetainedBytes() {
-    int headerBytes = Math.min(consumedBytes - body.size(), MAX_HEADER_BYTES);
-    return OWN_BYTES + BUFFER_EXPANSION * consumedBytes + HEADER_EXPANSION * headerBytes;
+    int headerBytes = Math.min(consumedBytes - bodyLength, MAX_HEADER_BYTES);
+    return OWN_BYTES
+        + body.length
+        + BUFFER_EXPANSION * (consumedBytes - bodyLength)
+        + HEADER_EXPANSION * headerBytes;
   }
 
   private @Nullable ReceivedRequest addPart(HttpObject part, Consumer<HttpRequest> headListener) {
@@ -100,17 +104,28 @@ final class RequestDecoder extends HttpRequestDecoder {
       headListener.accept(request);
     }
     if (part instanceof HttpContent content && content.content().isReadable()) {
-      checkBodySize((long) body.size() + content.content().readableBytes());
-      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      appendBody(content.content());
     }
     if (!(part instanceof LastHttpContent)) {
       return null;
     }
-    var request = new ReceivedRequest(requireNonNull(head), body.toByteArray());
+    body[bodyLength] = 0;
+    var request = new ReceivedRequest(requireNonNull(head), body, bodyLength);
     head = null;
-    body = new ByteArrayOutputStream(0);
+    bodyLength = 0;
     consumedBytes = 0;
     return request;
+  }
+
+  private void appendBody(ByteBuf content) {
+    int end = bodyLength + content.readableBytes();
+    checkBodySize(end);
+    if (end + ReceivedRequest.PADDING_BYTES > body.length) {
+      int capacity = Math.min(BUFFER_EXPANSION * end, MAX_BODY_BYTES);
+      body = Arrays.copyOf(body, capacity + ReceivedRequest.PADDING_BYTES);
+    }
+    content.readBytes(body, bodyLength, end - bodyLength);
+    bodyLength = end;
   }
 
   private static void checkBodySize(long byteCount) {
