@@ -125,7 +125,7 @@ final class ReaderCommand implements Callable<Integer> {
     if (warmUpSeconds > 0) {
       ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds));
     }
-    var server = new ReaderServer(settings, diskSettings, location::open);
+    var server = new ReaderServer(settings, diskSettings, location::openForPolling);
     server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(

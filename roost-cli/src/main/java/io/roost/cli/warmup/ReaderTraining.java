@@ -36,7 +36,8 @@ final class ReaderTraining {
         var reader =
             new ReaderServer(
                 SampleFleet.createSettings(""),
-                StoreLocation.parse("s3://training", store.getEndpoint().toString())::open)) {
+                StoreLocation.parse("s3://training", store.getEndpoint().toString())
+                    ::openForPolling)) {
       Polling.waitUntil(reader::isReady);
       URI metrics = URI.create("http://" + reader.getAddress() + "/metrics");
       metrics.toURL().openConnection(Proxy.NO_PROXY).getInputStream().close();

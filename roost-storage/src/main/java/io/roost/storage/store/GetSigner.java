@@ -17,11 +17,11 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Builds signed ranged GET requests for one bucket. Thread-safe.
+ * Builds signed GET requests for one bucket. Thread-safe.
  *
- * <p>Signature Version 4 does not require {@code Range} to be signed, and S3 accepts a signature
- * for 15 minutes, so reads of one object share a signature until the credentials or the known clock
- * skew change.
+ * <p>Signature Version 4 does not require {@code Range} or {@code If-None-Match} to be signed, and
+ * S3 accepts a signature for 15 minutes, so reads of one object share a signature until the
+ * credentials or the known clock skew change.
  */
 final class GetSigner {
   private static final long SIGNATURE_TTL_NANOS = Duration.ofSeconds(30).toNanos();
@@ -50,8 +50,8 @@ final class GetSigner {
     this.credentials = credentials;
   }
 
-  /** Returns the HTTP/1.1 request for {@code range}, given as {@code FIRST-LAST}. */
-  String createRequest(String key, String range) {
+  /** Returns the HTTP/1.1 request with {@code unsignedHeaders}, each of which ends with CRLF. */
+  String createRequest(String key, String unsignedHeaders) {
     int index = key.hashCode() & (CACHE_SIZE - 1);
     long now = System.nanoTime();
     AwsCredentials identity = credentials.getCredentials();
@@ -65,7 +65,7 @@ final class GetSigner {
       head = new SignedHead(key, signHead(key, identity, skew), now, identity, skew);
       cache.set(index, head);
     }
-    return head.text() + "Range: bytes=" + range + "\r\n\r\n";
+    return head.text() + unsignedHeaders + "\r\n";
   }
 
   /** Returns how far this process's clock is ahead of the store's. */

@@ -15,21 +15,24 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
+import org.apache.hc.core5.http.message.MessageSupport;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Sends ranged GETs without the SDK's request pipeline, which costs several times the transfer of a
- * page (journal/ranged-reads.md). Thread-safe. Interrupting a thread aborts its request.
+ * Sends GETs without the SDK's request pipeline, which costs several times the transfer of a page
+ * (journal/ranged-reads.md). Thread-safe. Interrupting a thread aborts its request.
  *
  * <p>A connection is reused only after its response was read to the end. A request that gets no
  * response on a reused connection is repeated once on a new one, because servers close idle
@@ -39,6 +42,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class RangeClient implements AutoCloseable {
   private static final int MAX_ERROR_LENGTH = 16 << 10;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]{1,100})</Code>");
+  private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([ -;=-~]{1,500})<");
 
   /** A request without progress for this long makes the connections that were idle suspect. */
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
@@ -91,12 +95,37 @@ final class RangeClient implements AutoCloseable {
   }
 
   private Exchange startExchange(String key, long offset, long length, boolean isBodyDeferred) {
-    String range = offset + "-" + (offset + length - 1);
+    return startExchange(
+        key,
+        "Range: bytes=" + offset + "-" + (offset + length - 1) + "\r\n",
+        isBodyDeferred,
+        (exchange, response) ->
+            S3Replies.checkRange(findHeader(response, "Content-Range"), offset, length));
+  }
+
+  /**
+   * Reads a whole object. As with the SDK, a match of {@code knownEtag} is a failure with status
+   * 304.
+   */
+  StoredObject readObject(String key, @Nullable String knownEtag) {
+    String condition = knownEtag == null ? "" : "If-None-Match: " + knownEtag + "\r\n";
+    try (Exchange exchange = startExchange(key, condition, false, Exchange::receiveObject)) {
+      return Objects.requireNonNull(exchange.object);
+    }
+  }
+
+  /** Checks a 2xx response, and may read its body, within the timeout of its headers. */
+  private interface ResponseHandler {
+    void handleResponse(Exchange exchange, HttpResponse response) throws IOException;
+  }
+
+  private Exchange startExchange(
+      String key, String headers, boolean isBodyDeferred, ResponseHandler handler) {
     try {
-      String request = signer.createRequest(key, range);
+      String request = signer.createRequest(key, headers);
       var exchange = new Exchange(key, pool.acquireConnection(timeout), isBodyDeferred);
       try {
-        exchange.receiveHeaders(request, offset, length);
+        exchange.receiveHeaders(request, handler);
       } catch (RuntimeException | Error failure) {
         exchange.close();
         throw failure;
@@ -110,6 +139,19 @@ final class RangeClient implements AutoCloseable {
   @Override
   public void close() {
     pool.close();
+  }
+
+  private static @Nullable String findHeader(HttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    return header == null ? null : header.getValue();
+  }
+
+  private static SdkHttpResponse convertHead(HttpResponse response) {
+    SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(response.getCode());
+    response
+        .headerIterator()
+        .forEachRemaining(header -> head.appendHeader(header.getName(), header.getValue()));
+    return head.build();
   }
 
   private StoreException createError(
@@ -128,6 +170,7 @@ final class RangeClient implements AutoCloseable {
     private boolean isKeepAlive;
     private boolean isBodyConsumed;
     private boolean isClosed;
+    private @Nullable StoredObject object;
 
     Exchange(String key, HttpConnection connection, boolean isBodyDeferred) {
       this.key = key;
@@ -135,22 +178,37 @@ final class RangeClient implements AutoCloseable {
       this.isBodyDeferred = isBodyDeferred;
     }
 
-    void receiveHeaders(String request, long offset, long length) {
+    void receiveHeaders(String request, ResponseHandler handler) {
       Future<?> timer = startTimer();
       try {
         HttpResponse response = sendRequest(request);
-        contentLength = DefaultContentLengthStrategy.INSTANCE.determineLength(response);
+        contentLength =
+            MessageSupport.canResponseHaveBody(response)
+                ? DefaultContentLengthStrategy.INSTANCE.determineLength(response)
+                : 0;
         isKeepAlive = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
         if (response.getCode() / 100 != 2) {
           throw readError(response);
         }
-        Header contentRange = response.getFirstHeader("Content-Range");
-        S3Replies.checkRange(contentRange == null ? null : contentRange.getValue(), offset, length);
+        handler.handleResponse(this, response);
       } catch (IOException | HttpException failure) {
         throw createTransportError(failure);
       } finally {
         timer.cancel(false);
       }
+    }
+
+    void receiveObject(HttpResponse response) throws IOException {
+      String modified = findHeader(response, "Last-Modified");
+      var reply =
+          GetObjectResponse.builder()
+              .eTag(findHeader(response, "ETag"))
+              .lastModified(modified == null ? null : DateUtils.parseStandardDate(modified));
+      reply.sdkHttpResponse(convertHead(response));
+      GetObjectResponse checked = S3Replies.checkResult(reply.build());
+      byte[] content = connection.openBody(contentLength).readAllBytes();
+      isBodyConsumed = true;
+      object = new StoredObject(content, checked.eTag(), checked.lastModified());
     }
 
     @Override
@@ -234,13 +292,12 @@ final class RangeClient implements AutoCloseable {
       int status = response.getCode();
       byte[] body = connection.openBody(contentLength).readNBytes(MAX_ERROR_LENGTH);
       isBodyConsumed = status >= 300 && body.length < MAX_ERROR_LENGTH;
-      Matcher matcher = ERROR_CODE.matcher(new String(body, StandardCharsets.ISO_8859_1));
+      String text = new String(body, StandardCharsets.ISO_8859_1);
+      Matcher matcher = ERROR_CODE.matcher(text);
+      Matcher message = ERROR_MESSAGE.matcher(text);
       String code = matcher.find() ? matcher.group(1) : null;
-      SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(status);
-      response
-          .headerIterator()
-          .forEachRemaining(header -> head.appendHeader(header.getName(), header.getValue()));
-      var details = AwsErrorDetails.builder().errorCode(code).sdkHttpResponse(head.build()).build();
+      var details =
+          AwsErrorDetails.builder().errorCode(code).sdkHttpResponse(convertHead(response)).build();
       AwsServiceException error =
           S3Exception.builder()
               .statusCode(status)
@@ -251,7 +308,11 @@ final class RangeClient implements AutoCloseable {
       return createError(
           S3Replies.classifyFailure(error),
           key,
-          "status " + status + " " + Objects.toString(code, "without an error code"),
+          "status "
+              + status
+              + " "
+              + Objects.toString(code, "without an error code")
+              + (message.find() ? ": " + message.group(1) : ""),
           error);
     }
 

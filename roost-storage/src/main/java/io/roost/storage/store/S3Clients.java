@@ -46,7 +46,8 @@ final class S3Clients {
 
   private S3Clients() {}
 
-  static ObjectStore open(StoreLocation location, int maxConnections, Duration timeout) {
+  static ObjectStore open(
+      StoreLocation location, int maxConnections, Duration timeout, boolean isForPolling) {
     List<URI> endpoints = location.endpoints();
     Region region = resolveRegion(!endpoints.isEmpty());
     boolean isLoopback =
@@ -58,11 +59,14 @@ final class S3Clients {
             CredentialSources.selectSource(location, isLoopback),
             StoreCredentials.REFRESH_INTERVAL);
     if (endpoints.isEmpty()) {
-      return openEndpoint(location, null, region, credentials, maxConnections, timeout);
+      return openEndpoint(
+          location, null, region, credentials, maxConnections, timeout, isForPolling);
     }
     List<ObjectStore> shards = new ArrayList<>();
     for (URI endpoint : endpoints) {
-      shards.add(openEndpoint(location, endpoint, region, credentials, maxConnections, timeout));
+      shards.add(
+          openEndpoint(
+              location, endpoint, region, credentials, maxConnections, timeout, isForPolling));
     }
     return shards.size() == 1 ? shards.getFirst() : new ShardedObjectStore(shards);
   }
@@ -73,7 +77,8 @@ final class S3Clients {
       Region region,
       StoreCredentials credentials,
       int maxConnections,
-      Duration timeout) {
+      Duration timeout,
+      boolean isForPolling) {
     var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
     var addresses = new AddressRotation(NAME_SERVICE, System::nanoTime);
@@ -114,7 +119,7 @@ final class S3Clients {
         rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }
     }
-    return new S3ObjectStore(client, rangeClient, credentials, location, timeout);
+    return new S3ObjectStore(client, rangeClient, credentials, location, timeout, isForPolling);
   }
 
   /** Returns the URL that precedes an encoded key, by the SDK's endpoint rules. */

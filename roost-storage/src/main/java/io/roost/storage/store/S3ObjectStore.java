@@ -53,14 +53,20 @@ final class S3ObjectStore implements ObjectStore {
   private final StoreLocation location;
   private final String bucket;
   private final Duration requestTimeout;
+  private final boolean isForPolling;
 
-  /** Ranged reads use {@code rangeClient}, or the SDK if it is null. */
+  /**
+   * Ranged reads use {@code rangeClient} unless it is null, and with {@code isForPolling} so do
+   * others.
+   */
   S3ObjectStore(
       S3Client client,
       @Nullable RangeClient rangeClient,
       StoreCredentials credentials,
       StoreLocation location,
-      Duration requestTimeout) {
+      Duration requestTimeout,
+      boolean isForPolling) {
+    this.isForPolling = isForPolling;
     this.rangeClient = rangeClient;
     this.client = client;
     this.credentials = credentials;
@@ -83,41 +89,52 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> get(String key) {
-    return get(key, _ -> {});
+    return toOptional(readObject(key, null, null));
   }
 
   @Override
   public Optional<StoredObject> get(String key, LongConsumer lengthListener) {
-    return readObject(key, null, lengthListener) instanceof StoredObject object
-        ? Optional.of(object)
-        : Optional.empty();
+    return toOptional(readObject(key, null, lengthListener));
+  }
+
+  private static Optional<StoredObject> toOptional(ConditionalRead read) {
+    return read instanceof StoredObject object ? Optional.of(object) : Optional.empty();
   }
 
   @Override
   public ConditionalRead getIfChanged(String key, String etag) {
-    return readObject(key, etag, _ -> {});
+    return readObject(key, etag, null);
+  }
+
+  private StoredObject getWithSdk(
+      String key, @Nullable String knownEtag, @Nullable LongConsumer lengthListener) {
+    GetObjectRequest request = createGet(key, 0).ifNoneMatch(knownEtag).build();
+    return translateFailures(
+        "GET",
+        key,
+        () -> {
+          var object =
+              client.getObject(
+                  request,
+                  (response, body) -> {
+                    if (lengthListener != null) {
+                      lengthListener.accept(
+                          Objects.requireNonNullElse(response.contentLength(), Long.MAX_VALUE));
+                    }
+                    return ResponseTransformer.<GetObjectResponse>toBytes()
+                        .transform(response, body);
+                  });
+          var reply = S3Replies.checkResult(object.response());
+          return new StoredObject(object.asByteArrayUnsafe(), reply.eTag(), reply.lastModified());
+        });
   }
 
   private ConditionalRead readObject(
-      String key, @Nullable String knownEtag, LongConsumer lengthListener) {
-    GetObjectRequest request = createGet(key, 0).ifNoneMatch(knownEtag).build();
+      String key, @Nullable String knownEtag, @Nullable LongConsumer lengthListener) {
     try {
-      return translateFailures(
-          "GET",
-          key,
-          () -> {
-            var object =
-                client.getObject(
-                    request,
-                    (response, body) -> {
-                      lengthListener.accept(
-                          Objects.requireNonNullElse(response.contentLength(), Long.MAX_VALUE));
-                      return ResponseTransformer.<GetObjectResponse>toBytes()
-                          .transform(response, body);
-                    });
-            var reply = S3Replies.checkResult(object.response());
-            return new StoredObject(object.asByteArrayUnsafe(), reply.eTag(), reply.lastModified());
-          });
+      return isForPolling && rangeClient != null && lengthListener == null
+          ? rangeClient.readObject(toAbsoluteKey(key), knownEtag)
+          : getWithSdk(key, knownEtag, lengthListener);
     } catch (StoreException failure) {
       var notModified = S3Replies.findNotModified(failure);
       if (knownEtag != null && notModified.isPresent()) {

@@ -112,7 +112,15 @@ public record StoreLocation(
    *     limits the time without progress.
    */
   public ObjectStore open(int maxConnections, Duration requestTimeout) {
-    return S3Clients.open(this, maxConnections, requestTimeout);
+    return S3Clients.open(this, maxConnections, requestTimeout, false);
+  }
+
+  /**
+   * As {@link #open(int, Duration)}, for a process that polls and seldom writes. Its GETs bypass
+   * the SDK, at a tenth of the CPU time, and so keep no connection open for a write that follows.
+   */
+  public ObjectStore openForPolling(int maxConnections, Duration requestTimeout) {
+    return S3Clients.open(this, maxConnections, requestTimeout, true);
   }
 
   @Override

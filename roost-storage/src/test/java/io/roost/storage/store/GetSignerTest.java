@@ -30,7 +30,7 @@ class GetSignerTest {
     var signer = new GetSigner(bucketUrl, region, credentials);
 
     assertThat(bucketUrl).hasScheme("https");
-    assertThat(signer.createRequest("data/a b\r\n", "0-3"))
+    assertThat(signer.createRequest("data/a b\r\n", "Range: bytes=0-3\r\n"))
         .startsWith("GET " + path + "data/a%20b%0D%0A HTTP/1.1\r\n")
         .contains(
             "Host: " + host + "\r\n",

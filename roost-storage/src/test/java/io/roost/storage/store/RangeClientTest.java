@@ -229,6 +229,22 @@ class RangeClientTest {
   }
 
   @Test
+  void pollsOnOneConnectionAndRefusesATruncatedObject() throws IOException {
+    String head =
+        "ETag: \"1\"\r\nLast-Modified: Fri, 12 Jan 2024 21:44:35 GMT\r\nContent-Length: 4\r\n\r\n";
+    String success = "HTTP/1.1 200 OK\r\n" + head;
+    startPlainServer(
+        success + "data", "HTTP/1.1 304 Not Modified\r\n" + head, success + "da", DISCONNECT);
+    try (ObjectStore polling = location.openForPolling(1, requestTimeout)) {
+      assertThat(polling.get("key").orElseThrow().content()).asString(US_ASCII).isEqualTo("data");
+      assertThat(polling.getIfChanged("key", "\"1\""))
+          .isInstanceOf(ConditionalRead.Unchanged.class);
+      assertFails(Kind.UNAVAILABLE, () -> polling.get("key"));
+    }
+    assertThat(connectionCount).hasValue(1);
+  }
+
+  @Test
   void decodesChunkedBody() throws IOException {
     startPlainServer(
         HEAD + "Transfer-Encoding: chunked\r\n\r\n1\r\nd\r\n3\r\nata\r\n0\r\n\r\n", SUCCESS);

@@ -38,6 +38,8 @@ class S3RepliesTest {
   /** Its bucket's name makes it read ranges through the SDK. */
   @AutoClose ObjectStore sdkStore;
 
+  @AutoClose ObjectStore pollingStore;
+
   private void startServer(int status, String body, String... headers) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -53,14 +55,15 @@ class S3RepliesTest {
           }
         });
     server.start();
-    store = openStore("s3://bucket");
-    sdkStore = openStore("s3://bucket--ol-s3");
+    Duration timeout = Duration.ofSeconds(60);
+    store = createLocation("s3://bucket").open(1, timeout);
+    sdkStore = createLocation("s3://bucket--ol-s3").open(1, timeout);
+    pollingStore = createLocation("s3://bucket").openForPolling(1, timeout);
   }
 
-  private ObjectStore openStore(String url) {
+  private StoreLocation createLocation(String url) {
     return StoreLocation.parse(url, "http://127.0.0.1:" + server.getAddress().getPort())
-        .withCredentials("client", "secret")
-        .open(1, Duration.ofSeconds(60));
+        .withCredentials("client", "secret");
   }
 
   @AfterEach
@@ -72,6 +75,8 @@ class S3RepliesTest {
     Map<String, ThrowingCallable> operations = new LinkedHashMap<>();
     operations.put("get", () -> store.get("key"));
     operations.put("getIfChanged", () -> store.getIfChanged("key", "\"1\""));
+    operations.put("polling get", () -> pollingStore.get("key"));
+    operations.put("polling getIfChanged", () -> pollingStore.getIfChanged("key", "\"1\""));
     operations.put("getRange", () -> readRange(store, "key", 0, 4));
     operations.put("getRange with the SDK", () -> readRange(sdkStore, "key", 0, 4));
     operations.put("openStream", () -> store.openStream("key").close());

@@ -25,7 +25,11 @@ class TestStoreContractTest extends ObjectStoreContract {
   @Override
   ObjectStore createStore() {
     location = startServer();
-    return location.withCredentials("client", TOKEN).open(64, Duration.ofSeconds(60));
+    return openStore(location.withCredentials("client", TOKEN));
+  }
+
+  ObjectStore openStore(StoreLocation authorized) {
+    return authorized.open(64, Duration.ofSeconds(60));
   }
 
   StoreLocation startServer() {
@@ -64,8 +68,8 @@ class TestStoreContractTest extends ObjectStoreContract {
 
       assertFails(Kind.UNAVAILABLE, () -> readRange(store, "key", 0, FIRST.length));
       assertThat(readRange(store, "key", 0, FIRST.length)).isEqualTo(FIRST);
-      assertFails(Kind.UNAVAILABLE, () -> store.get("key"));
-      assertThat(store.get("key")).isPresent();
+      assertFails(Kind.UNAVAILABLE, () -> store.get("key", _ -> {}));
+      assertThat(store.get("key", _ -> {})).isPresent();
     }
   }
 
