@@ -38,7 +38,7 @@ NAMES = ["a", "opted-out", "t42.send:2027-01-10_b", "Z" * 128, "vip", "7"]
 def generate_assignment(generator: random.Random) -> bytes:
     member_count = generator.choice([1, 2, 3, 8, 50])
     zones = generator.choice([[""], ["a", "b", "c"], ["b"] * 6 + ["a", "c", "c", "c"]])
-    is_refined = generator.random() < REFINED_SHARE
+    is_refined = generator.random() < 0.6
     payload = struct.pack("<IfQBH", 1, 0, 9, 2 if is_refined else 1, member_count)
     for index in range(member_count):
         payload += encode_string(f"{index:02}-é{generator.random()}") + encode_string("h:1")
@@ -64,16 +64,13 @@ def generate_assignment(generator: random.Random) -> bytes:
     return payload
 
 
-REFINED_SHARE = 0
-MIN_LAYOUT = 0
-
-
 def test_ranks_the_members_as_the_readers_do(tmp_path: Path) -> None:
     generator = random.Random(1)
     checks = [
-        (generator.choice(NAMES), generator.randint(MIN_LAYOUT, 10), generator.getrandbits(bits))
+        (generator.choice(NAMES), generator.randint(-121, 10), generator.getrandbits(bits))
         for bits in [20, 28, 32] * 20
     ]
+    checks += [(name, layout, id) for layout in range(11) for name, _, id in checks[:3]]
     arguments = " ".join(str(field) for check in checks for field in check)
     requests = "".join(f"{generate_assignment(generator).hex()} {arguments}\n" for _ in range(100))
     command = create_java_command(tmp_path / "Router.java", JAVA_ROUTER)
