@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogTail;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ConditionalRead;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Polls the catalog head and applies its changes to a {@link CatalogState}.
+ * Polls the catalog head, or the tail of a long one, and applies its changes to a {@link
+ * CatalogState}.
  *
  * <p>Polls overlap: a slow one is hedged by starting the next one early. A poll confirms the
  * catalog, as of its send time, only if the head that it saw has been applied completely. One poll
@@ -55,10 +57,14 @@ final class CatalogPoller {
     POLLING
   }
 
-  /** The answers to one poll. The guard, if the store has one, was read first. */
-  private record PollResponse(@Nullable HeadGuard guard, ConditionalRead head) {}
-
-  private record AppliedHead(String etag, @Nullable HeadGuard guard, Timestamp receivedAt) {}
+  /** The head or the tail, and the guard that was read before it. */
+  private record AppliedRead(
+      String key, String etag, @Nullable HeadGuard guard, Timestamp receivedAt) {
+    /** Returns the ETag under which {@code readKey} would prove that nothing has changed. */
+    @Nullable String findEtag(String readKey, @Nullable HeadGuard readGuard) {
+      return key.equals(readKey) && Objects.equals(guard, readGuard) ? etag : null;
+    }
+  }
 
   private final ObjectStore store;
   private final MetadataReader metadata;
@@ -71,7 +77,8 @@ final class CatalogPoller {
   private final RateLimitedLogger warningLogger =
       new RateLimitedLogger(CatalogPoller.class, Level.WARN);
   private final AtomicBoolean wasEmpty = new AtomicBoolean();
-  private volatile @Nullable AppliedHead appliedHead;
+  private volatile @Nullable AppliedRead appliedRead;
+  private volatile boolean readsTail;
   private volatile boolean hasSeenSegment;
   private volatile Phase phase = Phase.STARTING;
 
@@ -107,21 +114,12 @@ final class CatalogPoller {
 
   /** Performs one poll on the calling thread. A failure is counted and logged. */
   void pollHead() {
-    AppliedHead known = appliedHead;
+    AppliedRead known = appliedRead;
     Timestamp sentAt = Timestamp.read(time);
     try {
-      PollResponse response = readHead(known, sentAt);
-      state.confirmStoreReached(sentAt);
-      boolean isApplied =
-          switch (response.head) {
-            case ConditionalRead.Unchanged _ -> true;
-            case ConditionalRead.Missing _ -> {
-              endLoadPhase();
-              yield known == null && isBucketEmpty();
-            }
-            case StoredObject object -> applyHead(object, response.guard, sentAt);
-          };
-      if (isApplied) {
+      HeadGuard guard = sendRequest(sentAt, () -> metadata.beginHeadTransaction().readGuard());
+      if ((readsTail && known != null && guard != null && followTail(known, guard, sentAt))
+          || followHead(known, guard, sentAt)) {
         warnIfEmpty();
         state.confirmCatalog(sentAt);
         if (state.isCatalogFresh(Timestamp.read(time))) {
@@ -168,19 +166,59 @@ final class CatalogPoller {
     }
   }
 
-  private PollResponse readHead(@Nullable AppliedHead known, Timestamp sentAt) {
+  /** Returns false if the tail does not lead to {@code guard}, which was read before it. */
+  private boolean followTail(AppliedRead known, HeadGuard guard, Timestamp sentAt) {
+    if (known.findEtag(CatalogHead.KEY, guard) != null) {
+      return false;
+    }
+    try {
+      return switch (readIfChanged(CatalogTail.KEY, known, guard, sentAt)) {
+        case ConditionalRead.Unchanged _ -> true;
+        case ConditionalRead.Missing _ -> false;
+        case StoredObject object -> applyTail(object, guard);
+      };
+    } catch (RoostException failure) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw failure;
+      }
+      LOGGER.debug("Reading the head instead of {}", CatalogTail.KEY, failure);
+      return false;
+    }
+  }
+
+  private boolean followHead(
+      @Nullable AppliedRead known, @Nullable HeadGuard guard, Timestamp sentAt) {
+    return switch (readIfChanged(CatalogHead.KEY, known, guard, sentAt)) {
+      case ConditionalRead.Unchanged _ -> true;
+      case ConditionalRead.Missing _ -> {
+        endLoadPhase();
+        yield known == null && isBucketEmpty();
+      }
+      case StoredObject object -> applyHead(object, guard, sentAt);
+    };
+  }
+
+  private ConditionalRead readIfChanged(
+      String key, @Nullable AppliedRead known, @Nullable HeadGuard guard, Timestamp sentAt) {
+    String etag = known == null ? null : known.findEtag(key, guard);
+    ConditionalRead read =
+        sendRequest(
+            sentAt,
+            () ->
+                etag != null
+                    ? store.getIfChanged(key, etag)
+                    : store
+                        .get(key)
+                        .map(ConditionalRead.class::cast)
+                        .orElseGet(ConditionalRead.Missing::new));
+    state.confirmStoreReached(sentAt);
+    return read;
+  }
+
+  private <T extends @Nullable Object> T sendRequest(Timestamp sentAt, Supplier<T> request) {
     requestsInFlight.put(Thread.currentThread(), sentAt);
     try {
-      HeadGuard guard = retryIfThrottled(() -> metadata.beginHeadTransaction().readGuard());
-      return new PollResponse(
-          guard,
-          retryIfThrottled(() ->
-              known != null && Objects.equals(guard, known.guard)
-                  ? store.getIfChanged(CatalogHead.KEY, known.etag)
-                  : store
-                      .get(CatalogHead.KEY)
-                      .map(ConditionalRead.class::cast)
-                      .orElseGet(ConditionalRead.Missing::new)));
+      return retryIfThrottled(request);
     } finally {
       requestsInFlight.remove(Thread.currentThread());
     }
@@ -208,6 +246,22 @@ final class CatalogPoller {
     return !hasSeenSegment;
   }
 
+  private boolean applyTail(StoredObject object, HeadGuard guard) {
+    Timestamp receivedAt = Timestamp.read(time);
+    if (!followerLock.tryLock()) {
+      return false;
+    }
+    try {
+      if (!follower.advance(guard, CatalogTail.decode(object.content()), state::applyEntry)) {
+        return false;
+      }
+      appliedRead = new AppliedRead(CatalogTail.KEY, object.etag(), guard, receivedAt);
+      return true;
+    } finally {
+      followerLock.unlock();
+    }
+  }
+
   private boolean applyHead(StoredObject object, @Nullable HeadGuard guard, Timestamp sentAt) {
     Timestamp receivedAt = Timestamp.read(time);
     if (!followerLock.tryLock()) {
@@ -218,7 +272,7 @@ final class CatalogPoller {
       if (head == null) {
         return false;
       }
-      AppliedHead previous = appliedHead;
+      AppliedRead previous = appliedRead;
       // An overlapping poll can return an older head, which must not cause a snapshot download.
       boolean mayBeOlder = previous != null && sentAt.isBefore(previous.receivedAt);
       boolean needsSnapshot = follower.needsSnapshot(head);
@@ -230,7 +284,8 @@ final class CatalogPoller {
       } else if (!tryLoadSnapshot(head)) {
         return false;
       }
-      appliedHead = new AppliedHead(object.etag(), guard, receivedAt);
+      appliedRead = new AppliedRead(CatalogHead.KEY, object.etag(), guard, receivedAt);
+      readsTail = CatalogTail.isWrittenFor(head);
       return true;
     } finally {
       followerLock.unlock();

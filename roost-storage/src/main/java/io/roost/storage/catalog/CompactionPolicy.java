@@ -1,13 +1,14 @@
 package io.roost.storage.catalog;
 
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogTail;
 import io.roost.storage.metadata.ChangeLog;
 import io.roost.storage.metadata.ChangeLog.Change;
 import io.roost.storage.metadata.SnapshotReference;
 import java.util.List;
 
 /**
- * Keeps the head small, since every reader fetches it after every change. These decisions use
+ * Bounds the head and its tail, which every reader fetches after every change. These decisions use
  * unsynchronized wall clocks and affect only cost, never correctness.
  */
 final class CompactionPolicy {
@@ -42,6 +43,16 @@ final class CompactionPolicy {
         >= (ageSeconds >= STEADY_AGE_SECONDS
             ? STEADY_CHANGE_COUNT
             : Math.max(BULK_CHANGE_COUNT, snapshot.entryCount() / MAX_WRITE_AMPLIFICATION));
+  }
+
+  /** Keeps the changes of this second and the last, which span at least two poll intervals. */
+  static CatalogTail createTail(CatalogHead head, long epochSecond) {
+    ChangeLog log = head.log();
+    long oldCount =
+        log.changes().stream().takeWhile(change -> change.epochSecond() < epochSecond - 1).count();
+    long baseSequence =
+        Math.min(log.baseSequence() + oldCount, log.getSequence() - MIN_KEPT_CHANGE_COUNT);
+    return new CatalogTail(head.incarnation(), log.withBaseSequence(baseSequence));
   }
 
   /** Drops the old changes that the snapshot covers. */

@@ -6,11 +6,13 @@ import io.roost.storage.Backoff;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogTail;
 import io.roost.storage.metadata.HeadTransaction;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
+import io.roost.storage.store.WriteCondition;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,7 @@ final class HeadUpdater {
 
   private static final int LOSSES_BEFORE_PAUSE = 4;
 
+  private final ObjectStore store;
   private final MetadataReader metadata;
   private final HintExchange hints;
   private final StorageEnvironment environment;
@@ -35,6 +38,7 @@ final class HeadUpdater {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   HeadUpdater(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
     this.metadata = new MetadataReader(store);
     this.hints = new HintExchange(store, environment);
     this.environment = environment;
@@ -158,8 +162,21 @@ final class HeadUpdater {
                 .orElseGet(() -> transaction.createIncarnation(environment.random().nextLong())));
     if (!current.equals(Optional.of(next))) {
       transaction.writeHead(next);
+      if (CatalogTail.isWrittenFor(next)) {
+        environment.executor().execute(() -> writeTail(next));
+      }
     }
     transaction.ensureGuardCovers(next);
     return next;
+  }
+
+  /** Runs beside the write of the guard. After a failure, followers read the head. */
+  private void writeTail(CatalogHead head) {
+    CatalogTail tail = CompactionPolicy.createTail(head, hints.getEpochSecond());
+    try {
+      store.put(CatalogTail.KEY, tail.encode(), WriteCondition.NONE);
+    } catch (StoreException failure) {
+      LOGGER.debug("Did not write {}", CatalogTail.KEY, failure);
+    }
   }
 }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * the previous head's.
  */
 public final class CatalogFollower {
-  private record Position(long incarnation, long sequence, long digest) {}
+  private record Position(long incarnation, long sequence, long digest) {
+    boolean isIn(long logIncarnation, ChangeLog log) {
+      return incarnation == logIncarnation && log.containsPosition(sequence, digest);
+    }
+  }
 
   private final MetadataReader metadata;
   private @Nullable Position position;
@@ -41,17 +45,35 @@ public final class CatalogFollower {
     } else {
       appliedSequence = requireNonNull(position).sequence;
     }
-    log.getChangesAfter(appliedSequence).forEach(change -> consumer.accept(change.entry()));
-    position =
-        new Position(head.incarnation(), log.getSequence(), log.computeDigest(log.getSequence()));
+    deliverChanges(head.incarnation(), log, appliedSequence, consumer);
     return true;
+  }
+
+  /**
+   * Delivers the changes in {@code tail} if they lead from the earlier calls to {@code guard}, or
+   * past it. Otherwise it delivers nothing, and the caller must read the head.
+   *
+   * @return whether the consumer has everything that was acknowledged before {@code guard} was read
+   */
+  public boolean advance(HeadGuard guard, CatalogTail tail, Consumer<CatalogEntry> consumer) {
+    var guarded = new Position(guard.incarnation(), guard.sequence(), guard.digest());
+    if (position == null
+        || !position.isIn(tail.incarnation(), tail.log())
+        || !guarded.isIn(tail.incarnation(), tail.log())) {
+      return false;
+    }
+    deliverChanges(tail.incarnation(), tail.log(), position.sequence, consumer);
+    return true;
+  }
+
+  private void deliverChanges(
+      long incarnation, ChangeLog log, long appliedSequence, Consumer<CatalogEntry> consumer) {
+    log.getChangesAfter(appliedSequence).forEach(change -> consumer.accept(change.entry()));
+    position = new Position(incarnation, log.getSequence(), log.computeDigest(log.getSequence()));
   }
 
   /** Returns whether {@link #advance} would block to read {@code head}'s snapshot. */
   public boolean needsSnapshot(CatalogHead head) {
-    return position == null
-        || position.incarnation != head.incarnation()
-        || !head.log().covers(position.sequence)
-        || position.digest != head.log().computeDigest(position.sequence);
+    return position == null || !position.isIn(head.incarnation(), head.log());
   }
 }

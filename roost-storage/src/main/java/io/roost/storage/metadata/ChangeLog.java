@@ -33,6 +33,11 @@ public record ChangeLog(long baseSequence, long baseDigest, List<Change> changes
     return baseSequence <= sequence && sequence <= getSequence();
   }
 
+  /** Returns whether the log passes through the position with this sequence number and digest. */
+  boolean containsPosition(long sequence, long digest) {
+    return covers(sequence) && computeDigest(sequence) == digest;
+  }
+
   /** Returns the changes after {@code sequence}, which the log must {@linkplain #covers cover}. */
   public List<Change> getChangesAfter(long sequence) {
     return changes.subList((int) (sequence - baseSequence), changes.size());

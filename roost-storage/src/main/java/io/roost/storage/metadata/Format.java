@@ -13,6 +13,7 @@ enum Format {
   MARK("RMRK"),
   CLOCK_LOG("RCLK"),
   HEAD("RHED"),
+  TAIL("RTAL"),
   GUARD("RGRD"),
   HINT("RHNT"),
   TICKET("RTKT"),

@@ -42,8 +42,7 @@ public record HeadGuard(
     }
     SnapshotReference snapshot = head.snapshot();
     return head.generation() >= generation
-        && head.log().covers(sequence)
-        && head.log().computeDigest(sequence) == digest
+        && head.log().containsPosition(sequence, digest)
         && head.epoch() >= epoch
         && (snapshot == null || snapshot.epoch() >= epoch || snapshot.nonce() == snapshotNonce);
   }
