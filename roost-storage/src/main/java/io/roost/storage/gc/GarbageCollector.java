@@ -70,6 +70,14 @@ public final class GarbageCollector {
 
   private static final Duration MAX_LEASE_LISTING_AGE = Duration.ofSeconds(1);
   private static final int PARALLELISM = 64;
+
+  /**
+   * An audit reads the pointer and the evidence of a segment whose listing shows nothing to do,
+   * once for each collector. These limits keep that to about 300 requests a second, for 15 s.
+   */
+  static final int MAX_AUDIT_COUNT = 1024;
+
+  private static final int AUDIT_PARALLELISM = 8;
   private static final Duration HINT_LIFETIME = Duration.ofMinutes(1);
 
   private final CircuitBreakerStore circuitBreaker;
@@ -192,18 +200,22 @@ public final class GarbageCollector {
       Set<String> segments = new TreeSet<>(etags.keySet());
       segments.addAll(inventory.getSegmentNames());
       segments.addAll(catalog.getEntries().keySet());
-      environment.forEachInParallel(
-          segments,
-          PARALLELISM,
-          segment ->
-              runStep(
-                  "segment " + segment,
-                  () -> {
-                    CatalogEntry entry = catalog.getEntry(segment);
-                    if (!entry.matchesEtag(etags.get(segment)) || !isSettled(entry)) {
-                      collectSegment(entry);
-                    }
-                  }));
+      List<CatalogEntry> due = new ArrayList<>();
+      List<CatalogEntry> unaudited = new ArrayList<>();
+      for (String segment : segments) {
+        CatalogEntry entry = catalog.getEntry(segment);
+        EvidenceState recorded = recordedStates.get(segment);
+        if (!entry.matchesEtag(etags.get(segment))
+            || inventory.getSettingsEtag(segment) == null
+            || (recorded != null && !recorded.equals(getEvidenceState(entry)))
+            || !SegmentPlanner.isSettled(inventory.getSegment(segment), entry, clock, options)) {
+          due.add(entry);
+        } else if (recorded == null) {
+          unaudited.add(entry);
+        }
+      }
+      collectSegments(due, PARALLELISM);
+      collectSegments(selectAudits(unaudited), AUDIT_PARALLELISM);
       runStep("announcements", this::announcePointers);
       runStep("change sets", this::deleteChangeSets);
       runStep("multipart uploads", this::abortUploads);
@@ -258,14 +270,20 @@ public final class GarbageCollector {
           hint -> deleteObject(new CollectorAction(Kind.DELETE_HINT, hint)));
     }
 
-    /** Returns whether an announced pointer has its evidence, and exactly its current object. */
-    private boolean isSettled(CatalogEntry entry) {
-      Inventory.SegmentObjects listed = inventory.getSegment(entry.segment());
-      SegmentVersion data = entry.data();
-      return listed.marks().isEmpty()
-          && listed.objects().size() == (data == null ? 0 : 1)
-          && (data == null || listed.hasObject(data))
-          && getEvidenceState(entry).equals(recordedStates.get(entry.segment()));
+    /** The choice is random, so that successive processes reach every segment. */
+    private List<CatalogEntry> selectAudits(List<CatalogEntry> unaudited) {
+      if (unaudited.size() <= MAX_AUDIT_COUNT) {
+        return unaudited;
+      }
+      Collections.shuffle(unaudited, environment.random());
+      return unaudited.subList(0, MAX_AUDIT_COUNT);
+    }
+
+    private void collectSegments(List<CatalogEntry> entries, int parallelism) {
+      environment.forEachInParallel(
+          entries,
+          parallelism,
+          entry -> runStep("segment " + entry.segment(), () -> collectSegment(entry)));
     }
 
     private EvidenceState getEvidenceState(CatalogEntry entry) {

@@ -41,13 +41,16 @@ final class RetentionClock {
     return RetentionMark.encodeTime(key, monotonicClock.getCurrentTime());
   }
 
+  /** Returns the state on the store's clock alone, which proves no expiry. */
+  MarkState getListedState(ObjectSummary mark, Duration retention) {
+    return mark.length() == 0
+        ? MarkState.INVALID
+        : classifyAge(Duration.between(mark.lastModified(), storeTime), retention);
+  }
+
   /** Reads {@code mark} only once it has expired on the store's clock. */
   MarkState readState(ObjectSummary mark, Duration retention) {
-    if (mark.length() == 0) {
-      return MarkState.INVALID;
-    }
-    MarkState listedState =
-        classifyAge(Duration.between(mark.lastModified(), storeTime), retention);
+    MarkState listedState = getListedState(mark, retention);
     if (listedState != MarkState.EXPIRED) {
       return listedState;
     }

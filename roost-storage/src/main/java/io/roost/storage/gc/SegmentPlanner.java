@@ -1,14 +1,17 @@
 package io.roost.storage.gc;
 
 import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.gc.Inventory.SegmentObjects;
 import io.roost.storage.gc.RetentionClock.MarkState;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.store.ObjectSummary;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +42,35 @@ final class SegmentPlanner {
     this.catalogVersion = catalogVersion;
     this.pointer = pointer;
     this.options = options;
+  }
+
+  /**
+   * Returns whether the listing alone shows that nothing is due: besides the object of {@code
+   * entry} it has only one object for each replaced version, under marks that have not expired.
+   */
+  static boolean isSettled(
+      SegmentObjects listed, CatalogEntry entry, RetentionClock clock, CollectorOptions options) {
+    SegmentVersion data = entry.data();
+    long[] replacedVersions =
+        listed.objects().keySet().stream()
+            .filter(key -> data == null || !key.toVersion(data.object()).equals(data))
+            .mapToLong(ObjectKey::version)
+            .sorted()
+            .toArray();
+    NavigableMap<Long, ObjectSummary> marks = listed.marks();
+    if (data != null && !listed.hasObject(data)) {
+      return false;
+    }
+    if (replacedVersions.length == 0 || marks.isEmpty()) {
+      return replacedVersions.length == 0 && marks.isEmpty();
+    }
+    Duration retention = options.retention().plus(RETENTION_MARGIN);
+    return Arrays.stream(replacedVersions).distinct().count() == replacedVersions.length
+        && replacedVersions[0] < marks.firstKey()
+        && replacedVersions[replacedVersions.length - 1] < marks.lastKey()
+        && marks.lastKey() <= entry.version()
+        && marks.values().stream()
+            .allMatch(mark -> clock.getListedState(mark, retention) == MarkState.RUNNING);
   }
 
   Set<CollectorAction> planActions(RetentionClock clock) {

@@ -380,17 +380,41 @@ class GarbageCollectorTest extends StorageFixture {
   }
 
   @Test
+  void spreadsTheFirstReadsOfSettledSegmentsOverCollections() {
+    for (int i = 0; i < GarbageCollector.MAX_AUDIT_COUNT + 10; i++) {
+      publisher.publishSegment("s" + i, IdSet.of(i));
+    }
+    publisher.publishSegment("vip", IdSet.of(2));
+    var readCount = new AtomicInteger();
+    GarbageCollector counted = createCountingCollector(readCount);
+
+    assertThat(counted.collectGarbage().actions())
+        .extracting(CollectorAction::kind)
+        .containsExactly(Kind.START_RETENTION);
+    assertThat(readCount.getAndSet(0)).isEqualTo(1 + GarbageCollector.MAX_AUDIT_COUNT);
+    counted.collectGarbage();
+    assertThat(readCount).hasValue(10);
+  }
+
+  @Test
+  void readsNoPointerWhileItsRetentionTimeRuns() {
+    var readCount = new AtomicInteger();
+    GarbageCollector counted = createCountingCollector(readCount);
+    publisher.publishSegment("vip", IdSet.of(2));
+    for (int minute = 0; minute <= 15; minute++) {
+      counted.collectGarbage();
+      time.sleep(Duration.ofMinutes(1));
+    }
+    assertThat(readCount).hasValue(1);
+
+    counted.collectGarbage();
+    assertThat(store.get(first.getObjectKey())).isEmpty();
+  }
+
+  @Test
   void readsThePointerOfASettledSegmentOnce() {
     var readCount = new AtomicInteger();
-    GarbageCollector counting =
-        createCollector(
-            interceptAll(
-                Operation.GET,
-                Pointer.PREFIX,
-                request -> {
-                  readCount.incrementAndGet();
-                  return request.get();
-                }));
+    GarbageCollector counting = createCountingCollector(readCount);
 
     for (int index = 0; index < 3; index++) {
       assertThat(counting.collectGarbage()).isEqualTo(new CollectionReport(List.of(), List.of()));
@@ -486,6 +510,17 @@ class GarbageCollectorTest extends StorageFixture {
     assertFails(
         ErrorCode.INVALID_ARGUMENT,
         () -> new CollectorOptions(Duration.ofSeconds(599), Duration.ZERO));
+  }
+
+  private GarbageCollector createCountingCollector(AtomicInteger pointerReadCount) {
+    return createCollector(
+        interceptAll(
+            Operation.GET,
+            Pointer.PREFIX,
+            request -> {
+              pointerReadCount.incrementAndGet();
+              return request.get();
+            }));
   }
 
   private void assertActions(Kind... expected) {
