@@ -78,7 +78,6 @@ final class CatalogPoller {
       new RateLimitedLogger(CatalogPoller.class, Level.WARN);
   private final AtomicBoolean wasEmpty = new AtomicBoolean();
   private volatile @Nullable AppliedRead appliedRead;
-  private volatile boolean readsTail;
   private volatile boolean hasSeenSegment;
   private volatile Phase phase = Phase.STARTING;
 
@@ -118,7 +117,10 @@ final class CatalogPoller {
     Timestamp sentAt = Timestamp.read(time);
     try {
       HeadGuard guard = sendRequest(sentAt, () -> metadata.beginHeadTransaction().readGuard());
-      if ((readsTail && known != null && guard != null && followTail(known, guard, sentAt))
+      if ((follower.expectsTail()
+              && known != null
+              && guard != null
+              && followTail(known, guard, sentAt))
           || followHead(known, guard, sentAt)) {
         warnIfEmpty();
         state.confirmCatalog(sentAt);
@@ -285,7 +287,6 @@ final class CatalogPoller {
         return false;
       }
       appliedRead = new AppliedRead(CatalogHead.KEY, object.etag(), guard, receivedAt);
-      readsTail = CatalogTail.isWrittenFor(head);
       return true;
     } finally {
       followerLock.unlock();

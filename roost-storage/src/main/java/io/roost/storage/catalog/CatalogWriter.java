@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +55,14 @@ public final class CatalogWriter {
 
   /** Returns a head, just written or read, that shows each committed entry or a newer version. */
   public CatalogHead announceEntries(Collection<CatalogEntry> entries) {
+    return announceEntries(() -> entries);
+  }
+
+  /** As above, for entries that may grow each time that another process wins the head. */
+  CatalogHead announceEntries(Supplier<Collection<CatalogEntry>> entrySource) {
     return updater.announceEntries(
-        entries,
-        (head, hinted) -> {
+        entrySource,
+        (head, entries, hinted) -> {
           CatalogHead next = appendEntries(head, entries);
           return next.equals(head) ? head : appendEntries(next, hinted);
         });

@@ -1,5 +1,8 @@
 package io.roost.storage.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
@@ -13,12 +16,14 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +34,19 @@ final class HeadUpdater {
 
   private static final int LOSSES_BEFORE_PAUSE = 4;
 
+  /** For this long after a lost race, a process lets the others write between two of its writes. */
+  private static final Duration CONTENTION_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration MAX_YIELD = Duration.ofMillis(100);
+
+  /**
+   * Returns the next head, given this process's {@code entries} and others' {@code hinted} ones.
+   */
+  interface Change {
+    CatalogHead apply(
+        CatalogHead head, Collection<CatalogEntry> entries, List<CatalogEntry> hinted);
+  }
+
   private final ObjectStore store;
   private final MetadataReader metadata;
   private final HintExchange hints;
@@ -37,11 +55,17 @@ final class HeadUpdater {
   /** Fair, so that a process's stream of announcements cannot starve its own compaction. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
+  // Guarded by lock.
+  private long nextWriteNanos;
+  private long lastLossNanos;
+
   HeadUpdater(ObjectStore store, StorageEnvironment environment) {
     this.store = store;
     this.metadata = new MetadataReader(store);
     this.hints = new HintExchange(store, environment);
     this.environment = environment;
+    nextWriteNanos = environment.time().nanoTime();
+    lastLossNanos = nextWriteNanos - CONTENTION_DURATION.toNanos();
   }
 
   /**
@@ -50,29 +74,29 @@ final class HeadUpdater {
    * by a new, rebuilding incarnation.
    */
   CatalogHead updateHead(UnaryOperator<CatalogHead> change) {
-    return new Update(_ -> true, (head, _) -> change.apply(head), List.of()).run();
+    return new Update(_ -> true, (head, _, _) -> change.apply(head), List::of).run();
   }
 
-  /** As above, for a {@code change} that appends {@code entries} and is given others' hints. */
-  CatalogHead announceEntries(
-      Collection<CatalogEntry> entries,
-      BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change) {
-    return new Update(_ -> true, change, entries).run();
+  /** As above. {@code entrySource} is called at the start and after each lost race. */
+  CatalogHead announceEntries(Supplier<Collection<CatalogEntry>> entrySource, Change change) {
+    return new Update(_ -> true, change, entrySource).run();
   }
 
   /**
    * Returns a head of another incarnation than {@code oldIncarnation}, and starts one if needed.
    */
   CatalogHead replaceIncarnation(long oldIncarnation) {
-    return new Update(head -> head.incarnation() != oldIncarnation, (head, _) -> head, List.of())
+    return new Update(head -> head.incarnation() != oldIncarnation, (head, _, _) -> head, List::of)
         .run();
   }
 
   /** The attempts of one change. */
   private final class Update {
     private final Predicate<CatalogHead> isKept;
-    private final BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change;
-    private final Collection<CatalogEntry> entries;
+    private final Change change;
+    private final Supplier<Collection<CatalogEntry>> entrySource;
+    private Collection<CatalogEntry> entries = List.of();
+    private boolean takesEntries = true;
     private int attemptCount;
     private int lossCount;
     private boolean hasRequestedPause;
@@ -84,16 +108,20 @@ final class HeadUpdater {
 
     Update(
         Predicate<CatalogHead> isKept,
-        BiFunction<CatalogHead, List<CatalogEntry>, CatalogHead> change,
-        Collection<CatalogEntry> entries) {
+        Change change,
+        Supplier<Collection<CatalogEntry>> entrySource) {
       this.isKept = isKept;
       this.change = change;
-      this.entries = entries;
+      this.entrySource = entrySource;
     }
 
     CatalogHead run() {
       lock.lock();
       try {
+        long delayNanos = nextWriteNanos - environment.time().nanoTime();
+        if (delayNanos > 0) {
+          environment.time().sleep(Duration.ofNanos(delayNanos));
+        }
         return Backoff.retryConditionalWrite(environment, this::runAttempt);
       } finally {
         lock.unlock();
@@ -105,40 +133,56 @@ final class HeadUpdater {
 
     private CatalogHead runAttempt() {
       attemptCount++;
-      List<CatalogEntry> hinted = exchangeHints();
+      entries = takesEntries ? entrySource.get() : entries;
+      takesEntries = false;
+      // Before the head's read, these requests would let the winner start its next write first.
+      CompletableFuture<List<CatalogEntry>> hinted = exchangeHints();
+      long startNanos = environment.time().nanoTime();
       try {
-        return attemptUpdate(
-            isKept,
-            head -> {
-              var changes = head.log().changes();
-              winnerEpochSecond = changes.isEmpty() ? 0 : changes.getLast().epochSecond();
-              return change.apply(head, hinted);
-            });
+        CatalogHead result =
+            attemptUpdate(
+                isKept,
+                head -> {
+                  var changes = head.log().changes();
+                  winnerEpochSecond = changes.isEmpty() ? 0 : changes.getLast().epochSecond();
+                  StorageEnvironment.joinFuture(hinted);
+                  return change.apply(head, entries, hinted.join());
+                });
+        long nowNanos = environment.time().nanoTime();
+        if (!entries.isEmpty() && nowNanos - lastLossNanos < CONTENTION_DURATION.toNanos()) {
+          nextWriteNanos = nowNanos + Math.min(nowNanos - startNanos, MAX_YIELD.toNanos());
+        }
+        return result;
       } catch (StoreException failure) {
         if (failure.getKind() == Kind.PRECONDITION_FAILED || failure.getKind() == Kind.CONFLICT) {
           lossCount++;
+          takesEntries = true;
+          lastLossNanos = environment.time().nanoTime();
         }
         throw failure;
+      } finally {
+        var _ = hinted.exceptionally(_ -> List.of()).join();
       }
     }
 
-    private List<CatalogEntry> exchangeHints() {
+    private CompletableFuture<List<CatalogEntry>> exchangeHints() {
       boolean canPost = !entries.isEmpty() && entries.size() <= HintExchange.MAX_POSTED_COUNT;
       if (!canPost && lossCount >= LOSSES_BEFORE_PAUSE) {
         hasRequestedPause = true;
         hints.requestPause();
-        return List.of();
+        return completedFuture(List.of());
       }
       long epochSecond = Math.max(winnerEpochSecond, hints.getEpochSecond());
       boolean isPostDue =
           attemptCount == 2 || (lossCount > 0 && epochSecond > postedEpochSecond + 1);
       if (canPost && isPostDue) {
-        hints.postHints(entries, epochSecond);
+        Collection<CatalogEntry> posted = entries;
+        environment.executor().execute(() -> hints.postHints(posted, epochSecond));
         postedEpochSecond = epochSecond;
       }
       return !entries.isEmpty() && (attemptCount > 1 || hints.beginAnnouncement())
-          ? hints.listHints()
-          : List.of();
+          ? supplyAsync(hints::listHints, environment.executor())
+          : completedFuture(List.of());
     }
   }
 

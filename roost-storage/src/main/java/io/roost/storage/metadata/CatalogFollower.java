@@ -21,6 +21,7 @@ public final class CatalogFollower {
 
   private final MetadataReader metadata;
   private @Nullable Position position;
+  private volatile boolean expectsTail;
 
   public CatalogFollower(MetadataReader metadata) {
     this.metadata = metadata;
@@ -46,7 +47,13 @@ public final class CatalogFollower {
       appliedSequence = requireNonNull(position).sequence;
     }
     deliverChanges(head.incarnation(), log, appliedSequence, consumer);
+    expectsTail = CatalogTail.isWrittenFor(head);
     return true;
+  }
+
+  /** Returns whether the last head was long enough to have a tail. Any thread may call it. */
+  public boolean expectsTail() {
+    return expectsTail;
   }
 
   /**

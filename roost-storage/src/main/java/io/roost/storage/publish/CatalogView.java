@@ -6,9 +6,12 @@ import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogTail;
+import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +74,10 @@ final class CatalogView {
   }
 
   private Optional<Table> readTable(String segment) {
+    Table current = table;
+    if (current != null && current.coversSegment(segment) && followTail(current)) {
+      return Optional.of(current);
+    }
     try {
       return metadata
           .beginHeadTransaction()
@@ -83,6 +90,24 @@ final class CatalogView {
       }
       return Optional.empty();
     }
+  }
+
+  /** Returns false if the head must be read. */
+  private boolean followTail(Table current) {
+    if (!current.follower().expectsTail()) {
+      return false;
+    }
+    CompletableFuture<Optional<CatalogTail>> tail =
+        CompletableFuture.supplyAsync(
+                () ->
+                    metadata.readObject(
+                        CatalogTail.KEY, read -> CatalogTail.decode(read.content())),
+                executor)
+            .exceptionally(_ -> Optional.empty());
+    HeadGuard guard = metadata.beginHeadTransaction().readGuard();
+    return tail.join()
+        .filter(read -> guard != null && current.follower().advance(guard, read, current::addEntry))
+        .isPresent();
   }
 
   private Table advanceTable(CatalogHead head, String segment) {
