@@ -172,7 +172,11 @@ class PeerCallTest {
 
   @Test
   void retriesThePartOfACount() {
-    var query = new ScanQuery(Expression.parse("a"), List.of(VERSION), this);
+    var query =
+        new ScanQuery(
+            Expression.parse("a"),
+            List.of(VERSION),
+            RequestContext.of(Deadline.createUnlimited(0), RequestClass.SCAN));
     var retried = CompletableFuture.completedFuture(new long[] {5});
     var part =
         peers

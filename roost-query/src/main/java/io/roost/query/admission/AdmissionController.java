@@ -1,5 +1,6 @@
 package io.roost.query.admission;
 
+import io.roost.protocol.Deadline;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
@@ -7,45 +8,61 @@ import io.roost.query.admission.Budget.Reservation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reader's tree of budgets and the queues in front of them, shared by all front ends.
- * Thread-safe.
+ * Decides for all front ends which requests a reader runs, delays or refuses. Thread-safe.
  *
  * <p>A check that the local cache decides never reaches this class, and neither does a control
- * message. A single check that must wait is admitted or refused at once. Batches and scans wait in
- * an {@link AdmissionQueue}. A request takes budgets in the order of their declaration here, and a
- * forwarded part never needs a budget that its coordinator holds, so readers cannot deadlock.
+ * message. Any other check reserves its heap at once, and then waits in an {@link AdmissionQueue}
+ * for the reads that it adds. So the backlog of an overload stays here, where it is fair and costs
+ * no CPU time, and not on the cache thread or in the queue of store reads.
+ *
+ * <p>A forwarded part never needs a budget that its coordinator holds, and a scan takes budgets in
+ * the order of their declaration, so readers cannot deadlock. See journal/admission.md.
  */
 public final class AdmissionController {
-  /** The Java client gives a batch of up to this many probes only the timeout of a check. */
-  public static final int MAX_SMALL_BATCH_PROBE_COUNT = 1000;
-
   /** A scan of more stored bytes than this is large. */
   public static final long MAX_SMALL_SCAN_BYTES = 4 << 20;
 
-  /** One batch can occupy all the store connections that batches may use. */
-  private static final int MAX_READS_PER_BATCH = 128;
+  /** The longest queue delay of a new request, and so the time in which an overload ends. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Two large batches, so that one uses the connections that the other's last reads leave idle. */
-  private static final int MAX_BATCH_READS = 3 * MAX_READS_PER_BATCH;
+  /** A request may queue here, then on a peer, and then needs time for its work. */
+  private static final int DEADLINE_DIVISOR = 3;
 
-  /** The heap of one store read that is queued or in flight. */
-  private static final int READ_BYTES = 400;
+  /** Batches share more reads the more of them run. These together end in this time. */
+  private static final double BATCH_WINDOW_SECONDS = MAX_DELAY_NANOS / 1e9;
+
+  /** Twice the store connections of checks, so that a read is ready when one becomes idle. */
+  private static final int CHECK_READ_COUNT = 320;
+
+  /** The reads in flight during saturation, so that the cache still adapts. */
+  private static final int SATURATED_READ_COUNT = 64;
+
+  /** Seven batches of at least this many probes share the batch threads with smaller ones. */
+  private static final int LARGE_PROBE_COUNT = 65_536;
+
+  private static final int DISK_READ_COUNT = 1024;
+  private static final int MAX_BATCH_READ_COUNT = 32_768;
+
+  /** The estimates until a queue has measured a backlog. */
+  private static final double STORE_READS_PER_SECOND = 3200;
+
+  private static final double DISK_READS_PER_SECOND = 50_000;
+  private static final double PROBES_PER_SECOND = 1e8;
+  private static final double SCAN_BYTES_PER_SECOND = 1e10;
+
+  /** The heap of a page for which an admitted request waits. */
+  private static final int READ_BYTES = 16;
 
   /** Three pages of a million ids, and headroom for small ones. */
   private static final long UNSENT_PAGE_BYTES = 7 << 20;
 
-  /** About 60 misses, so that the cache of a saturated reader still adapts. */
-  private static final long SATURATED_MISS_BYTES = 64 << 10;
-
-  private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private static final int TICK_MILLIS = 20;
-  private static final int CHECK_RETRY_AFTER_MILLIS = 100;
-  private static final int SCAN_RETRY_AFTER_MILLIS = 500;
+  private static final Executor TICK_EXECUTOR =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   /**
    * The memory that requests may hold.
@@ -78,58 +95,49 @@ public final class AdmissionController {
       AdmissionQueue running,
       AdmissionQueue windows) {}
 
+  /** {@code missHeap} is the part of {@code heap} for requests that wait for the store. */
+  private record Share(
+      Budget heap, Budget missHeap, AdmissionQueue storeReads, AdmissionQueue diskReads) {}
+
   private final LongSupplier nanoClock;
-  private final Budget root;
-  private final Budget checks;
-  private final Budget singleChecks;
-  private final AdmissionQueue batches;
-  private final AdmissionQueue forwardedBatches;
-  private final AdmissionQueue batchReads;
-  private final AdmissionQueue forwardedBatchReads;
+  private final Budget root = new Budget("reader", Long.MAX_VALUE);
+  private final Budget checkHeap;
+  private final Share checks;
+  private final Share forwardedChecks;
+  private final Share batches;
+  private final Share forwardedBatches;
+  private final AdmissionQueue probes;
   private final ScanBudgets scans;
   private volatile long saturationEndNanos;
 
   public AdmissionController(Limits limits, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     saturationEndNanos = nanoClock.getAsLong();
-    long checkBytes = limits.checkBytes();
+    checkHeap = root.addChild("all_checks", limits.checkBytes());
+    checks = createShare("checks", RequestClass.CHECK);
+    forwardedChecks = createShare("forwarded_checks", RequestClass.CHECK);
+    batches = createShare("batches", RequestClass.BATCH);
+    forwardedBatches = createShare("forwarded_batches", RequestClass.BATCH);
+    probes = createQueue(root.addChild("batch_probes", 8 * LARGE_PROBE_COUNT), PROBES_PER_SECOND);
+
     long scanBytes = limits.scanBytes();
-    long readBytes = (long) MAX_BATCH_READS * READ_BYTES;
-    long allScanBytes = scanBytes + limits.scanWindowBytes() + UNSENT_PAGE_BYTES;
-    root =
-        new Budget("reader", checkBytes + 2 * readBytes + allScanBytes, CHECK_RETRY_AFTER_MILLIS);
-
-    // Queued batches retain the remaining eighth. Neither kind of check can take all of the rest.
-    checks = root.addChild("checks", checkBytes * 7 / 8);
-    singleChecks = checks.addChild("single_checks", checkBytes * 13 / 16);
-    batches = createQueue(checks.addChild("batches", checkBytes * 9 / 16), checkBytes / 16);
-    forwardedBatches =
-        createQueue(checks.addChild("forwarded_batches", checkBytes * 3 / 16), checkBytes / 16);
-    // These waiters hold reservations from batches, and must leave some to cached batches.
-    batchReads = createQueue(root.addChild("batch_reads", readBytes), checkBytes * 3 / 8);
-    forwardedBatchReads =
-        createQueue(root.addChild("forwarded_batch_reads", readBytes), checkBytes);
-
-    Budget allScans = root.addChild("scans", allScanBytes, SCAN_RETRY_AFTER_MILLIS);
-    long waitingBytes = scanBytes / 8;
+    Budget all = root.addChild("scans", Long.MAX_VALUE);
     scans =
         new ScanBudgets(
-            allScans,
-            allScans.addChild("unsent_pages", UNSENT_PAGE_BYTES),
-            allScans.addChild("pending_scans", scanBytes / 8),
-            createQueue(allScans.addChild("scan_requests", scanBytes / 4), waitingBytes),
-            createQueue(allScans.addChild("exports", scanBytes / 4), waitingBytes),
-            createQueue(allScans.addChild("chunk_counts", scanBytes / 8), waitingBytes),
+            all,
+            all.addChild("unsent_pages", UNSENT_PAGE_BYTES),
+            all.addChild("pending_scans", scanBytes / 8),
+            createQueue(all.addChild("scan_requests", scanBytes / 4), SCAN_BYTES_PER_SECOND),
+            createQueue(all.addChild("exports", scanBytes / 4), SCAN_BYTES_PER_SECOND),
+            createQueue(all.addChild("chunk_counts", scanBytes / 8), SCAN_BYTES_PER_SECOND),
+            createQueue(all.addChild("running_scans", scanBytes / 2), SCAN_BYTES_PER_SECOND),
             createQueue(
-                allScans.addChild("running_scans", scanBytes / 2),
-                waitingBytes,
-                MAX_SMALL_SCAN_BYTES),
-            createQueue(allScans.addChild("scan_windows", limits.scanWindowBytes()), waitingBytes));
+                all.addChild("scan_windows", limits.scanWindowBytes()), SCAN_BYTES_PER_SECOND));
   }
 
   /** Returns why a batch must be refused before it is probed, or null. */
-  public @Nullable RoostException findBatchRefusal(RequestContext context, long probeCount) {
-    return isSaturated() ? batches.getBudget().recordRefusal("an event loop is saturated") : null;
+  public @Nullable RoostException findBatchRefusal() {
+    return isSaturated() ? batches.heap.recordRefusal("an event loop is saturated", 0) : null;
   }
 
   /**
@@ -137,60 +145,61 @@ public final class AdmissionController {
    * the reservation when its last read has ended. Cancelling the future leaves the queue.
    */
   public CompletableFuture<Reservation> admit(RequestContext context, Price price) {
-    if (context.requestClass() != RequestClass.CHECK) {
-      return admitBatch(
-          context.client(),
-          new QueueRequest(price.heapBytes(), 0, price.probeCount(), price.isForwarded()));
+    Share share =
+        context.requestClass() == RequestClass.CHECK
+            ? (price.isForwarded() ? forwardedChecks : checks)
+            : (price.isForwarded() ? forwardedBatches : batches);
+    boolean readsStore = price.storeReadCount() > 0;
+    Budget budget = readsStore ? share.missHeap : share.heap;
+    if (readsStore
+        && isSaturated()
+        && share.storeReads.getBudget().getUsedBytes() >= SATURATED_READ_COUNT * READ_BYTES) {
+      return CompletableFuture.failedFuture(budget.recordRefusal("an event loop is saturated", 0));
     }
-    try {
-      RoostException refusal = price.storeReadCount() > 0 ? findMissRefusal(0) : null;
-      return refusal == null
-          ? CompletableFuture.completedFuture(admitSingleCheck(context.client(), price.heapBytes()))
-          : CompletableFuture.failedFuture(refusal);
-    } catch (RoostException refusal) {
-      return CompletableFuture.failedFuture(refusal);
+    // The widest batch must fit beside small ones, but not beside another of its size.
+    Reservation heap =
+        budget.tryReserveBytes(
+            context.client(), Math.min(price.heapBytes(), budget.getLimitBytes() * 5 / 8));
+    if (heap == null) {
+      return CompletableFuture.failedFuture(budget.recordRefusal("too many requests wait", 0));
     }
+    int readCount = readsStore ? price.storeReadCount() : price.diskReadCount();
+    long work = readCount > 0 ? readCount : price.probeCount();
+    if (work == 0) {
+      return CompletableFuture.completedFuture(heap);
+    }
+    AdmissionQueue queue = readsStore ? share.storeReads : readCount > 0 ? share.diskReads : probes;
+    long byteCount = readCount > 0 ? READ_BYTES * work : Math.min(work, LARGE_PROBE_COUNT);
+    return attachHeap(
+        queue.requestAdmission(
+            context.client(),
+            new QueueRequest(byteCount, work, getMaxDelayNanos(context.deadline()))),
+        heap);
   }
 
-  /** Reserves heap for a single check that waits, or throws {@code overloaded}. */
-  public Reservation admitSingleCheck(Object client, long byteCount) {
-    return singleChecks.reserveBytes(client, byteCount);
+  /** Uses no dependent stage, which would give each refusal a stack trace. */
+  private static CompletableFuture<Reservation> attachHeap(
+      CompletableFuture<Reservation> admission, Reservation heap) {
+    var result = new CompletableFuture<Reservation>();
+    var _ =
+        admission.handle((reservation, failure) -> {
+          if (failure != null) {
+            heap.close();
+            return result.completeExceptionally(failure);
+          }
+          heap.setCloseAction(reservation::close);
+          if (!result.complete(heap)) {
+            heap.close();
+          }
+          return true;
+        });
+    return Cancellation.linkSource(result, admission);
   }
 
-  /** Returns why a single check that holds {@code ownBytes} must not read the store, or null. */
-  public @Nullable RoostException findMissRefusal(long ownBytes) {
-    // Misses leave a quarter of the budget to checks that peers can answer from their caches.
-    long maxBytes = isSaturated() ? SATURATED_MISS_BYTES : singleChecks.getLimitBytes() * 3 / 4;
-    return singleChecks.getUsedBytes() - ownBytes < maxBytes
-        ? null
-        : singleChecks.recordRefusal("cache misses may now use " + maxBytes + " bytes");
-  }
-
-  /** Queues a batch for its heap. The unit of its work is one probe. */
-  public CompletableFuture<Reservation> admitBatch(Object client, QueueRequest price) {
-    return (price.isContinuation() ? forwardedBatches : batches)
-        .requestAdmission(client, limitSmallBatchDelay(price));
-  }
-
-  /** Queues a batch that holds {@code heldBytes} for its {@code readCount} store reads. */
-  public CompletableFuture<Reservation> admitBatchReads(
-      Object client, long readCount, long heldBytes, boolean isForwarded) {
-    long runningBytes = READ_BYTES * Math.min(readCount, MAX_READS_PER_BATCH);
-    // The widest batch must be able to wait too.
-    long waitingBytes = Math.min(heldBytes, checks.getLimitBytes() / 4);
-    var price = new QueueRequest(runningBytes, waitingBytes, readCount, isForwarded);
-    return (isForwarded ? forwardedBatchReads : batchReads)
-        .requestAdmission(client, limitSmallBatchDelay(price));
-  }
-
-  /**
-   * A small forwarded part may belong to a small batch, whose caller must get the refusal before
-   * its timeout. The coordinator of a large batch sends a refused part again.
-   */
-  private static QueueRequest limitSmallBatchDelay(QueueRequest price) {
-    return price.work() <= MAX_SMALL_BATCH_PROBE_COUNT
-        ? price.withMaxDelay(AdmissionQueue.MAX_DELAY)
-        : price;
+  /** Returns how long a request that has done no work may wait in one queue. */
+  public long getMaxDelayNanos(Deadline deadline) {
+    long remainingNanos = deadline.getRemainingNanos(nanoClock.getAsLong());
+    return Math.clamp(remainingNanos / DEADLINE_DIVISOR, 0, MAX_DELAY_NANOS);
   }
 
   public ScanBudgets getScanBudgets() {
@@ -199,7 +208,7 @@ public final class AdmissionController {
 
   /** Returns the parent of the heap budgets of single checks and batches. */
   public Budget getCheckBudget() {
-    return checks;
+    return checkHeap;
   }
 
   public Budget getRootBudget() {
@@ -207,23 +216,39 @@ public final class AdmissionController {
   }
 
   /**
-   * Reports that an event loop's queue delay has made it refuse cache hits. For the next second
-   * most misses are refused and scans are slowed, because each costs as much as hundreds of hits.
+   * Reports that an event loop's queue delay has made it refuse cache hits. Batches are then
+   * refused and scans are slowed for a while, because each costs as much as hundreds of hits.
    */
   public void reportSaturation() {
-    saturationEndNanos = nanoClock.getAsLong() + SATURATION_NANOS;
+    saturationEndNanos = nanoClock.getAsLong() + MAX_DELAY_NANOS / 2;
   }
 
   public boolean isSaturated() {
     return nanoClock.getAsLong() - saturationEndNanos < 0;
   }
 
-  private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes) {
-    return createQueue(budget, maxWaitingBytes, Long.MAX_VALUE);
+  private Share createShare(String name, RequestClass requestClass) {
+    Budget heap = checkHeap.addChild(name, checkHeap.getLimitBytes() * 9 / 16);
+    Budget storeReads = root.addChild(name + "_store_reads", 0);
+    DoubleConsumer windowSetter =
+        readsPerSecond -> {
+          double readCount =
+              requestClass == RequestClass.BATCH ? readsPerSecond * BATCH_WINDOW_SECONDS : 0;
+          storeReads.setLimitBytes(
+              READ_BYTES * (long) Math.clamp(readCount, CHECK_READ_COUNT, MAX_BATCH_READ_COUNT));
+        };
+    windowSetter.accept(STORE_READS_PER_SECOND);
+    return new Share(
+        heap,
+        heap.addChild(name + "_misses", heap.getLimitBytes() * 3 / 4),
+        new AdmissionQueue(
+            storeReads, STORE_READS_PER_SECOND, windowSetter, nanoClock, TICK_EXECUTOR),
+        createQueue(
+            root.addChild(name + "_disk_reads", (long) READ_BYTES * DISK_READ_COUNT),
+            DISK_READS_PER_SECOND));
   }
 
-  private AdmissionQueue createQueue(Budget budget, long maxWaitingBytes, long maxShortWork) {
-    Executor tickExecutor = CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return new AdmissionQueue(budget, maxWaitingBytes, maxShortWork, nanoClock, tickExecutor);
+  private AdmissionQueue createQueue(Budget budget, double workPerSecond) {
+    return new AdmissionQueue(budget, workPerSecond, _ -> {}, nanoClock, TICK_EXECUTOR);
   }
 }

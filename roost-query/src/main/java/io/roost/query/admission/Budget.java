@@ -1,12 +1,12 @@
 package io.roost.query.admission;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,28 +15,29 @@ import org.jspecify.annotations.Nullable;
  * A named limit on bytes, whose reservations also count toward its ancestors. The limits of
  * siblings may add up to more than their parent's. Thread-safe; no method waits.
  *
- * <p>The last eighth of a budget is headroom for clients that hold at most a sixteenth of it. So
- * neither a few large requests nor one client's many small ones can lock out a light client. A
- * client is any object with identity, normally a connection.
+ * <p>The last eighth of a budget is headroom for requests of at most a sixteenth, from clients that
+ * hold less than an equal share. While it is in use the other clients get nothing, so the shares of
+ * busy clients converge, and none can lock out a light one. Clients are compared with {@code
+ * equals}.
  */
 public final class Budget {
   private static final int HEADROOM_DIVISOR = 8;
-  private static final int LIGHT_CLIENT_DIVISOR = 16;
+  private static final int SMALL_REQUEST_DIVISOR = 16;
 
   private final String name;
-  private final long limitBytes;
-  private final int retryAfterMillis;
   private final @Nullable Budget parent;
   private final List<Budget> children = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<Object, Long> bytesByClient = new ConcurrentHashMap<>();
   private final LongAdder refusedCount = new LongAdder();
+  private volatile long limitBytes;
   private volatile Runnable releaseListener = () -> {};
 
   /** Bytes that the first call of {@link #close} returns. */
   public final class Reservation implements AutoCloseable {
     private final Object client;
     private final AtomicLong byteCount;
+    private final AtomicReference<@Nullable Runnable> closeAction = new AtomicReference<>();
 
     private Reservation(Object client, long byteCount) {
       this.client = client;
@@ -54,31 +55,34 @@ public final class Budget {
       return true;
     }
 
+    /** Sets what {@link #close} runs before it returns the bytes. */
+    void setCloseAction(Runnable action) {
+      closeAction.set(action);
+    }
+
     @Override
     public void close() {
+      Runnable action = closeAction.getAndSet(null);
+      if (action != null) {
+        action.run();
+      }
       releaseBytes(client, byteCount.getAndSet(0));
     }
   }
 
-  /** Creates a root whose refusals carry the hint {@code retryAfterMillis}. */
-  public Budget(String name, long limitBytes, int retryAfterMillis) {
-    this(name, limitBytes, retryAfterMillis, null);
+  /** Creates a root. */
+  public Budget(String name, long limitBytes) {
+    this(name, limitBytes, null);
   }
 
-  private Budget(String name, long limitBytes, int retryAfterMillis, @Nullable Budget parent) {
+  private Budget(String name, long limitBytes, @Nullable Budget parent) {
     this.name = name;
     this.limitBytes = limitBytes;
-    this.retryAfterMillis = retryAfterMillis;
     this.parent = parent;
   }
 
-  /** Adds a child with this budget's retry hint. */
   public Budget addChild(String childName, long childLimitBytes) {
-    return addChild(childName, childLimitBytes, retryAfterMillis);
-  }
-
-  Budget addChild(String childName, long childLimitBytes, int childRetryAfterMillis) {
-    var child = new Budget(childName, childLimitBytes, childRetryAfterMillis, this);
+    var child = new Budget(childName, childLimitBytes, this);
     children.add(child);
     return child;
   }
@@ -87,24 +91,22 @@ public final class Budget {
   public Reservation reserveBytes(Object client, long byteCount) {
     Reservation reservation = tryReserveBytes(client, byteCount);
     if (reservation == null) {
-      throw recordRefusal("cannot reserve " + byteCount + " bytes");
+      throw recordRefusal("cannot reserve " + byteCount + " bytes", 0);
     }
     return reservation;
   }
 
   /** Reserves {@code byteCount} bytes, or returns null. */
   public @Nullable Reservation tryReserveBytes(Object client, long byteCount) {
+    long sharedBytes = getSharedBytes();
     boolean mayUseHeadroom =
-        needsHeadroom(byteCount)
-            || bytesByClient.getOrDefault(client, 0L) + byteCount
-                <= limitBytes / LIGHT_CLIENT_DIVISOR;
-    return tryCharge(client, byteCount, mayUseHeadroom ? limitBytes : getSharedBytes())
+        byteCount > sharedBytes
+            || (byteCount <= limitBytes / SMALL_REQUEST_DIVISOR
+                && bytesByClient.getOrDefault(client, 0L) * bytesByClient.size() + byteCount
+                    < sharedBytes);
+    return tryCharge(client, byteCount, mayUseHeadroom ? limitBytes : sharedBytes)
         ? new Reservation(client, byteCount)
         : null;
-  }
-
-  public String getName() {
-    return name;
   }
 
   public long getLimitBytes() {
@@ -126,20 +128,20 @@ public final class Budget {
     return Stream.concat(Stream.of(this), children.stream().flatMap(Budget::streamTree));
   }
 
-  /** Returns whether {@code byteCount} exceeds all of the budget outside its headroom. */
-  boolean needsHeadroom(long byteCount) {
-    return byteCount > getSharedBytes();
+  /** Existing reservations stay valid. */
+  void setLimitBytes(long limitBytes) {
+    this.limitBytes = limitBytes;
   }
 
   void setReleaseListener(Runnable listener) {
     releaseListener = listener;
   }
 
-  RoostException recordRefusal(String reason) {
+  RoostException recordRefusal(String reason, int retryAfterMillis) {
     refusedCount.increment();
     String usage = getUsedBytes() + " of " + limitBytes + " bytes in use";
-    String message = "The budget " + name + " has " + usage + ": " + reason;
-    return new RoostException(ErrorCode.OVERLOADED, message, retryAfterMillis, Map.of(), null);
+    return Overload.createRefusal(
+        "The budget " + name + " has " + usage + ": " + reason, retryAfterMillis);
   }
 
   private long getSharedBytes() {

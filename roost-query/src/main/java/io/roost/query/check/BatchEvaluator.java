@@ -64,10 +64,7 @@ public final class BatchEvaluator {
     RequestContext batchContext = idCount > 1 ? context.get() : null;
     ResolvedVersions versions;
     try {
-      RoostException refusal =
-          batchContext == null
-              ? null
-              : engine.misses.findBatchRefusal(batchContext, idCount * segmentCount);
+      RoostException refusal = batchContext == null ? null : engine.misses.findBatchRefusal();
       if (refusal != null) {
         return CompletableFuture.failedFuture(refusal);
       }

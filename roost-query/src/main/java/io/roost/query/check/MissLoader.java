@@ -1,5 +1,7 @@
 package io.roost.query.check;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.index.CachedVersion;
@@ -11,11 +13,13 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
+import io.roost.query.admission.Overload;
 import io.roost.query.admission.Price;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the checks that must wait, and loads what they miss. Thread-safe; no method blocks. */
@@ -31,8 +35,8 @@ final class MissLoader {
   }
 
   /** Returns why a batch must be refused before it is probed, or null. */
-  @Nullable RoostException findBatchRefusal(RequestContext context, int probeCount) {
-    return admission.findBatchRefusal(context, probeCount);
+  @Nullable RoostException findBatchRefusal() {
+    return admission.findBatchRefusal();
   }
 
   /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */
@@ -59,12 +63,7 @@ final class MissLoader {
     }
     return admission.admit(
         request.context(),
-        new Price(
-            heapBytes,
-            request.getCellCount(),
-            storeReadCount,
-            diskReadCount,
-            request.isContinuation()));
+        new Price(heapBytes, 0, storeReadCount, diskReadCount, request.isContinuation()));
   }
 
   /** Answers the ids of {@code lookup}, in the order of its rows, which it sorts first. */
@@ -76,11 +75,22 @@ final class MissLoader {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (request.ids().length > 1) {
-      return cache.loadAll(version, ids, request.context());
+    if (request.ids().length == 1) {
+      CompletableFuture<Boolean> load = cache.load(version, ids[0]);
+      return Cancellation.linkSource(load.thenApply(isMember -> new boolean[] {isMember}), load);
     }
-    CompletableFuture<Boolean> load = cache.load(version, ids[0], request.context());
-    return Cancellation.linkSource(load.thenApply(isMember -> new boolean[] {isMember}), load);
+    // The cache starts no further read for a load that has ended.
+    long remainingNanos =
+        request.context().deadline().getRemainingNanos(resolver.getTimeSource().nanoTime());
+    CompletableFuture<boolean[]> load =
+        cache.loadAll(version, ids, request.context()).orTimeout(remainingNanos, NANOSECONDS);
+    return Cancellation.linkSource(
+        load.exceptionally(failure -> {
+          throw failure instanceof TimeoutException
+              ? Overload.createRefusal("the deadline passed before the batch's reads ended")
+              : RoostException.from(failure);
+        }),
+        load);
   }
 
   private static int getPageCount(SegmentVersion version) {

@@ -4,7 +4,6 @@ import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.Arguments;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.ResultPage;
@@ -15,6 +14,7 @@ import io.roost.query.admission.AdmissionController.ScanBudgets;
 import io.roost.query.admission.AdmissionQueue;
 import io.roost.query.admission.Budget;
 import io.roost.query.admission.Cancellation;
+import io.roost.query.admission.Overload;
 import io.roost.query.admission.QueueRequest;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.CountPartitioner.Readers;
@@ -135,11 +135,11 @@ public final class ScanService implements AutoCloseable {
           budgets
               .pending()
               .reserveBytes(
-                  query.client(),
+                  query.context().client(),
                   Math.min(
                       WAITING_RANGE_BYTES * ranges.size(), budgets.pending().getLimitBytes() / 4));
       CompletableFuture<long[]> result =
-          forward ? joinFleetCount(query, ranges) : joinLocalCount(query.toForwardedPart(), ranges);
+          forward ? joinFleetCount(query, ranges) : joinLocalCount(query, ranges);
       var _ = result.whenComplete((_, _) -> heap.close());
       return result;
     } catch (RoostException error) {
@@ -258,17 +258,6 @@ public final class ScanService implements AutoCloseable {
         query, ranges, () -> startRequest(() -> countLocally(query, ranges)));
   }
 
-  /** Starts a coordinator's own part. It may join a forwarded one, but never shares its refusal. */
-  private CompletableFuture<long[]> joinOwnPart(ScanQuery query, List<IdRange> ranges) {
-    CompletableFuture<long[]> shared = joinLocalCount(query, ranges);
-    CompletableFuture<Boolean> refusal =
-        shared.handle((_, failure) ->
-            failure != null && RoostException.from(failure).getCode() == ErrorCode.OVERLOADED);
-    return Cancellation.composeStages(
-        Cancellation.linkSource(refusal, shared),
-        isRefused -> isRefused ? startRequest(() -> countLocally(query, ranges)) : shared);
-  }
-
   private long[] countLocally(ScanQuery query, List<IdRange> ranges)
       throws InterruptedException, ExecutionException {
     return SmallSetCounter.hasSmallOperands(query)
@@ -281,7 +270,7 @@ public final class ScanService implements AutoCloseable {
         new DistributedCount.Runner() {
           @Override
           public CompletableFuture<long[]> startLocalCount(List<IdRange> partRanges) {
-            return joinOwnPart(query, partRanges);
+            return joinLocalCount(query, partRanges);
           }
 
           @Override
@@ -315,8 +304,11 @@ public final class ScanService implements AutoCloseable {
     int batchSize = (int) Math.min(Math.min(CHUNK_BATCH_SIZE, keyCount), maxBytes / RANGE_BYTES);
     // One reservation covers all batches, so a request waits only once, before it reads anything.
     var price =
-        new QueueRequest(RANGE_BYTES * batchSize, 0, query.estimateReadBytes(keyCount), false);
-    try (var _ = budgets.chunkCounts().awaitAdmission(query.client(), price)) {
+        new QueueRequest(
+            RANGE_BYTES * batchSize,
+            query.estimateReadBytes(keyCount),
+            executor.getMaxDelayNanos(query));
+    try (var _ = budgets.chunkCounts().awaitAdmission(query.context().client(), price)) {
       for (int firstKey = span.getFirstKey();
           firstKey <= span.getLastKey();
           firstKey += batchSize) {
@@ -380,7 +372,9 @@ public final class ScanService implements AutoCloseable {
     long runningBytes =
         Math.max(heapBytes, ScanExecutor.getMinimumReservation(queue, readBytes) / divisor);
     return Cancellation.composeStages(
-        queue.requestAdmission(query.client(), new QueueRequest(runningBytes, 0, readBytes, false)),
+        queue.requestAdmission(
+            query.context().client(),
+            new QueueRequest(runningBytes, readBytes, executor.getMaxDelayNanos(query))),
         heap -> {
           CompletableFuture<T> result = startRequest(body);
           var _ = result.whenComplete((_, _) -> heap.close());
@@ -398,19 +392,15 @@ public final class ScanService implements AutoCloseable {
             try {
               result.complete(body.call());
             } catch (InterruptedException | RejectedExecutionException _) {
-              result.completeExceptionally(createShutdownError());
+              result.completeExceptionally(Overload.createShutdownError());
             } catch (Throwable failure) {
               result.completeExceptionally(RoostException.from(failure));
             }
           });
       var _ = result.whenComplete((_, _) -> thread.cancel(result.isCancelled()));
     } catch (RejectedExecutionException _) {
-      result.completeExceptionally(createShutdownError());
+      result.completeExceptionally(Overload.createShutdownError());
     }
     return result;
-  }
-
-  private static RoostException createShutdownError() {
-    return new RoostException(ErrorCode.OVERLOADED, "the reader is shutting down");
   }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.query.admission.Budget.Reservation;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
-  private final Budget root = new Budget("root", 2000, 100);
+  private final Budget root = new Budget("root", 2000);
   private final Budget budget = root.addChild("pages", 1600);
 
   @Test
@@ -17,6 +21,21 @@ class BudgetTest {
     assertThat(budget.tryReserveBytes("heavy", 1)).isNull();
     assertThat(budget.tryReserveBytes("light", 101)).isNull();
     assertThat(budget.tryReserveBytes("light", 100)).isNotNull();
+  }
+
+  @Test
+  void busyClientsConvergeToEqualShares() {
+    Map<String, Queue<Reservation>> held = Map.of("a", new ArrayDeque<>(), "b", new ArrayDeque<>());
+    for (int round = 0; round < 1000; round++) {
+      // The first client offers ten times as many requests.
+      for (String client : "aaaaaaaaaab".split("")) {
+        Optional.ofNullable(budget.tryReserveBytes(client, 10)).ifPresent(held.get(client)::add);
+      }
+      Optional.ofNullable(held.get(round % 2 == 0 ? "a" : "b").poll())
+          .ifPresent(Reservation::close);
+    }
+
+    assertThat(held.get("b").size()).isBetween(65, 75);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget;
+import io.roost.query.admission.Price;
 import io.roost.query.check.PeerRouter.Peer;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.version.PreparedExpression;
@@ -306,14 +307,34 @@ class CheckEngineTest {
 
   @Test
   void coldBatchSendsNoRequestUntilItIsAdmitted() {
-    Budget budget = admission.getCheckBudget();
-    var reservation = budget.reserveBytes("other client", budget.getLimitBytes());
+    var reservation = admission.admit(batchContext, new Price(0, 0, 100_000, 0, false)).join();
     assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     var batch = engine.check(batchContext, engine.prepare("a OR b"), 1, 9);
     assertThat(engine.getStatistics().peerRequestCount()).isZero();
     assertThat(cache.getStatistics().missCount()).isZero();
     reservation.close();
     assertThat(batch.join().toBooleans()).containsExactly(true, false);
+  }
+
+  @Test
+  void coldBatchEndsAtItsDeadline() {
+    storeAvailability = new CompletableFuture<>();
+    var batch =
+        engine.check(
+            batchContext.withDeadline(new Deadline(fixture.nanoTime() + 1)),
+            engine.prepare("a"),
+            1,
+            9);
+    assertThat(assertFailsWith(ErrorCode.OVERLOADED, batch::join)).hasMessageContaining("deadline");
+  }
+
+  @Test
+  void excessMissesNeverReachTheCacheThread() {
+    storeAvailability = new CompletableFuture<>();
+    for (int i = 0; i < 20_000; i++) {
+      var _ = engine.check(context, engine.prepare("a"), 1);
+    }
+    assertThat(cache.getStatistics().missCount()).isLessThanOrEqualTo(320);
   }
 
   @Test

@@ -91,7 +91,7 @@ class CountPartitionerTest {
         new ScanQuery(
             Expression.parse("a AND b"),
             List.of(createVersion("a", hotBytes), createVersion("b", coldBytes)),
-            new Object());
+            FakeStorage.createContext(1));
     var readers =
         new CountPartitioner.Readers(
             new Placement(topology, Map.of("a", hotRule)), 0, available, 0);

@@ -104,7 +104,7 @@ class DistributedCountTest extends ScanFixture {
   }
 
   @Test
-  void countThatHasBegunOutwaitsAForwardedPart() throws Exception {
+  void countThatHasBegunAndAForwardedPartAreNeverRefused() throws Exception {
     ScanService coordinator = startReaders(3, 16 * WINDOW_BYTES);
     var peerFailure = new CompletableFuture<long[]>();
     peerBehavior = (_, _) -> peerFailure.copy();
@@ -117,12 +117,10 @@ class DistributedCountTest extends ScanFixture {
     var forwardedPart = coordinator.countRanges(query, peerRanges, false);
     waitUntil(() -> coordinator.getStatistics().queuedCount() == 1);
     peerFailure.completeExceptionally(new RoostException(ErrorCode.OVERLOADED, "refused"));
-    waitUntil(() -> coordinator.getStatistics().queuedCount() > 1);
     admissionClockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
 
-    assertThat(assertFailure(forwardedPart, ErrorCode.OVERLOADED))
-        .hasMessageContaining("queued for 10000 ms");
     storage.gate.complete(null);
+    assertThat(forwardedPart).succeedsWithin(Duration.ofMinutes(1));
     assertThat(count.get()).isEqualTo(expected.getLongCardinality());
   }
 

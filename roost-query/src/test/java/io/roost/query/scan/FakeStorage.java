@@ -8,7 +8,10 @@ import io.roost.bitmap.RoaringDecoder;
 import io.roost.bitmap.SegmentObject;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.Expression;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.scan.execution.PageCache;
 import io.roost.query.scan.plan.ScanQuery;
@@ -78,7 +81,11 @@ final class FakeStorage implements ScanFetcher, PageCache {
         IntStream.range(0, expression.getSegmentCount())
             .mapToObj(i -> versions.get(expression.getSegment(i)))
             .toList(),
-        this);
+        createContext(1));
+  }
+
+  static RequestContext createContext(int client) {
+    return new RequestContext(Deadline.createUnlimited(0), RequestClass.SCAN, client);
   }
 
   @Override

@@ -29,7 +29,7 @@ class ResultCursorTest {
       new ScanQuery(
           EXPRESSION,
           List.of(createVersion("a", 12, 0x0123456789abcdefL), createVersion("b", 847, -2)),
-          "client");
+          FakeStorage.createContext(1));
 
   /** What release b4ced8b encodes for {@link #QUERY} and {@link #REMAINING_RANGE}. */
   private static final String RELEASED_CURSOR =

@@ -246,12 +246,14 @@ class ScanServiceTest extends ScanFixture {
     var refused = service.split(query, new IdRange(7, Ids.MAX_ID), 4);
     var smallSplit =
         service.split(
-            new ScanQuery(smallQuery.expression(), smallQuery.versions(), "split client"),
+            new ScanQuery(
+                smallQuery.expression(), smallQuery.versions(), FakeStorage.createContext(2)),
             IdRange.ALL,
             4);
     var export =
         service.export(
-            new ScanQuery(smallQuery.expression(), smallQuery.versions(), "export client"),
+            new ScanQuery(
+                smallQuery.expression(), smallQuery.versions(), FakeStorage.createContext(3)),
             new IdRange(3, Ids.MAX_ID),
             ExportFormat.ROARING,
             createSink(new ByteArrayOutputStream(), CompletableFuture.allOf()));

@@ -9,6 +9,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.ResultPart;
 import io.roost.protocol.TaggedVersion;
 import io.roost.query.admission.Budget;
@@ -39,7 +40,12 @@ final class ScanEndpoints {
 
   void countMembers(QueryParameters parameters, Exchange exchange) {
     var count =
-        services.scans().countMembers(exchange, getExpression(parameters), getRange(parameters));
+        services
+            .scans()
+            .countMembers(
+                exchange.createContext(RequestClass.SCAN),
+                getExpression(parameters),
+                getRange(parameters));
     exchange.sendJson(
         Operation.SCAN,
         count,
@@ -58,7 +64,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange,
+                exchange.createContext(RequestClass.SCAN),
                 getExpression(parameters),
                 RequestedVersions.NONE,
                 (scans, query) -> scans.split(query, range, partCount));
@@ -103,7 +109,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange,
+                exchange.createContext(RequestClass.SCAN),
                 expression,
                 versions,
                 (scans, query) -> {
@@ -144,7 +150,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange,
+                exchange.createContext(RequestClass.SCAN),
                 getExpression(parameters),
                 RequestedVersions.NONE,
                 (scans, query) -> {

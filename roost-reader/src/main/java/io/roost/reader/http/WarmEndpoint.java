@@ -3,7 +3,7 @@ package io.roost.reader.http;
 import static io.roost.server.HttpResponses.writeVersions;
 
 import io.roost.protocol.Arguments;
-import io.roost.protocol.Deadline;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.WarmStatus;
 import io.roost.query.version.RequestedVersions;
@@ -25,11 +25,10 @@ record WarmEndpoint(ReaderServices services) {
         services
             .warming()
             .warmOperands(
-                exchange,
+                exchange.createContext(RequestClass.SCAN),
                 services.checks().prepare(body.expression).getExpression(),
                 RequestedVersions.NONE,
-                body.seconds,
-                Deadline.createUnlimited(System.nanoTime())),
+                body.seconds),
         (result, json) -> {
           json.writeNumberProperty("cached_share", result.value().cachedShare());
           json.writeBooleanProperty("loading", result.value().isLoading());

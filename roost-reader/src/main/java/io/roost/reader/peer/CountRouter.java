@@ -5,7 +5,6 @@ import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Member;
-import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.wire.Query;
@@ -39,7 +38,9 @@ record CountRouter(Peers peers) implements ScanFleet {
     String text = query.expression().formatWithConstraints(_ -> "");
     var peerQuery = Query.forPeer(text, query.getVersionNumbers());
     var request = Requests.createCount(peerQuery, ranges);
-    var context = RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.SCAN);
+    // Callers with later deadlines may join this count, so only their cancellation ends a part.
+    RequestContext context =
+        query.context().withDeadline(Deadline.createUnlimited(System.nanoTime()));
     var call =
         new PeerCall<>(peers, context, query.versions(), request, _ -> retry.get()) {
           // The ranges have no common next choice, so {@code retry} partitions them again.

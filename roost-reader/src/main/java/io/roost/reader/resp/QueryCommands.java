@@ -80,7 +80,10 @@ final class QueryCommands {
             Operation.SCAN,
             services
                 .scans()
-                .countMembers(replies, prepareKey(command, 1).getExpression(), IdRange.ALL),
+                .countMembers(
+                    replies.createContext(RequestClass.SCAN),
+                    prepareKey(command, 1).getExpression(),
+                    IdRange.ALL),
             count ->
                 appendVersions(
                     encodeInteger(count.value()), count.versions(), hasTags, protocolVersion));
@@ -146,7 +149,12 @@ final class QueryCommands {
       RespCommand command, ReplyQueue replies, int maxArgumentCount) {
     command.checkArgumentCount(1, maxArgumentCount);
     IdRange range = command.getArgumentCount() == 2 ? IdRange.ALL : parseBitRange(command);
-    return services.scans().countMembers(replies, prepareKey(command, 1).getExpression(), range);
+    return services
+        .scans()
+        .countMembers(
+            replies.createContext(RequestClass.SCAN),
+            prepareKey(command, 1).getExpression(),
+            range);
   }
 
   /** Parses {@code start end [BYTE|BIT]}. A set has no length, so the only negative index is -1. */
@@ -194,7 +202,12 @@ final class QueryCommands {
     }
     replies.addPendingReply(
         Operation.SCAN,
-        services.scans().countMembers(replies, Expression.parse(text.toString()), IdRange.ALL),
+        services
+            .scans()
+            .countMembers(
+                replies.createContext(RequestClass.SCAN),
+                Expression.parse(text.toString()),
+                IdRange.ALL),
         count -> encodeInteger(limit == 0 ? count.value() : Math.min(limit, count.value())));
   }
 

@@ -3,6 +3,7 @@ package io.roost.reader.service;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget;
 import io.roost.query.admission.Cancellation;
@@ -38,9 +39,9 @@ public final class ScanRunner {
 
   /** Counts the members of {@code expression} in {@code range}, on the current versions. */
   public CompletableFuture<Result<Long>> countMembers(
-      Object client, Expression expression, IdRange range) {
+      RequestContext context, Expression expression, IdRange range) {
     return runScan(
-        client,
+        context,
         expression,
         RequestedVersions.NONE,
         (service, query) -> service.count(query, range));
@@ -48,7 +49,7 @@ public final class ScanRunner {
 
   /** Runs {@code scan}. Cancelling the returned future stops it. */
   public <T> CompletableFuture<Result<T>> runScan(
-      Object client,
+      RequestContext context,
       Expression expression,
       RequestedVersions requested,
       BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan) {
@@ -57,7 +58,7 @@ public final class ScanRunner {
             .filter(index -> requested.isPinned(expression, index))
             .toArray();
     return runPart(
-        client,
+        context,
         expression,
         requested,
         (service, query) ->
@@ -69,7 +70,7 @@ public final class ScanRunner {
 
   /** As {@link #runScan}, for a part whose coordinator has confirmed that its versions exist. */
   public <T> CompletableFuture<Result<T>> runPart(
-      Object client,
+      RequestContext context,
       Expression expression,
       RequestedVersions requested,
       BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan) {
@@ -77,7 +78,7 @@ public final class ScanRunner {
     try {
       heap =
           pendingScans.reserveBytes(
-              client,
+              context.client(),
               REQUEST_BYTES
                   + SEGMENT_BYTES * expression.getSegmentCount()
                   + expression.getText().length());
@@ -90,7 +91,7 @@ public final class ScanRunner {
         Cancellation.composeStages(
             resolution.copy(),
             versions -> {
-              var query = new ScanQuery(expression, versions.toList(), client);
+              var query = new ScanQuery(expression, versions.toList(), context);
               CompletableFuture<T> running = scan.apply(scans, query);
               return Cancellation.linkSource(
                   running.thenApply(value -> {

@@ -11,6 +11,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Member;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.WarmStatus;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.wire.Requests;
@@ -61,22 +62,21 @@ public final class WarmService {
     this.pool = pool;
   }
 
-  /** Announces {@code expression} for {@code seconds}, and answers before {@code deadline}. */
+  /** Announces {@code expression} for {@code seconds}, and answers before the deadline. */
   public CompletableFuture<ScanRunner.Result<WarmStatus>> warmOperands(
-      Object client,
-      Expression expression,
-      RequestedVersions requested,
-      long seconds,
-      Deadline deadline) {
+      RequestContext context, Expression expression, RequestedVersions requested, long seconds) {
     int checkedSeconds = WarmStatus.checkSeconds(seconds);
     return scans.runScan(
-        client,
+        context,
         expression,
         requested,
         (_, query) -> {
           // Members get half of the remaining time, and this reader waits for them three quarters.
           long waitNanos =
-              Math.clamp(deadline.getRemainingNanos(System.nanoTime()) / 2, 0, MAX_WAIT.toNanos());
+              Math.clamp(
+                  context.deadline().getRemainingNanos(System.nanoTime()) / 2,
+                  0,
+                  MAX_WAIT.toNanos());
           return warmMembers(
               listTargets(expression, query.versions()),
               checkedSeconds,
@@ -89,7 +89,7 @@ public final class WarmService {
   }
 
   /** Answers a peer message for which {@link #isWarmMessage} holds. */
-  public CompletableFuture<byte[]> handleMessage(Object client, byte[] message) {
+  public CompletableFuture<byte[]> handleMessage(RequestContext context, byte[] message) {
     ByteBuffer input = ByteBuffer.wrap(message).position(1);
     int seconds = WarmStatus.checkSeconds(input.getInt());
     Duration wait =
@@ -97,7 +97,7 @@ public final class WarmService {
     Expression expression = Expression.parse(US_ASCII.decode(input).toString());
     return scans
         .runPart(
-            client,
+            context,
             expression,
             RequestedVersions.NONE,
             (_, query) -> warmCache(listTargets(expression, query.versions()), seconds, wait))

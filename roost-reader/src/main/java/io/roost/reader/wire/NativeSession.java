@@ -195,7 +195,7 @@ final class NativeSession implements Session {
             requestId,
             Operation.OTHER,
             WarmService.isWarmMessage(payload)
-                ? services.warming().handleMessage(this, payload)
+                ? services.warming().handleMessage(readContext(), payload)
                 : services.fleet().handlePeerMessage(payload),
             (output, message) -> replies.writePeerMessage(output, requestId, message),
             0);
@@ -349,12 +349,12 @@ final class NativeSession implements Session {
         Operation.SCAN,
         frame.isForwardingAllowed()
             ? runner.runScan(
-                this,
+                readContext(),
                 prepared.getExpression(),
                 versions,
                 (scans, query) -> scans.countRanges(query, ranges, true))
             : runner.runPart(
-                this,
+                readContext(),
                 prepared.getExpression(),
                 versions,
                 (scans, query) -> scans.countRanges(query, ranges, false)),
@@ -397,11 +397,10 @@ final class NativeSession implements Session {
         services
             .warming()
             .warmOperands(
-                this,
+                readContext(),
                 prepared.getExpression(),
                 frontEnd.readVersions(prepared),
-                frame.getSeconds(),
-                frame.readContext(decodeStartNanos, RequestContext.NO_CLIENT).deadline()),
+                frame.getSeconds()),
         (output, result) -> writer.writeWarm(output, requestId, result.versions(), result.value()));
   }
 
@@ -413,7 +412,8 @@ final class NativeSession implements Session {
     var work =
         services
             .scans()
-            .runScan(this, prepared.getExpression(), frontEnd.readVersions(prepared), scan);
+            .runScan(
+                readContext(), prepared.getExpression(), frontEnd.readVersions(prepared), scan);
 
     replyLater(requestId, Operation.SCAN, work, replyWriter);
   }

@@ -192,7 +192,7 @@ public final class LocalScan {
   }
 
   private OperandStream openStream(List<ScanOperand> operands) {
-    return new OperandStream(executor, cpu, operands, readAhead, ScanExecutor.getMaxDelay(query));
+    return new OperandStream(executor, cpu, operands, readAhead);
   }
 
   private void countStoredPages(KeyPlan plan, RangeCounter counter) {

@@ -7,7 +7,6 @@ import io.roost.protocol.RoostException;
 import io.roost.query.scan.execution.ReadWindow.ReadAhead;
 import io.roost.query.scan.plan.ScanOperand;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,7 +44,6 @@ public final class OperandStream implements AutoCloseable {
   private final CpuLease cpu;
   private final List<ScanOperand> operands;
   private final ReadAhead readAhead;
-  private final Duration maxWindowDelay;
   private final OperandCursor[] cursors;
   private final Map<Integer, MemorySegment> pageBuffersByOperand = new HashMap<>();
   private @Nullable ReadWindow window;
@@ -53,16 +51,11 @@ public final class OperandStream implements AutoCloseable {
   private int refusedReadCount;
 
   OperandStream(
-      ScanExecutor executor,
-      CpuLease cpu,
-      List<ScanOperand> operands,
-      ReadAhead readAhead,
-      Duration maxWindowDelay) {
+      ScanExecutor executor, CpuLease cpu, List<ScanOperand> operands, ReadAhead readAhead) {
     this.executor = executor;
     this.cpu = cpu;
     this.operands = operands;
     this.readAhead = readAhead;
-    this.maxWindowDelay = maxWindowDelay;
     this.cursors = new OperandCursor[operands.size()];
   }
 
@@ -156,7 +149,7 @@ public final class OperandStream implements AutoCloseable {
           new OperandCursor(operands.get(i), executor.cache, reads, pageBuffersByOperand.get(i));
     }
     cpu.close();
-    return new ReadWindow(executor, readsByOperand, readAhead, maxWindowDelay);
+    return new ReadWindow(executor, readsByOperand, readAhead);
   }
 
   /** Removes the cached pages from {@code pages} if the operand gets a buffer to copy them to. */

@@ -2,7 +2,6 @@ package io.roost.query.scan.execution;
 
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.QueueRequest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,12 +44,8 @@ final class ReadWindow implements AutoCloseable {
   private int bufferedCount;
   private int startedCount;
 
-  /** Waits up to {@code maxDelay} for the minimum reservation. */
-  ReadWindow(
-      ScanExecutor executor,
-      List<List<PageRead>> readsByOperand,
-      ReadAhead readAhead,
-      Duration maxDelay)
+  /** Waits for the minimum reservation. */
+  ReadWindow(ScanExecutor executor, List<List<PageRead>> readsByOperand, ReadAhead readAhead)
       throws InterruptedException {
     this.executor = executor;
     this.readAhead = readAhead;
@@ -65,7 +60,7 @@ final class ReadWindow implements AutoCloseable {
         reads.isEmpty()
             ? executor.windows.getBudget().reserveBytes(this, 0)
             : executor.windows.awaitAdmission(
-                this, new QueueRequest(minimumBytes, 0, minimumBytes, true, maxDelay));
+                this, new QueueRequest(minimumBytes, minimumBytes, QueueRequest.UNLIMITED_DELAY));
   }
 
   /** Starts the reads that {@code key} needs. All reads that end before it must be released. */

@@ -10,7 +10,6 @@ import io.roost.query.scan.plan.ScanQuery;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -28,8 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * because long computations on virtual threads would delay the store requests of checks.
  *
  * <p>A request can be refused only in its first wait, {@link #awaitCapacity} or {@link
- * #runFirstScan}. Its later waits have no limit, and end because a running scan never waits for a
- * peer's part. A forwarded part can always be refused, since its coordinator redoes it elsewhere.
+ * #runFirstScan}. Its later waits, and those of its parts on peers, end only by admission or
+ * cancellation. A running scan never waits for a peer's part.
  */
 public final class ScanExecutor implements AutoCloseable {
   /** Seven large scans, and small ones beside them. */
@@ -101,7 +100,7 @@ public final class ScanExecutor implements AutoCloseable {
    */
   public void awaitCapacity(ScanQuery query, long keyCount) throws InterruptedException {
     long heapBytes = SmallSetCounter.hasSmallOperands(query) ? 0 : estimateHeapBytes(query);
-    reserveHeap(query, keyCount, heapBytes, AdmissionQueue.MAX_DELAY).close();
+    reserveHeap(query, keyCount, heapBytes, getMaxDelayNanos(query)).close();
   }
 
   /** As {@link #runScan}, for a request that has done no work and so can be refused. */
@@ -109,7 +108,7 @@ public final class ScanExecutor implements AutoCloseable {
       throws InterruptedException, ExecutionException {
     long heapBytes = estimateHeapBytes(query) + outputBytes;
     return runWithHeap(
-        reserveHeap(query, keyCount, heapBytes, AdmissionQueue.MAX_DELAY),
+        reserveHeap(query, keyCount, heapBytes, getMaxDelayNanos(query)),
         cpu -> task.run(new LocalScan(this, cpu, query)));
   }
 
@@ -131,23 +130,21 @@ public final class ScanExecutor implements AutoCloseable {
   /** As {@link #runScan}, for a task that allocates {@code heapBytes} in all. */
   <T> T runTask(ScanQuery query, long keyCount, long heapBytes, LeasedTask<T> task)
       throws InterruptedException, ExecutionException {
-    return runWithHeap(reserveHeap(query, keyCount, heapBytes, getMaxDelay(query)), task);
+    return runWithHeap(reserveHeap(query, keyCount, heapBytes, QueueRequest.UNLIMITED_DELAY), task);
   }
 
-  /** Returns the limit of each wait of an admitted {@code query}. */
-  static Duration getMaxDelay(ScanQuery query) {
-    return query.isForwarded()
-        ? AdmissionQueue.MAX_CONTINUATION_DELAY
-        : AdmissionQueue.UNLIMITED_DELAY;
+  /** Returns the limit of each wait of a {@code query} that has done no work. */
+  public long getMaxDelayNanos(ScanQuery query) {
+    return admission.getMaxDelayNanos(query.context().deadline());
   }
 
-  /** All waiters rank as continuations, so that exports and parts cannot starve a new request. */
-  private Reservation reserveHeap(ScanQuery query, long keyCount, long heapBytes, Duration maxDelay)
+  private Reservation reserveHeap(
+      ScanQuery query, long keyCount, long heapBytes, long maxDelayNanos)
       throws InterruptedException {
     long readBytes = query.estimateReadBytes(keyCount);
     long runningBytes = Math.max(heapBytes, getMinimumReservation(runningScans, readBytes));
     return runningScans.awaitAdmission(
-        query.client(), new QueueRequest(runningBytes, 0, readBytes, true, maxDelay));
+        query.context().client(), new QueueRequest(runningBytes, readBytes, maxDelayNanos));
   }
 
   private <T> T runWithHeap(Reservation heap, LeasedTask<T> task)

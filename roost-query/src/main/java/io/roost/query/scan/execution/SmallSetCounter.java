@@ -12,7 +12,6 @@ import io.roost.query.scan.plan.ScanOperand;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -140,7 +139,7 @@ public final class SmallSetCounter {
         uncachedByIndex.put(index, operand);
       }
     }
-    decodeFromStore(uncachedByIndex, operands, cpu, ScanExecutor.getMaxDelay(query));
+    decodeFromStore(uncachedByIndex, operands, cpu);
     missingIndexes.forEach(index -> elementsByVersion.put(versions.get(index), operands[index]));
     cpu.renewLease();
     return operands;
@@ -167,7 +166,7 @@ public final class SmallSetCounter {
 
   /** Reads all the operands at once, each with one request. */
   private void decodeFromStore(
-      Map<Integer, ScanOperand> operandsByIndex, int[][] operands, CpuLease cpu, Duration maxDelay)
+      Map<Integer, ScanOperand> operandsByIndex, int[][] operands, CpuLease cpu)
       throws InterruptedException, ExecutionException {
     var readsByOperand = new ArrayList<List<PageRead>>();
     for (ScanOperand operand : operandsByIndex.values()) {
@@ -176,8 +175,7 @@ public final class SmallSetCounter {
       readsByOperand.add(PageRead.mergePages(operand, pages, MAX_OBJECT_BYTES));
     }
     cpu.close();
-    try (var window =
-        new ReadWindow(executor, readsByOperand, ReadWindow.ReadAhead.WINDOW, maxDelay)) {
+    try (var window = new ReadWindow(executor, readsByOperand, ReadWindow.ReadAhead.WINDOW)) {
       window.startReads(Chunks.KEY_COUNT);
       var reads = readsByOperand.iterator();
       for (var entry : operandsByIndex.entrySet()) {

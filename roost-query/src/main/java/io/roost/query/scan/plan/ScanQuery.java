@@ -1,6 +1,7 @@
 package io.roost.query.scan.plan;
 
 import io.roost.protocol.Expression;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
@@ -10,11 +11,9 @@ import java.util.Map;
  * An expression with its segments resolved.
  *
  * @param versions one version for each segment index of {@code expression}
- * @param client the identity of the caller, for fair shares
- * @param isForwarded whether it is a part of a count that another reader coordinates
  */
 public record ScanQuery(
-    Expression expression, List<SegmentVersion> versions, Object client, boolean isForwarded) {
+    Expression expression, List<SegmentVersion> versions, RequestContext context) {
   public ScanQuery {
     versions = List.copyOf(versions);
     if (versions.size() != expression.getSegmentCount()) {
@@ -22,15 +21,6 @@ public record ScanQuery(
           "versions has %d entries, but the expression has %d segments"
               .formatted(versions.size(), expression.getSegmentCount()));
     }
-  }
-
-  /** Creates a query that this reader coordinates. */
-  public ScanQuery(Expression expression, List<SegmentVersion> versions, Object client) {
-    this(expression, versions, client, false);
-  }
-
-  public ScanQuery toForwardedPart() {
-    return new ScanQuery(expression, versions, client, true);
   }
 
   /** Estimates the stored bytes that a scan of {@code keyCount} chunk keys reads. */
