@@ -33,7 +33,8 @@ public final class BatchProber {
 
   private final CacheController controller;
   private final LongAdder hitCount;
-  private final @Nullable CachedPage[] pages = new CachedPage[MAX_ID_COUNT];
+  private final long[] locations = new long[MAX_ID_COUNT];
+  private final int[] firstKeys = new int[MAX_ID_COUNT];
 
   BatchProber(CacheController controller, LongAdder hitCount) {
     this.controller = controller;
@@ -64,7 +65,9 @@ public final class BatchProber {
     }
     probeScatteredIds(cached, ids, start, count, results);
     if (cached.successor != null) {
-      probeSuccessors(cached, ids, 0, count, results);
+      for (int i = 0; i < count; i++) {
+        results[i] = results[i] == NOT_CACHED ? probeSingly(cached, ids[i]) : results[i];
+      }
     }
     int answeredCount = countHits(results, count);
     if (isBatch) {
@@ -81,21 +84,19 @@ public final class BatchProber {
       }
       CachedVersion cached = controller.index.findVersion(versions[start]);
       if (cached == null) {
-        Arrays.fill(pages, start, end, null);
-        Arrays.fill(results, start, end, NOT_CACHED);
+        Arrays.fill(locations, start, end, CachedPage.NO_LOCATION);
+        Arrays.fill(firstKeys, start, end, 0);
       } else {
-        findPages(cached, ids, start, end, results);
+        locateIds(cached, ids, start, end);
       }
     }
-    controller.store.probeAll(pages, ids, 0, count, results);
+    boolean isValid = controller.store.probeAll(locations, firstKeys, ids, 0, count, results);
     for (int i = 0; i < count; i++) {
-      CachedVersion cached =
-          results[i] == NOT_CACHED ? controller.index.findVersion(versions[i]) : null;
-      if (cached != null) {
-        probeSuccessors(cached, ids, i, i + 1, results);
+      if (!isValid || results[i] == NOT_CACHED) {
+        CachedVersion cached = controller.index.findVersion(versions[i]);
+        results[i] = cached == null ? NOT_CACHED : probeSingly(cached, ids[i]);
       }
     }
-    Arrays.fill(pages, 0, count, null);
     var _ = countHits(results, count);
   }
 
@@ -129,24 +130,21 @@ public final class BatchProber {
 
   private void probeScatteredIds(
       CachedVersion cached, int[] ids, int start, int end, byte[] results) {
-    if (start < end) {
-      findPages(cached, ids, start, end, results);
-      controller.store.probeAll(pages, ids, start, end, results);
-      // The records refer to their version's table, which must not outlive its budget.
-      Arrays.fill(pages, start, end, null);
+    if (start == end) {
+      return;
+    }
+    locateIds(cached, ids, start, end);
+    if (!controller.store.probeAll(locations, firstKeys, ids, start, end, results)) {
+      for (int i = start; i < end; i++) {
+        results[i] = probeSingly(cached, ids[i]);
+      }
     }
   }
 
-  /** Fills {@link #pages}, sets the result of each id without a record, and counts the probes. */
-  private void findPages(CachedVersion cached, int[] ids, int start, int end, byte[] results) {
+  /** Sets the locations and the first keys, and counts the probes. */
+  private void locateIds(CachedVersion cached, int[] ids, int start, int end) {
     PageTable table = cached.table;
-    if (!table.findPages(ids, start, end, pages)) {
-      for (int i = start; i < end; i++) {
-        if (pages[i] == null) {
-          results[i] = table.isEmptyKey(ids[i] >>> 16) ? ABSENT : NOT_CACHED;
-        }
-      }
-    }
+    table.locateIds(ids, start, end, firstKeys, locations);
     // A stale rate only changes the variance of the counts.
     float pageRate = cached.history.hitRate / Math.max(table.getEntryCount(), 1);
     int interval =
@@ -163,13 +161,15 @@ public final class BatchProber {
     }
   }
 
-  private void probeSuccessors(
-      CachedVersion cached, int[] ids, int start, int end, byte[] results) {
-    for (int i = start; i < end; i++) {
-      if (results[i] == NOT_CACHED) {
-        results[i] = controller.derivedPages.probe(cached, ids[i]);
-      }
+  /** Repeats a probe that has been counted, and includes the version's successors. */
+  private byte probeSingly(CachedVersion cached, int id) {
+    PageTable table = cached.table;
+    if (table.isEmptyKey(id >>> 16)) {
+      return ABSENT;
     }
+    CachedPage page = table.findPage(id >>> 16);
+    byte result = page == null ? NOT_CACHED : controller.store.probe(page, id);
+    return result == NOT_CACHED ? controller.derivedPages.probe(cached, id) : result;
   }
 
   private int countHits(byte[] results, int count) {

@@ -111,18 +111,19 @@ public final class PageTable {
     return search.findEntry(lastKeys, key);
   }
 
-  /**
-   * Sets {@code result[i]} to the record of the entry that holds {@code ids[i]}, without reading
-   * it, and returns whether every entry has a record.
-   */
-  public boolean findPages(int[] ids, int start, int end, @Nullable CachedPage[] result) {
-    boolean isComplete = true;
+  /** Sets the first key and the location of the entry that holds each of {@code ids}. */
+  public void locateIds(int[] ids, int start, int end, int[] firstKeys, long[] locations) {
     for (int i = start; i < end; i++) {
-      CachedPage page = pages[findEntry(ids[i] >>> 16)];
-      result[i] = page;
-      isComplete &= page != null;
+      int entry = findEntry(ids[i] >>> 16);
+      firstKeys[i] = getFirstKey(entry);
+      locations[i] = entry;
     }
-    return isComplete;
+    // The records miss the CPU's caches, so they are read in a short loop of their own.
+    @Nullable CachedPage[] records = pages;
+    for (int i = start; i < end; i++) {
+      CachedPage page = records[(int) locations[i]];
+      locations[i] = page == null ? CachedPage.NO_LOCATION : page.getLocation();
+    }
   }
 
   /** Returns whether the table shows that the chunk {@code key} has no ids. */

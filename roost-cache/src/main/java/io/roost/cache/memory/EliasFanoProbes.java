@@ -41,9 +41,8 @@ final class EliasFanoProbes {
   private final long[] positions = new long[MAX_PROBE_COUNT];
   private final int[] bucketSizes = new int[MAX_PROBE_COUNT];
 
-  /** Keeps the compiler from removing the loads that only fetch a cache line. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchedSum;
+  private final long[] lineAddresses = new long[2 * MAX_PROBE_COUNT];
+  private final LinePrefetcher prefetcher = new LinePrefetcher();
 
   /** Tests an id inside the page's key range. */
   static boolean contains(MemorySegment memory, long address, int firstKey, int id) {
@@ -64,38 +63,41 @@ final class EliasFanoProbes {
 
   /** Sets the results at the first {@code count} of {@link #rows}. */
   void probeAll(MemorySegment memory, int count, int[] ids, byte[] results) {
-    readHeaders(memory, count);
-    readSamples(memory, count, ids);
-    prefetchUpperBits(memory, count);
+    prefetcher.loadLines(memory, addresses, count);
+    readHeaders(memory, count, ids);
+    prefetcher.loadLines(memory, lineAddresses, count);
+    prefetcher.loadLines(memory, lineAddresses, readSamples(memory, count));
     findBuckets(memory, count);
-    prefetchLowBits(memory, count);
+    prefetcher.loadLines(memory, lineAddresses, count);
     matchBuckets(memory, count, results);
   }
 
-  private void readHeaders(MemorySegment memory, int count) {
+  /** Sets the values, and the line addresses of their samples. */
+  private void readHeaders(MemorySegment memory, int count, int[] ids) {
     for (int i = 0; i < count; i++) {
-      headers[i] = memory.get(WORD, addresses[i]);
-    }
-  }
-
-  private void readSamples(MemorySegment memory, int count, int[] ids) {
-    for (int i = 0; i < count; i++) {
-      long header = headers[i];
+      long header = memory.get(WORD, addresses[i]);
       long value = findValue(memory, addresses[i], header, firstKeys[i], ids[rows[i]]);
+      headers[i] = header;
       values[i] = value;
-      positions[i] = readSample(memory, addresses[i], header, getBucket(header, value));
+      lineAddresses[i] = getSampleAddress(addresses[i], header, getBucket(header, value));
     }
   }
 
-  private void prefetchUpperBits(MemorySegment memory, int count) {
-    int sum = 0;
+  /** Sets the positions in the upper bits, and returns the number of their line addresses. */
+  private int readSamples(MemorySegment memory, int count) {
+    int lineCount = 0;
     for (int i = 0; i < count; i++) {
+      int bucket = getBucket(headers[i], values[i]);
+      long position = readSample(memory, addresses[i], headers[i], bucket);
+      positions[i] = position;
       // A bucket takes up to two bits on average, and selectZero reads 32 bytes at a time.
-      long address = positions[i] >>> 3;
-      int extraBytes = (getBucket(headers[i], values[i]) & SAMPLE_MASK) >>> 2 & -32;
-      sum += memory.get(JAVA_BYTE, address) + memory.get(JAVA_BYTE, address + 31 + extraBytes);
+      long firstAddress = position >>> 3;
+      long lastAddress = firstAddress + (((bucket & SAMPLE_MASK) >>> 2) | 31);
+      lineAddresses[lineCount++] = firstAddress;
+      lineAddresses[lineCount] = lastAddress;
+      lineCount += (int) ((firstAddress ^ lastAddress) >>> 6) & 1;
     }
-    prefetchedSum = sum;
+    return lineCount;
   }
 
   /** Replaces each position by that of the bucket's low bits. */
@@ -109,15 +111,8 @@ final class EliasFanoProbes {
       bucketSizes[i] = size;
       // An empty bucket needs no low bits, so it reads the first word of the memory instead.
       positions[i] = getLowPosition(addresses[i], header, endRank - size) & (-size >> 31);
+      lineAddresses[i] = positions[i] >>> 3;
     }
-  }
-
-  private void prefetchLowBits(MemorySegment memory, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += memory.get(WORD, positions[i] >>> 3);
-    }
-    prefetchedSum = (int) sum;
   }
 
   private void matchBuckets(MemorySegment memory, int count, byte[] results) {
@@ -190,10 +185,15 @@ final class EliasFanoProbes {
 
   /** Returns the position in the upper bits of the last sampled bucket up to {@code bucket}. */
   private static long readSample(MemorySegment memory, long address, long header, int bucket) {
-    long sampleAddress = address + 8L * EliasFano.getSampleOffset(getKeyCount(header));
     return getUpperPosition(address, header)
         + (bucket & ~SAMPLE_MASK)
-        + memory.get(FIELD, sampleAddress + 2L * (bucket >>> SAMPLE_SHIFT));
+        + memory.get(FIELD, getSampleAddress(address, header, bucket));
+  }
+
+  private static long getSampleAddress(long address, long header, int bucket) {
+    return address
+        + 8L * EliasFano.getSampleOffset(getKeyCount(header))
+        + 2L * (bucket >>> SAMPLE_SHIFT);
   }
 
   /**

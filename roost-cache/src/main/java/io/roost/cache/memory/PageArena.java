@@ -21,35 +21,30 @@ import org.jspecify.annotations.Nullable;
  * When the open region is full, the live pages of the region with the most garbage move into the
  * empty one, which becomes the open region. So no mix of page sizes can fragment the arena.
  *
- * <p>Invariant: a page's {@code location} changes before the bytes at the old location are
- * overwritten, and a location value carries its region's generation, so it does not recur. A reader
- * loads the location, reads the bytes, and accepts the result only if the location is still the
- * same. Otherwise it may have read recycled memory, and discards the result or the exception.
+ * <p>Invariant: a region's generation changes before any of its bytes are overwritten, and a page's
+ * {@code location} carries the generation in which it was written. A reader loads the location,
+ * reads the bytes, and accepts the result only if the region still has that generation. Otherwise
+ * it may have read recycled memory, and discards the result or the exception.
  *
  * <p>The arena shrinks by clearing the locations in its last regions and returning their memory to
  * the kernel. For a reader that is an overwrite with zeros, which the invariant covers. Any thread
  * may do that, so every change holds the arena's monitor, and calls no code of the cache under it.
  */
 public final class PageArena implements PageStore {
-  private static final int ADDRESS_BITS = 40;
-  static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
-
-  /** Set in every location, so that none equals {@link StoredPage#NO_LOCATION}. */
-  private static final long VALID_LOCATION_BIT = Long.MIN_VALUE;
-
   private static final int MIN_REGION_BYTES = 128 << 10;
-  private static final int MAX_REGION_BYTES = 8 << 20;
+  private static final long MAX_BYTES = (long) Locations.MAX_REGION_BYTES * Locations.MAX_REGION_COUNT;
   private static final int TARGET_REGION_COUNT = 128;
 
-  private static final class Region {
+  private final class Region {
+    final int index;
     final long address;
     final List<StoredPage> pages = new ArrayList<>();
-    long generation;
     int usedBytes;
     int liveBytes;
 
-    Region(long address) {
-      this.address = address;
+    Region(int index) {
+      this.index = index;
+      this.address = (long) index * regionBytes;
     }
 
     /** Call once no page has a location in this region. */
@@ -57,7 +52,7 @@ public final class PageArena implements PageStore {
       pages.clear();
       usedBytes = 0;
       liveBytes = 0;
-      generation++;
+      generations[index]++;
     }
   }
 
@@ -69,6 +64,7 @@ public final class PageArena implements PageStore {
   private final MemorySegment memory;
   private final int regionBytes;
   private final Region[] regions;
+  private final int[] generations;
   private Region openRegion;
   private Region emptyRegion;
 
@@ -85,18 +81,21 @@ public final class PageArena implements PageStore {
   private volatile long residentBytes;
 
   public PageArena(long byteCount) {
-    if (byteCount < 2 * MIN_REGION_BYTES || byteCount > ADDRESS_MASK) {
+    if (byteCount < 2 * MIN_REGION_BYTES || byteCount > MAX_BYTES) {
       throw new IllegalArgumentException(
           "byteCount is %d, expected %d..%d"
-              .formatted(byteCount, 2 * MIN_REGION_BYTES, ADDRESS_MASK));
+              .formatted(byteCount, 2 * MIN_REGION_BYTES, MAX_BYTES));
     }
-    long nominalBytes =
-        Math.clamp(byteCount / TARGET_REGION_COUNT, MIN_REGION_BYTES, MAX_REGION_BYTES);
-    regions = new Region[(int) (byteCount / nominalBytes)];
+    long regionCount =
+        Math.max(
+            Math.min(TARGET_REGION_COUNT, byteCount / MIN_REGION_BYTES),
+            Math.ceilDiv(byteCount, Locations.MAX_REGION_BYTES));
+    regions = new Region[(int) regionCount];
+    generations = new int[regions.length];
     regionBytes = (int) (byteCount / regions.length) & -Long.BYTES;
     memory = OffHeapMemory.allocate(Arena.ofAuto(), byteCount + EliasFanoProbes.PADDING_BYTES);
     for (int i = 0; i < regions.length; i++) {
-      regions[i] = new Region((long) i * regionBytes);
+      regions[i] = new Region(i);
     }
     openRegion = regions[0];
     emptyRegion = regions[1];
@@ -133,7 +132,7 @@ public final class PageArena implements PageStore {
       openRegion = regions[emptyRegion.address == 0 ? 1 : 0];
     }
     activeRegionCount = regionCount;
-    // Orders the changes of locations before the release of their memory.
+    // Orders the changes of generations before the release of their memory.
     VarHandle.fullFence();
     OffHeapMemory.retainPrefix(memory, endAddress);
     residentBytes = Math.min(getResidentBytes(), endAddress);
@@ -174,11 +173,11 @@ public final class PageArena implements PageStore {
     if (page.isEliasFano()) {
       encoder.encodePage(source, offset);
       MemorySegment.copy(encoder.getBuffer(), 0, memory, getNextAddress(), page.cachedLength);
+      commitPage(page, Locations.ELIAS_FANO_FORM);
     } else {
       MemorySegment.copy(source, offset, memory, getNextAddress(), page.storedLength);
-      page.bitmapOffset = findBitmapOffset(page, source, offset);
+      commitPage(page, findForm(page, source, offset));
     }
-    commitPage(page);
   }
 
   @Override
@@ -204,7 +203,6 @@ public final class PageArena implements PageStore {
     }
     getRegion(source).pages.set(source.regionIndex, target);
     target.regionIndex = source.regionIndex;
-    target.bitmapOffset = source.bitmapOffset;
     target.location = source.location;
     source.location = NO_LOCATION;
   }
@@ -213,12 +211,12 @@ public final class PageArena implements PageStore {
   public byte probe(StoredPage page, int id) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
       try {
-        byte result = probeAt(page, location & ADDRESS_MASK, id);
-        if (isStillAt(page, location)) {
+        byte result = probeAt(location, page.firstKey, id);
+        if (isIntact(location)) {
           return result;
         }
       } catch (RuntimeException failure) {
-        if (isStillAt(page, location)) {
+        if (isIntact(location)) {
           throw failure;
         }
       }
@@ -227,24 +225,22 @@ public final class PageArena implements PageStore {
   }
 
   @Override
-  public void probeAll(
-      @Nullable StoredPage[] pages, int[] ids, int start, int end, byte[] results) {
+  public boolean probeAll(
+      long[] locations, int[] firstKeys, int[] ids, int start, int end, byte[] results) {
     StagedProbes probes = STAGED_PROBES.get();
-    long[] locations = probes.locatePages(pages, ids, start, end, results);
+    probes.groupProbes(regionBytes, locations, firstKeys, ids, start, end, results);
     try {
       probes.probePages(memory, ids, results);
     } catch (RuntimeException _) {
       // Memory was recycled. A failure with another cause recurs in the single probes.
-      PageStore.super.probeAll(pages, ids, start, end, results);
-      return;
+      return false;
     }
     VarHandle.acquireFence();
+    long differences = 0;
     for (int i = start; i < end; i++) {
-      StoredPage page = pages[i];
-      if (page != null && page.location != locations[i - start]) {
-        PageStore.super.probeAll(pages, ids, i, i + 1, results);
-      }
+      differences |= locations[i] == NO_LOCATION ? 0 : compareGeneration(locations[i]);
     }
+    return differences == 0;
   }
 
   @Override
@@ -255,8 +251,8 @@ public final class PageArena implements PageStore {
           && STAGED_PROBES
               .get()
               .chunkProbes
-              .probeChunk(memory, page, location & ADDRESS_MASK, ids, start, end, results)
-          && isStillAt(page, location);
+              .probeChunk(memory, page, getAddress(location), ids, start, end, results)
+          && isIntact(location);
     } catch (RuntimeException _) {
       return false;
     }
@@ -266,8 +262,8 @@ public final class PageArena implements PageStore {
   public boolean copyPage(StoredPage page, MemorySegment destination) {
     for (long location; (location = page.location) != NO_LOCATION; ) {
       MemorySegment target = page.isEliasFano() ? DECODERS.get().getBuffer() : destination;
-      MemorySegment.copy(memory, location & ADDRESS_MASK, target, 0, page.cachedLength);
-      if (isStillAt(page, location)) {
+      MemorySegment.copy(memory, getAddress(location), target, 0, page.cachedLength);
+      if (isIntact(location)) {
         if (page.isEliasFano()) {
           DECODERS.get().decodePage(page.firstKey, page.cardinality, destination);
         }
@@ -277,36 +273,46 @@ public final class PageArena implements PageStore {
     return false;
   }
 
-  private byte probeAt(StoredPage page, long address, int id) {
-    if (page.bitmapOffset != 0) {
-      return (byte) (memory.get(JAVA_BYTE, page.getBitmapByteAddress(address, id)) >> (id & 7) & 1);
+  private byte probeAt(long location, int firstKey, int id) {
+    long address = getAddress(location);
+    int form = Locations.getForm(location);
+    if (form == Locations.ELIAS_FANO_FORM) {
+      return EliasFanoProbes.contains(memory, address, firstKey, id) ? PRESENT : ABSENT;
+    } else if (form == Locations.STORED_FORM) {
+      return Page.contains(memory, address, id) ? PRESENT : ABSENT;
     }
-    boolean isMember =
-        page.isEliasFano()
-            ? EliasFanoProbes.contains(memory, address, page.firstKey, id)
-            : Page.contains(memory, address, id);
-    return isMember ? PRESENT : ABSENT;
+    byte bits = memory.get(JAVA_BYTE, Locations.getBitmapByteAddress(address, form, firstKey, id));
+    return (byte) ((bits >> (id & 7)) & 1);
   }
 
-  private static boolean isStillAt(StoredPage page, long location) {
+  /** Returns whether the bytes that were read at {@code location} were the page's. */
+  private boolean isIntact(long location) {
     VarHandle.acquireFence();
-    return page.location == location;
+    return compareGeneration(location) == 0;
   }
 
-  private static byte findBitmapOffset(StoredPage page, MemorySegment source, long offset) {
+  private long compareGeneration(long location) {
+    return Locations.compareGeneration(location, generations[Locations.getRegionIndex(location)]);
+  }
+
+  private long getAddress(long location) {
+    return Locations.getAddress(location, regionBytes);
+  }
+
+  private static int findForm(StoredPage page, MemorySegment source, long offset) {
     int chunkCount = Page.getChunkCount(source, offset);
     if (chunkCount != page.lastKey - page.firstKey + 1) {
-      return 0;
+      return Locations.STORED_FORM;
     }
     long firstOffset = Page.getContainerOffset(source, offset, 0);
     for (int i = 0; i < chunkCount; i++) {
       if (Page.getType(source, offset, i) != ContainerType.BITMAP
           || Page.getContainerOffset(source, offset, i)
               != firstOffset + (long) i * Chunks.BITMAP_LENGTH) {
-        return 0;
+        return Locations.STORED_FORM;
       }
     }
-    return (byte) (firstOffset - offset);
+    return (int) (firstOffset - offset) / Long.BYTES;
   }
 
   private int getRegionCount(long byteCount) {
@@ -322,7 +328,7 @@ public final class PageArena implements PageStore {
   }
 
   private Region getRegion(StoredPage page) {
-    return regions[(int) ((page.location & ADDRESS_MASK) / regionBytes)];
+    return regions[Locations.getRegionIndex(page.location)];
   }
 
   private long getNextAddress() {
@@ -330,8 +336,10 @@ public final class PageArena implements PageStore {
   }
 
   /** Publishes the bytes that were just written at {@link #getNextAddress} as the page's. */
-  private void commitPage(StoredPage page) {
-    page.location = VALID_LOCATION_BIT | (openRegion.generation << ADDRESS_BITS) | getNextAddress();
+  private void commitPage(StoredPage page, int form) {
+    page.location =
+        Locations.encode(
+            generations[openRegion.index], openRegion.index, openRegion.usedBytes, form);
     page.regionIndex = openRegion.pages.size();
     openRegion.pages.add(page);
     openRegion.usedBytes += page.getCachedLength();
@@ -351,12 +359,12 @@ public final class PageArena implements PageStore {
     }
     openRegion = emptyRegion;
     emptyRegion = source;
-    // Orders the earlier changes of locations before the writes that recycle their memory.
+    // Orders the earlier changes of generations before the writes that recycle their memory.
     VarHandle.storeStoreFence();
     for (StoredPage page : source.pages) {
       MemorySegment.copy(
-          memory, page.location & ADDRESS_MASK, memory, getNextAddress(), page.getCachedLength());
-      commitPage(page);
+          memory, getAddress(page.location), memory, getNextAddress(), page.getCachedLength());
+      commitPage(page, Locations.getForm(page.location));
     }
     source.startGeneration();
   }

@@ -50,23 +50,16 @@ public interface PageStore {
   byte probe(StoredPage page, int id);
 
   /**
-   * Sets {@code results[i]} as {@link #probe} does, for each non-null {@code pages[i]} of at most
-   * {@link #MAX_PROBE_COUNT} indexes. An id below its page's first key is {@link #ABSENT}.
+   * Sets {@code results[i]} as {@link #probe} does, for at most {@link #MAX_PROBE_COUNT} indexes.
+   * Each id's page has the given location and first key, and an id below that is {@link #ABSENT}.
+   * Returns false, with arbitrary results, if the ids must be probed singly.
    */
-  default void probeAll(
-      @Nullable StoredPage[] pages, int[] ids, int start, int end, byte[] results) {
-    for (int i = start; i < end; i++) {
-      StoredPage page = pages[i];
-      if (page != null) {
-        results[i] = ids[i] >>> 16 < page.firstKey ? ABSENT : probe(page, ids[i]);
-      }
-    }
+  default boolean probeAll(
+      long[] locations, int[] firstKeys, int[] ids, int start, int end, byte[] results) {
+    return false;
   }
 
-  /**
-   * As {@link #probeAll}, for ids of one chunk of {@code page}. Returns false, with arbitrary
-   * results, if they must be probed in another way.
-   */
+  /** As {@link #probeAll}, for ids of one chunk of {@code page}. */
   default boolean probeChunk(StoredPage page, int[] ids, int start, int end, byte[] results) {
     return false;
   }

@@ -9,21 +9,18 @@ public class StoredPage {
    * The default value of {@link #location}. Records are published without synchronization, so every
    * field that is not final must be valid at its default value.
    */
-  static final long NO_LOCATION = 0;
+  public static final long NO_LOCATION = 0;
 
   public final char firstKey;
   public final char lastKey;
   public final char storedLength;
   public final int cardinality;
 
-  /** Where the {@link PageArena} holds the bytes. A value is never reused for other bytes. */
+  /** Where the {@link PageArena} holds the bytes, as {@link Locations} encodes it. */
   volatile long location;
 
   /** 0 until the page has been read. Below {@link #storedLength} for the Elias-Fano form. */
   char cachedLength;
-
-  /** The offset of the first container if the page is consecutive bitmaps, otherwise 0. */
-  byte bitmapOffset;
 
   /** The index in the page list of its arena region. */
   int regionIndex;
@@ -35,6 +32,11 @@ public class StoredPage {
     this.lastKey = (char) lastKey;
     this.storedLength = (char) storedLength;
     this.cardinality = cardinality;
+  }
+
+  /** Returns what {@link PageStore#probeAll} needs to find the page. */
+  public final long getLocation() {
+    return location;
   }
 
   /** Returns the bytes that the page occupies while cached, or 0 if it has never been read. */
@@ -59,11 +61,6 @@ public class StoredPage {
         && lastKey == other.lastKey
         && storedLength == other.storedLength
         && cardinality == other.cardinality;
-  }
-
-  /** Returns the address of the byte with the bit of {@code id}, if the page is all bitmaps. */
-  final long getBitmapByteAddress(long pageAddress, int id) {
-    return pageAddress + bitmapOffset + ((id - (firstKey << 16)) >>> 3);
   }
 
   final boolean isEliasFano() {

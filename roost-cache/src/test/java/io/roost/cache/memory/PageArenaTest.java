@@ -131,7 +131,8 @@ class PageArenaTest {
     MemorySegment copy = MemorySegment.ofArray(new byte[Page.MAX_LENGTH]);
     int[] ids = new int[PageStore.MAX_PROBE_COUNT];
     var probed = new Sample[ids.length];
-    var pages = new StoredPage[ids.length];
+    long[] locations = new long[ids.length];
+    int[] firstKeys = new int[ids.length];
     byte[] results = new byte[ids.length];
     for (int round = 0, hitCount = 0; hitCount < 3_000_000; round++) {
       Sample sample = samples.get(random.nextInt(samples.size()));
@@ -139,14 +140,16 @@ class PageArenaTest {
       int firstId = random.nextInt(ID_COUNT) & -4096;
       for (int i = 0; i < ids.length; i++) {
         probed[i] = isRun ? sample : samples.get(random.nextInt(samples.size()));
-        pages[i] = probed[i].page;
+        locations[i] = probed[i].page.location;
         ids[i] = isRun ? firstId + random.nextInt(4096) : random.nextInt(ID_COUNT);
       }
-      if (round % 3 == 1) {
-        arena.probeAll(pages, ids, 0, ids.length, results);
-      } else if (!isRun || !arena.probeChunk(sample.page, ids, 0, ids.length, results)) {
+      boolean isValid =
+          isRun
+              ? arena.probeChunk(sample.page, ids, 0, ids.length, results)
+              : round % 3 == 1 && arena.probeAll(locations, firstKeys, ids, 0, ids.length, results);
+      if (!isValid) {
         for (int i = 0; i < ids.length; i++) {
-          results[i] = arena.probe(pages[i], ids[i]);
+          results[i] = arena.probe(probed[i].page, ids[i]);
         }
       }
       for (int i = 0; i < ids.length; i++) {
