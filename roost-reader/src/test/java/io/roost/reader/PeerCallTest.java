@@ -3,6 +3,7 @@ package io.roost.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Set;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.roost.bitmap.ObjectDescriptor;
@@ -78,22 +79,22 @@ class PeerCallTest {
   void checksAnIdLocallyAfterTryingEveryChoice() {
     assertThat(awaitRetryRouter(new int[] {7})).isSameAs(PeerRouter.LOCAL);
     assertThat(members).noneMatch(peers.createScanFleet()::isAvailable);
-    assertThat(peers.createCheckRouter().findPeer(VERSION, 7)).isNull();
+    assertThat(peers.createCheckRouter().routeSegment(VERSION, Set.of()).findPeer(7)).isNull();
   }
 
   @Test
   void dividesTheIdsOfAFailedBatchAmongTheirNextChoices() {
     PeerRouter router = peers.createCheckRouter();
-    PeerRouter.Peer first = router.findPeer(VERSION, 0);
+    PeerRouter.Peer first = router.routeSegment(VERSION, Set.of()).findPeer(0);
     int[] ids =
         IntStream.range(0, 600)
             .map(index -> index << 22)
-            .filter(id -> first.equals(router.findPeer(VERSION, id)))
+            .filter(id -> first.equals(router.routeSegment(VERSION, Set.of()).findPeer(id)))
             .toArray();
 
     PeerRouter next = awaitRetryRouter(ids);
 
-    assertThat(IntStream.of(ids).mapToObj(id -> next.findPeer(VERSION, id)).distinct())
+    assertThat(IntStream.of(ids).mapToObj(id -> next.routeSegment(VERSION, Set.of()).findPeer(id)).distinct())
         .hasSize(2)
         .doesNotContainNull();
   }
@@ -119,7 +120,7 @@ class PeerCallTest {
       CompletableFuture<boolean[]> answers =
           trackedPeers
               .createCheckRouter()
-              .findPeer(version, 2)
+              .routeSegment(version, Set.of()).findPeer(2)
               .checkIds(
                   context,
                   version,
@@ -164,7 +165,7 @@ class PeerCallTest {
     List<Future<?>> trackedReplies = new ArrayList<>();
     new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
         .createCheckRouter()
-        .findPeer(version, 0)
+        .routeSegment(version, Set.of()).findPeer(0)
         .checkIds(context, version, ids, _ -> new CompletableFuture<>())
         .cancel(false);
     return trackedReplies.size();
@@ -220,7 +221,7 @@ class PeerCallTest {
     var retryRouter = new CompletableFuture<PeerRouter>();
     peers
         .createCheckRouter()
-        .findPeer(VERSION, ids[0])
+        .routeSegment(VERSION, Set.of()).findPeer(ids[0])
         .checkIds(
             context,
             VERSION,

@@ -228,6 +228,9 @@ final class ReaderConnection {
     } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
       fail(Requests.readError(input));
     } else if (requestId == CONTROL_REQUEST_ID) {
+      if (!isEstablished) {
+        endpoint.acceptsParts = Frames.acceptsParts(input, frameOffset);
+      }
       String mismatch = isEstablished ? null : findStoreMismatch(input);
       if (mismatch == null) {
         handleControlReply();

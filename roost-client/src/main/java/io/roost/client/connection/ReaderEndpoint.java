@@ -44,6 +44,7 @@ public final class ReaderEndpoint implements Endpoint {
   /** Exactly one probe is in flight or scheduled while it says unresponsive, until retirement. */
   private final FailureDetector failureDetector;
 
+  volatile boolean acceptsParts;
   private volatile boolean isRetired;
 
   ReaderEndpoint(
@@ -77,6 +78,11 @@ public final class ReaderEndpoint implements Endpoint {
   @Override
   public FailureDetector getFailureDetector() {
     return failureDetector;
+  }
+
+  @Override
+  public boolean acceptsParts() {
+    return acceptsParts;
   }
 
   @Override

@@ -19,5 +19,10 @@ public interface Endpoint {
   /** Returns an estimate of this process's requests in flight to the reader. */
   int getPendingCount();
 
+  /** Returns whether the reader has announced that it knows CONTAINS_PART. */
+  default boolean acceptsParts() {
+    return false;
+  }
+
   <R> Cancellable startCall(Request<R> request, RequestContext context, CallListener<R> listener);
 }

@@ -88,6 +88,11 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   /** Returns the reader for another attempt, or null if {@code scope} has none left. */
   protected abstract @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded);
 
+  /** Returns whether the fallback would use only readers of {@code scope}. */
+  protected boolean isFallbackWithin(Scope scope, List<Endpoint> excluded) {
+    return scope == Scope.ALL;
+  }
+
   /** Returns the result for a reply. A {@link RoostException} fails only that attempt. */
   protected abstract T convertReply(R reply, Endpoint source, int epoch);
 
@@ -145,7 +150,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     }
     List<Endpoint> tried = listEndpoints();
     Endpoint endpoint = tried.size() < maxAttemptCount ? selectEndpoint(scope, tried) : null;
-    boolean hasAlternative = endpoint != null || (fallback != null && scope == Scope.ALL);
+    boolean hasAlternative = endpoint != null || (fallback != null && isFallbackWithin(scope, tried));
     if (!hasAlternative || !tryAcquire.getAsBoolean()) {
       return false;
     }

@@ -21,5 +21,7 @@ public enum FrameType {
   /** Pages or a directory from another reader. */
   FILL,
   /** Announces a send. */
-  WARM
+  WARM,
+  /** Some operands of some ids of a check, between readers. */
+  CONTAINS_PART
 }

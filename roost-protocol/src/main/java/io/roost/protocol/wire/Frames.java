@@ -2,6 +2,7 @@ package io.roost.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.IdRange;
@@ -33,6 +34,9 @@ public final class Frames {
 
   /** The ids are independent single checks. */
   static final int MERGED_CHECKS_FLAG = 32;
+
+  /** In the reply to HELLO: the reader knows {@link FrameType#CONTAINS_PART}. */
+  static final int ACCEPTS_PARTS_FLAG = 64;
 
   /** The flags from this bit on hold the request's class, or 0 for the default of its type. */
   static final int CLASS_SHIFT = 8;
@@ -104,6 +108,11 @@ public final class Frames {
     return (getFlags(input, frameOffset) & ACKNOWLEDGEMENT_FLAG) != 0;
   }
 
+  /** Returns whether a reply to HELLO announces {@link FrameType#CONTAINS_PART}. */
+  public static boolean acceptsParts(ByteBuf input, int frameOffset) {
+    return (getFlags(input, frameOffset) & ACCEPTS_PARTS_FLAG) != 0;
+  }
+
   public static boolean requestsAcknowledgement(Request<?> request) {
     return (request.getFlags() & ACKNOWLEDGEMENT_FLAG) != 0;
   }
@@ -164,6 +173,19 @@ public final class Frames {
 
   public static String readString(ByteBuf input) {
     return input.readCharSequence(input.readUnsignedShortLE(), UTF_8).toString();
+  }
+
+  static void writeWords(ByteBuf output, long[] words) {
+    for (long word : words) {
+      output.writeLongLE(word);
+    }
+  }
+
+  /** Consumes all whole words of {@code input}. */
+  static long[] readWords(ByteBuf input) {
+    long[] words = new long[input.readableBytes() / Long.BYTES];
+    Arrays.setAll(words, index -> input.readLongLE());
+    return words;
   }
 
   static void writeRange(ByteBuf output, IdRange range) {

@@ -34,7 +34,7 @@ public final class ReplyWriter {
 
   /** Answers HELLO. {@code storeIds} is empty while the reader has not read them. */
   public void writeHello(ByteBuf output, int requestId, List<String> storeIds) {
-    int frameOffset = beginReply(output, requestId);
+    int frameOffset = Frames.beginFrame(output, FrameType.REPLY, Frames.ACCEPTS_PARTS_FLAG, requestId, epoch.getAsInt());
     // Clients of release b050df6 read only the first list.
     boolean hasNonce = !storeIds.stream().allMatch(StoreIds::isFingerprint);
     for (List<String> ids : List.of(hasNonce ? storeIds : List.<String>of(), storeIds)) {
@@ -131,6 +131,13 @@ public final class ReplyWriter {
       ByteBuf output, int requestId, ReplyVersions versions, byte[] results, int count) {
     int frameOffset = beginQueryReply(output, requestId, versions);
     Frames.endFrame(output.writeBytes(results, 0, count), frameOffset);
+  }
+
+  /** Answers CONTAINS_PART. */
+  public void writeCells(ByteBuf output, int requestId, ReplyVersions versions, long[] cells) {
+    int frameOffset = beginQueryReply(output, requestId, versions);
+    Frames.writeWords(output, cells);
+    Frames.endFrame(output, frameOffset);
   }
 
   public void writeExplain(

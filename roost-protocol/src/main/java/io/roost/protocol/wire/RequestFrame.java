@@ -47,6 +47,8 @@ public final class RequestFrame {
   /** The offset of the fields that follow the query, or of the payload if there is no query. */
   private int bodyOffset;
 
+  private int idsOffset;
+
   /** Consumes the next frame of {@code input}, or returns false if it is incomplete. */
   public boolean readFrom(ByteBuf input) {
     int frameLength = Frames.getFrameLength(input, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
@@ -67,6 +69,7 @@ public final class RequestFrame {
     switch (type) {
       case CONTAINS -> validateQuery(Integer.BYTES, 0, Ids.MAX_BATCH_SIZE);
       case EXPLAIN, WARM -> validateQuery(Integer.BYTES, 1, 1);
+      case CONTAINS_PART -> validatePart();
       case COUNT -> validateQuery(Frames.RANGE_LENGTH, 0, Frames.MAX_RANGE_COUNT);
       case PAGE -> validateQuery(Frames.RANGE_LENGTH + 2 * Integer.BYTES, 1, 1);
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
@@ -81,6 +84,15 @@ public final class RequestFrame {
     Arguments.checkRange(
         "protocol version", readShortField(), Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION);
     skipLongField();
+  }
+
+  private void validatePart() {
+    validateQuery(Integer.BYTES, 1, Integer.MAX_VALUE);
+    int wordCount = buffer.getIntLE(bodyOffset);
+    idsOffset += Integer.BYTES;
+    Arguments.checkRange("cell word count", wordCount, 0, (endOffset - idsOffset) / Long.BYTES);
+    idsOffset += wordCount * Long.BYTES;
+    Arguments.checkRange("the number of ids", getIdCount(), 1, Ids.MAX_BATCH_SIZE);
   }
 
   private void skipLongField() {
@@ -102,6 +114,7 @@ public final class RequestFrame {
       Arguments.checkRange("the number of tags", tagCount, versionCount, versionCount);
     }
     bodyOffset += valueCount * Long.BYTES;
+    idsOffset = bodyOffset;
     int bodyLength = endOffset - bodyOffset;
     if (bodyLength < 0 || bodyLength % elementLength != 0) {
       throw createTruncationError();
@@ -168,7 +181,7 @@ public final class RequestFrame {
       return CLASSES[encodedClass - 1];
     }
     return switch (type) {
-      case CONTAINS, EXPLAIN -> getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
+      case CONTAINS, CONTAINS_PART, EXPLAIN -> getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
       case COUNT, PAGE, SPLIT, WARM -> RequestClass.SCAN;
       case FILL -> RequestClass.BACKGROUND;
       default -> RequestClass.CONTROL;
@@ -230,13 +243,13 @@ public final class RequestFrame {
     return versions;
   }
 
-  /** Returns the number of ids of CONTAINS or EXPLAIN. */
+  /** Returns the number of ids of CONTAINS, CONTAINS_PART or EXPLAIN. */
   public int getIdCount() {
-    return (endOffset - bodyOffset) / Integer.BYTES;
+    return (endOffset - idsOffset) / Integer.BYTES;
   }
 
   public int getId(int index) {
-    return buffer.getIntLE(bodyOffset + index * Integer.BYTES);
+    return buffer.getIntLE(idsOffset + index * Integer.BYTES);
   }
 
   /** Writes the ids to the start of {@code ids}. */
@@ -245,7 +258,7 @@ public final class RequestFrame {
     if (count == 1) {
       ids[0] = getId(0);
     } else {
-      ByteBuffer body = buffer.nioBuffer(bodyOffset, count * Integer.BYTES);
+      ByteBuffer body = buffer.nioBuffer(idsOffset, count * Integer.BYTES);
       body.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(ids, 0, count);
     }
   }
@@ -254,6 +267,12 @@ public final class RequestFrame {
     int[] ids = new int[getIdCount()];
     readIds(ids);
     return ids;
+  }
+
+  /** Returns the cells of CONTAINS_PART. */
+  public long[] copyCells() {
+    int cellsOffset = bodyOffset + Integer.BYTES;
+    return Frames.readWords(buffer.slice(cellsOffset, idsOffset - cellsOffset));
   }
 
   /** Returns the ranges of COUNT, or throws {@code invalid_argument} unless they ascend. */

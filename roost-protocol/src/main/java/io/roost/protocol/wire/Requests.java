@@ -100,6 +100,30 @@ public final class Requests {
     };
   }
 
+  /** Returns a request for the missing {@code cells} of {@code ids}, whose value is all cells. */
+  public static Request<Reply<long[]>> createContainsPart(Query query, int[] ids, long[] cells) {
+    return new QueryRequest<>(FrameType.CONTAINS_PART, query) {
+      @Override
+      public int getIdCount() {
+        return ids.length;
+      }
+
+      @Override
+      void writeBody(ByteBuf output) {
+        Frames.writeWords(output.writeIntLE(cells.length), cells);
+        for (int id : ids) {
+          output.writeIntLE(id);
+        }
+      }
+
+      @Override
+      long[] readValue(ByteBuf payload) {
+        checkValueLength(payload, cells.length * Long.BYTES);
+        return Frames.readWords(payload);
+      }
+    };
+  }
+
   /** Returns a request whose value is the expression's answer followed by each segment's. */
   public static Request<Reply<List<Boolean>>> createExplain(Query query, int id) {
     return new QueryRequest<>(FrameType.EXPLAIN, query) {

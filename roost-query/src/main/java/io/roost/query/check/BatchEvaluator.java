@@ -2,6 +2,8 @@ package io.roost.query.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.roost.protocol.Arguments;
+import io.roost.query.admission.Cancellation;
 import io.roost.cache.BatchProber;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
@@ -91,8 +93,39 @@ public final class BatchEvaluator {
             prepared,
             versions,
             Arrays.copyOf(ids, idCount),
+            cells.copy(),
             mayForward),
-        cells.copy());
+        CheckRequest::toResult);
+  }
+
+  /** Evaluates another reader's {@link CheckPart} alone. It then owns both arrays. */
+  public CompletableFuture<PartResult> checkPart(
+      RequestContext context,
+      PreparedExpression prepared,
+      RequestedVersions requested,
+      int[] ids,
+      long[] cellWords) {
+    int segmentCount = prepared.getExpression().getSegmentCount();
+    int wordCount = OperandCells.getLength(segmentCount, ids.length);
+    Arguments.checkRange("the number of cell words", cellWords.length, wordCount, wordCount);
+    RoostException refusal =
+        ids.length > 1 ? engine.misses.findBatchRefusal(context, ids.length * segmentCount) : null;
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    var partCells = new OperandCells(segmentCount, ids.length, cellWords);
+    ResolvedVersions versions = tryResolve(prepared, requested);
+    if (versions == null || ids.length * segmentCount > MAX_SLICE_CELL_COUNT) {
+      return Cancellation.composeStages(
+          engine.resolveVersions(context, prepared, requested, ids.length, false),
+          resolved ->
+              engine.startCheck(
+                  engine.createRequest(context, prepared, resolved, ids, partCells, false),
+                  CheckRequest::toPartResult));
+    }
+    CheckRequest request = engine.createRequest(context, prepared, versions, ids, partCells, false);
+    CheckEngine.probeWords(prober, request, 0, partCells.getWordCount());
+    return engine.finishCheck(request, CheckRequest::toPartResult);
   }
 
   /** Returns the answers of the last synchronous check, as in {@link CheckResult#members}. */

@@ -2,6 +2,8 @@ package io.roost.query.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roost.protocol.RequestClass;
+import java.util.function.Function;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RequestContext;
@@ -105,7 +107,7 @@ public final class CheckEngine {
       boolean mayForward) {
     return Cancellation.composeStages(
         resolveVersions(context, prepared, requested, ids.length, mayForward),
-        versions -> startCheck(createRequest(context, prepared, versions, ids, mayForward)));
+        versions -> checkResolved(context, prepared, versions, ids, mayForward));
   }
 
   /** Checks an id that {@link BatchEvaluator#checkEach} has left unknown. */
@@ -115,7 +117,7 @@ public final class CheckEngine {
       ResolvedVersions versions,
       int id,
       boolean mayForward) {
-    return startCheck(createRequest(context, prepared, versions, new int[] {id}, mayForward));
+    return checkResolved(context, prepared, versions, new int[] {id}, mayForward);
   }
 
   /** Checks one id against every segment of the expression, without short-circuiting. */
@@ -146,62 +148,73 @@ public final class CheckEngine {
       PreparedExpression prepared,
       ResolvedVersions versions,
       int[] ids,
+      OperandCells cells,
       boolean mayForward) {
     PeerRouter router = mayForward ? peers : PeerRouter.LOCAL;
-    return new CheckRequest(context, !mayForward, router, prepared, versions, ids);
+    return new CheckRequest(context, !mayForward, router, prepared, versions, ids, cells);
+  }
+
+  private CompletableFuture<CheckResult> checkResolved(
+      RequestContext context,
+      PreparedExpression prepared,
+      ResolvedVersions versions,
+      int[] ids,
+      boolean mayForward) {
+    var cells = new OperandCells(versions.getSegmentCount(), ids.length);
+    return startCheck(
+        createRequest(context, prepared, versions, ids, cells, mayForward),
+        CheckRequest::toResult);
   }
 
   /** Checks {@code ids} against the only segment of {@code versions}. */
   CompletableFuture<boolean[]> checkSegment(
       RequestContext context, PeerRouter router, ResolvedVersions versions, int[] ids) {
     PreparedExpression prepared = prepare(versions.getVersion(0).segment());
-    CompletableFuture<CheckResult> check =
-        startCheck(new CheckRequest(context, true, router, prepared, versions, ids));
-    return Cancellation.linkSource(check.thenApply(CheckResult::toBooleans), check);
+    var cells = new OperandCells(1, ids.length);
+    return startCheck(
+        new CheckRequest(context, true, router, prepared, versions, ids, cells),
+        request -> request.toResult().toBooleans());
   }
 
-  /** Completes a check whose {@code cells} have been probed. It then owns them. */
-  CompletableFuture<CheckResult> finishCheck(CheckRequest request, OperandCells cells) {
-    return new PendingCheck(this, request, cells).start();
+  /** Completes a check whose cells have been probed, and then applies {@code finisher}. */
+  <T> CompletableFuture<T> finishCheck(CheckRequest request, Function<CheckRequest, T> finisher) {
+    return new PendingCheck<>(this, request, finisher).start();
   }
 
   /** Probes a few ids on the calling thread, and more on the threads that have buffers for it. */
-  private CompletableFuture<CheckResult> startCheck(CheckRequest request) {
+  <T> CompletableFuture<T> startCheck(CheckRequest request, Function<CheckRequest, T> finisher) {
     if (request.ids().length < CellProber.MIN_STAGED_ID_COUNT) {
-      OperandCells cells = request.createCells();
-      probeWords(new CellProber(cache), request, cells, 0, cells.getWordCount());
-      return finishCheck(request, cells);
+      probeWords(new CellProber(cache), request, 0, request.cells().getWordCount());
+      return finishCheck(request, finisher);
     }
     long heapBytes =
         PendingCheck.estimateBytes(request.versions().getSegmentCount(), request.ids().length);
-    CompletableFuture<OperandCells> probing =
+    CompletableFuture<CheckRequest> probing =
         runAdmitted(
             misses.admitWait(
                 request.context(), heapBytes, request.getCellCount(), request.isContinuation()),
             () -> {
-              var probed = new CompletableFuture<OperandCells>();
-              scheduleSlice(request, request.createCells(), 0, probed);
+              var probed = new CompletableFuture<CheckRequest>();
+              scheduleSlice(request, 0, probed);
               return probed;
             });
-    return Cancellation.composeStages(probing, cells -> finishCheck(request, cells));
+    return Cancellation.composeStages(probing, probed -> finishCheck(probed, finisher));
   }
 
   /** Each slice is a task of its own, so that batches share the threads equally. */
   private void scheduleSlice(
-      CheckRequest request,
-      OperandCells cells,
-      int startWord,
-      CompletableFuture<OperandCells> result) {
+      CheckRequest request, int startWord, CompletableFuture<CheckRequest> result) {
+    int wordCount = request.cells().getWordCount();
     int sliceWordCount =
         BatchEvaluator.MAX_SLICE_CELL_COUNT / Long.SIZE / request.versions().getSegmentCount();
-    int endWord = Math.min(cells.getWordCount(), startWord + sliceWordCount);
+    int endWord = Math.min(wordCount, startWord + sliceWordCount);
     batchExecutor.execute(() -> {
       try {
-        probeWords(batchProbers.get(), request, cells, startWord, endWord);
-        if (endWord < cells.getWordCount()) {
-          scheduleSlice(request, cells, endWord, result);
+        probeWords(batchProbers.get(), request, startWord, endWord);
+        if (endWord < wordCount) {
+          scheduleSlice(request, endWord, result);
         } else {
-          result.complete(cells);
+          result.complete(request);
         }
       } catch (RuntimeException | OutOfMemoryError unexpected) {
         result.completeExceptionally(unexpected);
@@ -209,11 +222,16 @@ public final class CheckEngine {
     });
   }
 
-  private static void probeWords(
-      CellProber prober, CheckRequest request, OperandCells cells, int startWord, int endWord) {
-    PlanNode plan = request.prepared().getPlan();
-    int[] ids = request.ids();
-    prober.probeCells(plan, request.versions(), ids, 0, cells, startWord, endWord, ids.length > 1);
+  static void probeWords(CellProber prober, CheckRequest request, int startWord, int endWord) {
+    prober.probeCells(
+        request.prepared().getPlan(),
+        request.versions(),
+        request.ids(),
+        0,
+        request.cells(),
+        startWord,
+        endWord,
+        request.context().requestClass() != RequestClass.CHECK);
   }
 
   /** Returns the versions for a check of {@code idCount} ids, which may have to wait for them. */

@@ -8,6 +8,7 @@ import io.roost.query.version.ResolvedVersions;
  * A check whose versions are resolved.
  *
  * @param isContinuation whether it is part of a check that this or another reader has admitted
+ * @param cells what is known so far, which one thread at a time adds to
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and ids is never modified.
 record CheckRequest(
@@ -16,12 +17,22 @@ record CheckRequest(
     PeerRouter router,
     PreparedExpression prepared,
     ResolvedVersions versions,
-    int[] ids) {
-  int getCellCount() {
-    return ids.length * versions.getSegmentCount();
+    int[] ids,
+    OperandCells cells) {
+  /** Throws unless the cells decide every id. */
+  CheckResult toResult() {
+    long[] members = new long[cells.getWordCount()];
+    if (!cells.evaluateRows(prepared.getPlan(), members)) {
+      throw new IllegalStateException("the cells leave ids undecided");
+    }
+    return new CheckResult(versions, ids.length, members);
   }
 
-  OperandCells createCells() {
-    return new OperandCells(versions.getSegmentCount(), ids.length);
+  PartResult toPartResult() {
+    return new PartResult(versions, cells.getWords());
+  }
+
+  int getCellCount() {
+    return ids.length * versions.getSegmentCount();
   }
 }

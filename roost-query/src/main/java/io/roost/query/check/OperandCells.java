@@ -1,5 +1,6 @@
 package io.roost.query.check;
 
+import org.jspecify.annotations.Nullable;
 import io.roost.protocol.Expression;
 import io.roost.query.plan.PlanNode;
 import java.util.Arrays;
@@ -60,6 +61,40 @@ final class OperandCells {
         segmentCount, rowCount, Arrays.copyOf(words, 2 * segmentCount * wordCount));
   }
 
+  long[] getWords() {
+    return words;
+  }
+
+  /** Returns the cells of the {@code selectedCount} given rows, with each unknown one delegated. */
+  OperandCells delegateRows(long[] selectedRows, int selectedCount) {
+    var selection = new OperandCells(segmentCount, selectedCount);
+    for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+      for (int word = 0, row = 0; row < selectedCount; row += Long.bitCount(selectedRows[word++])) {
+        int index = getIndex(segmentIndex, word);
+        long known = Long.compress(words[index], selectedRows[word]);
+        long values = Long.compress(words[index + 1] | ~words[index], selectedRows[word]);
+        selection.setCells(segmentIndex, row >>> 6, known << row, values << row);
+        if ((row & 63) + Long.bitCount(selectedRows[word]) > Long.SIZE) {
+          selection.setCells(segmentIndex, (row >>> 6) + 1, known >>> -row, values >>> -row);
+        }
+      }
+    }
+    return selection;
+  }
+
+  /** Makes a delegated cell missing. */
+  void setMissing(int segmentIndex, int row) {
+    words[getIndex(segmentIndex, row >>> 6) + 1] &= ~(1L << row);
+  }
+
+  /** Returns one of {@link Expression}'s truth values. */
+  byte getCell(int segmentIndex, int row) {
+    int index = getIndex(segmentIndex, row >>> 6);
+    return ((words[index] >>> row) & 1) == 0
+        ? Expression.UNKNOWN
+        : (byte) ((words[index + 1] >>> row) & 1);
+  }
+
   /** Returns the bits of the rows that exist in a word. */
   long getRows(int word) {
     return word < wordCount - 1 ? -1 : -1L >>> -rowCount;
@@ -70,7 +105,7 @@ final class OperandCells {
     return ~(words[index] | words[index + 1]);
   }
 
-  /** Sets missing cells. {@code trueRows} must be a subset of {@code knownRows}. */
+  /** Sets the known bits and the value bits of missing cells. */
   void setCells(int segmentIndex, int word, long knownRows, long trueRows) {
     int index = getIndex(segmentIndex, word);
     words[index] |= knownRows;
@@ -116,24 +151,38 @@ final class OperandCells {
   long[] findRequiredCells(PlanNode root) {
     long[] required = new long[segmentCount * wordCount];
     for (int word = 0; word < wordCount; word++) {
-      markRequiredCells(root, word, getRows(word), required);
+      var _ = markRequiredCells(root, word, getRows(word), required);
     }
     return required;
   }
 
-  private void markRequiredCells(PlanNode node, int word, long rows, long[] required) {
+  boolean hasRequiredCells(PlanNode root) {
+    for (int word = 0; word < wordCount; word++) {
+      if (markRequiredCells(root, word, getRows(word), null) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns those of {@code rows} that have a required cell below {@code node}. */
+  private long markRequiredCells(PlanNode node, int word, long rows, long @Nullable [] required) {
+    long markedRows = 0;
     if (node.kind == PlanNode.Kind.OPERAND) {
-      required[node.segmentIndex * wordCount + word] |=
-          rows & getMissingRows(node.segmentIndex, word);
-      return;
+      markedRows = rows & getMissingRows(node.segmentIndex, word);
+      if (required != null) {
+        required[node.segmentIndex * wordCount + word] |= markedRows;
+      }
+      return markedRows;
     }
     long trueRows = findTrueRows(node, word);
     long unknownRows = rows & ~(trueRows | falseRows);
     if (unknownRows != 0) {
       for (PlanNode child : node.getChildren()) {
-        markRequiredCells(child, word, unknownRows, required);
+        markedRows |= markRequiredCells(child, word, unknownRows, required);
       }
     }
+    return markedRows;
   }
 
   /** Returns the rows for which {@code node} is known to be true, and sets {@link #falseRows}. */

@@ -1,5 +1,9 @@
 package io.roost.query.check;
 
+import io.roost.protocol.RequestContext;
+import java.util.function.Function;
+import io.roost.query.version.ResolvedVersions;
+import io.roost.query.check.PeerRouter.SegmentRoute;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
@@ -24,18 +28,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A probed check that waits for peers or the store.
  *
- * <p>Every missing cell that can still affect its row is requested from a replica or loaded, all in
- * parallel. The check is admitted once, before any request, so a refusal wastes none. It completes
- * as soon as every row is decided, even with requests in flight, and fails only if a failed request
- * leaves a row undecided. Its reservation lasts until the last request has ended.
+ * <p>Every missing cell that can still affect its row is required: it is loaded or requested from a
+ * replica, all in parallel and with one request to each peer. The check is admitted once, before
+ * any request, so a refusal wastes none. It completes as soon as no cell is required, even with
+ * requests in flight, and its cells then stop changing. It fails only if a failed request leaves a
+ * required cell. Its reservation lasts until the last request has ended.
  *
  * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
  * thread delivered an event. No thread waits for another, and futures that are already complete do
  * not deepen the stack.
  */
-final class PendingCheck {
+final class PendingCheck<T> {
   /** Bounds the buffers of one wide batch's peer requests: no further one starts beyond this. */
   private static final int MAX_FORWARDED_ID_COUNT = 1 << 18;
+
+  /** A larger part would approach the limit of a frame, and is sent one segment at a time. */
+  private static final int MAX_PART_CELL_COUNT = 1 << 19;
 
   private static final int BASE_BYTES = 700;
   private static final int REQUEST_BYTES = 400;
@@ -43,19 +51,20 @@ final class PendingCheck {
   /** A row of a lookup, with its id and its answer. */
   private static final int ROUTED_CELL_BYTES = 8;
 
-  private record PeerLookup(Peer peer, Lookup lookup) {}
+  private record PeerRequest(Peer peer, List<Lookup> lookups) {}
 
   private final CheckEngine engine;
   private final CheckRequest request;
   private final OperandCells cells;
   private final PlanNode plan;
-  private final long[] members;
-  private final CompletableFuture<CheckResult> result = new CompletableFuture<>();
+  private final Function<CheckRequest, T> finisher;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger taskCount = new AtomicInteger();
 
   private final List<Lookup> localLookups = new ArrayList<>(1);
-  private final Queue<PeerLookup> peerLookups = new ArrayDeque<>(2);
+  private final Map<Peer, List<Lookup>> lookupsByPeer = HashMap.newHashMap(1);
+  private final Queue<PeerRequest> peerRequests = new ArrayDeque<>(1);
   private final Set<CompletableFuture<?>> pendingReplies =
       Collections.newSetFromMap(new IdentityHashMap<>(2));
 
@@ -65,13 +74,13 @@ final class PendingCheck {
   private @Nullable Reservation reservation;
   private @Nullable RoostException failure;
 
-  /** Creates a check that owns {@code cells}. */
-  PendingCheck(CheckEngine engine, CheckRequest request, OperandCells cells) {
+  /** Creates a check whose result {@code finisher} derives from the request's final cells. */
+  PendingCheck(CheckEngine engine, CheckRequest request, Function<CheckRequest, T> finisher) {
     this.engine = engine;
     this.request = request;
-    this.cells = cells;
+    this.cells = request.cells();
     this.plan = request.prepared().getPlan();
-    this.members = new long[cells.getWordCount()];
+    this.finisher = finisher;
     this.heapBytes = estimateBytes(request.versions().getSegmentCount(), request.ids().length);
   }
 
@@ -82,7 +91,7 @@ final class PendingCheck {
         + (long) Long.BYTES * OperandCells.getLength(segmentCount, idCount);
   }
 
-  CompletableFuture<CheckResult> start() {
+  CompletableFuture<T> start() {
     runSerially(this::requestAdmission);
     Cancellation.onCancel(
         result, () -> runSerially(() -> pendingReplies.forEach(reply -> reply.cancel(false))));
@@ -110,12 +119,12 @@ final class PendingCheck {
   }
 
   private void completeIfFinished() {
-    if (cells.evaluateRows(plan, members)) {
+    if (!cells.hasRequiredCells(plan)) {
       engine.resolver.checkStoreReachable();
-      result.complete(new CheckResult(request.versions(), request.ids().length, members));
+      result.complete(finisher.apply(request));
     } else if (pendingCount == 0) {
       result.completeExceptionally(
-          failure != null ? failure : new IllegalStateException("ids remain undecided"));
+          failure != null ? failure : new IllegalStateException("a reply lacks required cells"));
     }
   }
 
@@ -124,7 +133,7 @@ final class PendingCheck {
     for (int index = 0; index < request.versions().getSegmentCount(); index++) {
       routeCells(index, required);
     }
-    if (!localLookups.isEmpty() || !peerLookups.isEmpty()) {
+    if (!localLookups.isEmpty() || !lookupsByPeer.isEmpty()) {
       admitLookups();
     }
   }
@@ -136,7 +145,7 @@ final class PendingCheck {
         refusal -> {
           failure = refusal;
           // A peer's cached operand may still decide a single check whose own loads are refused.
-          if (request.ids().length == 1 && !localLookups.isEmpty() && !peerLookups.isEmpty()) {
+          if (request.ids().length == 1 && !localLookups.isEmpty() && !lookupsByPeer.isEmpty()) {
             localLookups.clear();
             admitLookups();
           }
@@ -145,24 +154,24 @@ final class PendingCheck {
 
   /** Groups one segment's required cells by reader. */
   private void routeCells(int segmentIndex, long[] required) {
-    SegmentVersion version = request.versions().getVersion(segmentIndex);
+    SegmentRoute route = null;
     Map<@Nullable Peer, Lookup> lookupByPeer = HashMap.newHashMap(1);
-    Lookup lookup = null;
-    int previousKey = -1;
-    for (int word = 0; word < members.length; word++) {
-      for (long rows = required[segmentIndex * members.length + word];
-          rows != 0;
-          rows &= rows - 1) {
+    for (int word = 0; word < cells.getWordCount(); word++) {
+      long rows = required[segmentIndex * cells.getWordCount() + word];
+      heapBytes += (long) ROUTED_CELL_BYTES * Long.bitCount(rows);
+      for (; rows != 0; rows &= rows - 1) {
+        if (route == null) {
+          SegmentVersion version = request.versions().getVersion(segmentIndex);
+          route = request.router().routeSegment(version, lookupsByPeer.keySet());
+        }
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(rows);
-        int id = request.ids()[row];
-        if (lookup == null || id >>> 16 != previousKey) {
-          previousKey = id >>> 16;
-          lookup =
-              lookupByPeer.computeIfAbsent(
-                  request.router().findPeer(version, id), peer -> addLookup(segmentIndex, peer));
+        Peer peer = route.findPeer(request.ids()[row]);
+        Lookup lookup = lookupByPeer.get(peer);
+        if (lookup == null) {
+          lookup = addLookup(segmentIndex, peer);
+          lookupByPeer.put(peer, lookup);
         }
         lookup.addRow(row);
-        heapBytes += ROUTED_CELL_BYTES;
       }
     }
   }
@@ -170,11 +179,8 @@ final class PendingCheck {
   private Lookup addLookup(int segmentIndex, @Nullable Peer peer) {
     var lookup = new Lookup(segmentIndex);
     heapBytes += REQUEST_BYTES;
-    if (peer == null) {
-      localLookups.add(lookup);
-    } else {
-      peerLookups.add(new PeerLookup(peer, lookup));
-    }
+    (peer == null ? localLookups : lookupsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(2)))
+        .add(lookup);
     return lookup;
   }
 
@@ -183,51 +189,101 @@ final class PendingCheck {
     if (result.isDone()) {
       return;
     }
-    if (!peerLookups.isEmpty()) {
+    if (!lookupsByPeer.isEmpty()) {
       engine.forwardedCheckCount.increment();
       engine.forwardedCounts.recordCheck(request.prepared().getExpression());
+      lookupsByPeer.forEach(this::addPeerRequests);
       startPeerRequests();
     }
     for (Lookup lookup : localLookups) {
-      registerReplyCallback(
-          engine.misses.loadIds(request, lookup),
-          answers -> lookup.setCells(cells, answers),
-          error -> failure = error);
+      registerAnswerCallback(
+          engine.misses.loadIds(request, lookup), answers -> lookup.setCells(cells, answers));
+    }
+  }
+
+  private void addPeerRequests(Peer peer, List<Lookup> lookups) {
+    int maxIdCount = Math.min(request.ids().length, countRows(lookups));
+    if (peer.acceptsParts()
+        && maxIdCount * request.versions().getSegmentCount() <= MAX_PART_CELL_COUNT) {
+      peerRequests.add(new PeerRequest(peer, lookups));
+    } else {
+      lookups.forEach(lookup -> peerRequests.add(new PeerRequest(peer, List.of(lookup))));
     }
   }
 
   private void startPeerRequests() {
-    while (!peerLookups.isEmpty()
-        && forwardedIdCount < MAX_FORWARDED_ID_COUNT
-        && !result.isDone()) {
-      PeerLookup next = peerLookups.remove();
-      int segmentIndex = next.lookup.segmentIndex;
-      int[] ids = next.lookup.selectIds(request.ids());
-      forwardedIdCount += ids.length;
+    while (!peerRequests.isEmpty() && forwardedIdCount < MAX_FORWARDED_ID_COUNT) {
+      PeerRequest next = peerRequests.remove();
+      int idCount = Math.min(request.ids().length, countRows(next.lookups));
+      forwardedIdCount += idCount;
       engine.peerRequestCount.increment();
-      registerReplyCallback(
-          next.peer.checkIds(
-              request.context(),
-              request.versions().getVersion(segmentIndex),
-              ids,
-              router ->
-                  engine.checkSegment(
-                      request.context(),
-                      router,
-                      request.versions().selectSegment(segmentIndex),
-                      ids)),
-          answers -> {
-            forwardedIdCount -= ids.length;
-            next.lookup.setCells(cells, answers);
+      Runnable onReply =
+          () -> {
+            forwardedIdCount -= idCount;
             startPeerRequests();
-          },
-          error -> failure = error);
+          };
+      // One segment needs neither the expression nor the versions of the others.
+      if (next.lookups.size() == 1) {
+        sendLookup(next.peer, next.lookups.getFirst(), onReply);
+      } else {
+        sendPart(next.peer, new CheckPart(request, next.lookups), onReply);
+      }
     }
   }
 
+  private void sendLookup(Peer peer, Lookup lookup, Runnable onReply) {
+    int[] ids = lookup.selectIds(request.ids());
+    RequestContext context = request.context();
+    ResolvedVersions versions = request.versions();
+    registerAnswerCallback(
+        peer.checkIds(
+            context,
+            versions.getVersion(lookup.segmentIndex),
+            ids,
+            router ->
+                engine.checkSegment(
+                    context, router, versions.selectSegment(lookup.segmentIndex), ids)),
+        answers -> {
+          lookup.setCells(cells, answers);
+          onReply.run();
+        });
+  }
+
+  private void sendPart(Peer peer, CheckPart part, Runnable onReply) {
+    registerAnswerCallback(
+        peer.checkPart(
+            request.context(),
+            part,
+            router ->
+                engine.startCheck(part.createRetry(router), retry -> retry.cells().getWords())),
+        replyCells -> {
+          part.applyReply(replyCells);
+          onReply.run();
+        });
+  }
+
+  private static int countRows(List<Lookup> lookups) {
+    int rowCount = 0;
+    for (Lookup lookup : lookups) {
+      rowCount += lookup.getRowCount();
+    }
+    return rowCount;
+  }
+
+  private <A> void registerAnswerCallback(CompletableFuture<A> reply, Consumer<A> onAnswer) {
+    registerReplyCallback(
+        reply,
+        answer -> {
+          if (!result.isDone()) {
+            onAnswer.accept(answer);
+          }
+        },
+        error -> failure = error);
+  }
+
   @SuppressWarnings("UndefinedEquals") // pendingReplies compares by identity.
-  private <T> void registerReplyCallback(
-      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RoostException> onFailure) {
+  private <A> void registerReplyCallback(
+      CompletableFuture<A> reply, Consumer<A> onSuccess, Consumer<RoostException> onFailure) {
     pendingCount++;
     pendingReplies.add(reply);
     var _ =

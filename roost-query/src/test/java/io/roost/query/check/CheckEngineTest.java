@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import java.util.function.Function;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.StorePageSource;
@@ -56,11 +57,62 @@ class CheckEngineTest {
 
   private final class TestFleet implements PeerRouter {
     @Override
-    public Peer findPeer(SegmentVersion version, int id) {
-      return peerBySegment.get(version.segment());
+    public SegmentRoute routeSegment(SegmentVersion version, Set<Peer> chosenPeers) {
+      return id -> {
+        Peer owner = peerBySegment.get(version.segment());
+        return owner != null ? owner : routeByPartition.findPeer(id + version.segment().hashCode());
+      };
     }
   }
 
+  /** Another reader with its own cache, which never forwards. */
+  private final class PartPeer implements Peer {
+    final SegmentCache peerCache =
+        new SegmentCache(CacheSettings.of(4 << 20, 4 << 20), new StorePageSource(fetcher));
+    final CheckEngine peerEngine =
+        new CheckEngine(fixture.resolver, peerCache, PeerRouter.LOCAL, admission, 1 << 20);
+    final AtomicInteger requestCount = new AtomicInteger();
+    boolean isDown;
+
+    @Override
+    public CompletableFuture<boolean[]> checkIds(
+        RequestContext requestContext,
+        SegmentVersion version,
+        int[] ids,
+        Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
+      requestCount.incrementAndGet();
+      return peerEngine
+          .check(requestContext, peerEngine.prepare(version.segment()), ids)
+          .thenApply(CheckResult::toBooleans);
+    }
+
+    @Override
+    public boolean acceptsParts() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<long[]> checkPart(
+        RequestContext requestContext,
+        CheckPart part,
+        Function<PeerRouter, CompletableFuture<long[]>> retry) {
+      requestCount.incrementAndGet();
+      if (isDown) {
+        return retry.apply(PeerRouter.LOCAL);
+      }
+      return peerEngine
+          .createEvaluator()
+          .checkPart(
+              requestContext,
+              peerEngine.prepare(part.getExpression().getText()),
+              RequestedVersions.exactly(part.getVersions().toVersionNumbers()),
+              part.getIds(),
+              part.getCells().clone())
+          .thenApply(PartResult::cells);
+    }
+  }
+
+  private PeerRouter.SegmentRoute routeByPartition = _ -> null;
   private final ResolverFixture fixture = new ResolverFixture();
   private final Map<String, Peer> peerBySegment = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Boolean> storeAvailability =
@@ -111,6 +163,9 @@ class CheckEngineTest {
   void agreesWithRoaringBitmapAcrossLocalRemoteAndFailingOwners(long seed) {
     Random random = new Random(seed);
     int[] universe = random.ints(300).toArray();
+    List<PartPeer> peers = List.of(new PartPeer(), new PartPeer(), new PartPeer());
+    peers.getLast().isDown = true;
+    routeByPartition = hash -> peers.get(Math.floorMod(hash, peers.size()));
     List<GeneratedExpression> segments = new ArrayList<>();
     for (int i = 0; i < 16; i++) {
       RoaringBitmap members =
@@ -118,7 +173,7 @@ class CheckEngineTest {
               IntStream.of(universe).filter(_ -> random.nextBoolean()).toArray());
       segments.add(new GeneratedExpression("s" + i, members));
       fixture.publishIds("s" + i, members.toArray());
-      if (i % 2 == 0) {
+      if (i % 4 == 0) {
         assignOwner(
             "s" + i, (_, _, ids, _) -> CompletableFuture.supplyAsync(() -> testIds(members, ids)));
       } else if (i % 4 == 1) {
@@ -136,6 +191,7 @@ class CheckEngineTest {
       assertThat(checkIds(expression.text, ids))
           .as("seed %d: %s", seed, expression.text)
           .isEqualTo(testIds(expression.members, ids));
+      peers.forEach(peer -> assertThat(peer.requestCount.getAndSet(0)).isLessThanOrEqualTo(1));
     }
   }
 
@@ -292,6 +348,33 @@ class CheckEngineTest {
     assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     assertThat(checkIds("a AND b", 1)).containsExactly(false);
     assertThat(engine.getStatistics().pendingBytes()).as("retained by the fetch").isPositive();
+  }
+
+  @Test
+  void peerDoesNotWaitForAnOperandThatTheKnownOnesMakeIrrelevant() {
+    fixture.publishIds("cold", 9);
+    fixture.resolver.pollCatalog();
+    var peer = new PartPeer();
+    assignOwner("b", peer);
+    assignOwner("cold", peer);
+    checkIds("a XOR b", 9);
+    storeAvailability = new CompletableFuture<>();
+
+    assertThat(checkIds("(a OR b) AND cold", 9)).containsExactly(false);
+    assertThat(peer.peerCache.getStatistics().missCount()).isOne();
+  }
+
+  @Test
+  void probesFirstTheOperandThatDecidesTheMostIds() {
+    int[] ids = IntStream.range(100, 1100).toArray();
+    fixture.publishIds("audience", ids);
+    fixture.resolver.pollCatalog();
+    checkIds("a XOR b XOR audience", 1, 4, 100);
+    checkIds("a OR b OR audience", ids);
+
+    long hitCount = cache.getStatistics().hitCount();
+    assertThat(checkIds("a OR b OR audience", ids)).containsOnly(true);
+    assertThat(cache.getStatistics().hitCount() - hitCount).isEqualTo(ids.length);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.roost.reader.peer;
 
-import io.roost.bitmap.PageDirectory;
 import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.HedgedCall.Fallback;
 import io.roost.client.rpc.ReplicaSelector;
 import io.roost.client.rpc.ReplicaSelector.Scope;
@@ -9,10 +9,16 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Requests;
+import io.roost.query.check.CheckPart;
 import io.roost.query.check.PeerRouter;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,18 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param failedEndpoints the peers that have already failed these ids
  */
 record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerRouter {
-  /** The duration of a part that may need more store reads is no evidence against its peer. */
-  private static final int MAX_TRACKED_READ_COUNT = 64;
-
   @Override
-  public @Nullable Peer findPeer(SegmentVersion version, int id) {
-    SegmentPlacement segment = locateSegment(version);
-    ReplicaSelector selector = peers.getSelector(segment.getTopology());
-    if (selector.isActingReplica(segment, id)) {
-      return null;
-    }
-    Endpoint endpoint = findEndpoint(selector, segment, id, Scope.ALL, failedEndpoints);
-    return endpoint == null ? null : new RemoteReader(this, endpoint);
+  public SegmentRoute routeSegment(SegmentVersion version, Set<Peer> chosenPeers) {
+    return new Route(this, version, chosenPeers);
   }
 
   @Override
@@ -43,99 +40,166 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
     return peers.context.getFailureCount();
   }
 
-  private SegmentPlacement locateSegment(SegmentVersion version) {
-    return peers
-        .assignment
-        .get()
-        .getAssignment()
-        .serving()
-        .locateSegment(version.segment(), version.chooseLayout());
+  private CheckRouter excludeEndpoints(List<Endpoint> endpoints) {
+    return new CheckRouter(
+        peers, Stream.concat(failedEndpoints.stream(), endpoints.stream()).toList());
   }
 
-  /** Selects by the partition and not by {@code id}, so that a batch needs few requests. */
-  private @Nullable Endpoint findEndpoint(
-      ReplicaSelector selector,
-      SegmentPlacement segment,
-      int id,
-      Scope scope,
-      List<Endpoint> excluded) {
-    SegmentPlacement[] operands = {segment};
-    int partitionId = segment.getLastKey(id >>> 16) << 16;
-    return selector.selectEndpoint(
-        operands, partitionId, scope, excluded, peers.context.getNowNanos());
-  }
+  /** Chooses one reader for each partition, so that a batch needs few choices and few requests. */
+  private static final class Route implements SegmentRoute {
+    private final CheckRouter router;
+    private final SegmentPlacement segment;
+    private final ReplicaSelector selector;
+    private final Set<Peer> chosenPeers;
+    private final Map<Integer, Optional<Peer>> peerByLastKey = HashMap.newHashMap(1);
 
-  private List<Endpoint> addFailedEndpoints(List<Endpoint> endpoints) {
-    return Stream.concat(failedEndpoints.stream(), endpoints.stream()).toList();
-  }
-
-  /**
-   * The ids of several partitions have no common next choice, so the fallback routes them again.
-   */
-  private CompletableFuture<boolean[]> startCall(
-      RequestContext context,
-      Endpoint endpoint,
-      SegmentVersion version,
-      int[] ids,
-      Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
-    SegmentPlacement segment = locateSegment(version);
-    ReplicaSelector selector = peers.getSelector(segment.getTopology());
-    int lastKey = segment.getLastKey(ids[0] >>> 16);
-    boolean isOnePartition =
-        ids.length == 1
-            || Arrays.stream(ids).allMatch(id -> segment.getLastKey(id >>> 16) == lastKey);
-    Query query = Query.forPeer(version.segment(), version.version()).withAcknowledgement();
-    Fallback<boolean[]> fallback =
-        failed ->
-            retry.apply(
-                isOnePartition ? LOCAL : new CheckRouter(peers, addFailedEndpoints(failed)));
-    var call =
-        new PeerCall<>(
-            peers, context, List.of(version), Requests.createContains(query, ids), fallback) {
-          @Override
-          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
-            return isOnePartition
-                ? findEndpoint(selector, segment, ids[0], scope, addFailedEndpoints(excluded))
-                : null;
-          }
-        };
-    call.start(endpoint);
-    if (needsFewReads(version, ids)) {
-      hedgeIfPeerIsSlow(call, endpoint, version);
+    Route(CheckRouter router, SegmentVersion version, Set<Peer> chosenPeers) {
+      this.router = router;
+      this.chosenPeers = chosenPeers;
+      segment =
+          router
+              .peers
+              .assignment
+              .get()
+              .getAssignment()
+              .serving()
+              .locateSegment(version.segment(), version.chooseLayout());
+      selector = router.peers.getSelector(segment.getTopology());
     }
-    return call;
-  }
 
-  /** Each of the id count, the page count and the chunk count bounds the part's page reads. */
-  private static boolean needsFewReads(SegmentVersion version, int[] ids) {
-    if (ids.length > 1000) {
-      return false;
+    @Override
+    public @Nullable Peer findPeer(int id) {
+      Integer lastKey = getPartition(id);
+      Optional<Peer> peer = peerByLastKey.get(lastKey);
+      if (peer == null) {
+        peer = Optional.ofNullable(choosePeer(lastKey << 16));
+        peerByLastKey.put(lastKey, peer);
+      }
+      return peer.orElse(null);
     }
-    return ids.length <= MAX_TRACKED_READ_COUNT
-        || version.object().directoryLength() / PageDirectory.ENTRY_LENGTH <= MAX_TRACKED_READ_COUNT
-        || Arrays.stream(ids)
-            .map(id -> id >>> 16)
-            .distinct()
-            .skip(MAX_TRACKED_READ_COUNT)
-            .findAny()
-            .isEmpty();
-  }
 
-  /** The first attempt stays in flight, and the retry budget bounds the cost of wrong verdicts. */
-  private void hedgeIfPeerIsSlow(PeerCall<?> call, Endpoint endpoint, SegmentVersion version) {
-    CompletableFuture<Boolean> reply = call.handle((_, _) -> true);
-    var _ = reply.exceptionally(_ -> call.startHedge(Scope.ALL));
-    peers.slowPeers.trackCheck(endpoint.getAddress(), version, reply);
+    int getPartition(int id) {
+      return segment.getLastKey(id >>> 16);
+    }
+
+    @Nullable Endpoint findEndpoint(int id, Scope scope) {
+      return selector.selectEndpoint(
+          new SegmentPlacement[] {segment},
+          getPartition(id) << 16,
+          scope,
+          router.failedEndpoints,
+          router.peers.context.getNowNanos());
+    }
+
+    private @Nullable Peer choosePeer(int id) {
+      if (selector.isActingReplica(segment, id)) {
+        return null;
+      }
+      for (int rank = 0; !chosenPeers.isEmpty() && rank < segment.getReplicaCount(); rank++) {
+        var replica = new RemoteReader(router, selector.getEndpoint(segment.getChoice(id, rank)));
+        if (chosenPeers.contains(replica) && isHealthy(replica.endpoint.getFailureDetector())) {
+          return replica;
+        }
+      }
+      Endpoint endpoint = findEndpoint(id, Scope.ALL);
+      return endpoint == null ? null : new RemoteReader(router, endpoint);
+    }
+
+    private boolean isHealthy(FailureDetector detector) {
+      long nowNanos = router.peers.context.getNowNanos();
+      return !detector.isSuspected(nowNanos) && detector.getExcessLatencyNanos(nowNanos) == 0;
+    }
   }
 
   private record RemoteReader(CheckRouter router, Endpoint endpoint) implements Peer {
+    /** Ids of several partitions have no common next choice, so the fallback routes them again. */
     @Override
     public CompletableFuture<boolean[]> checkIds(
         RequestContext context,
         SegmentVersion version,
         int[] ids,
         Function<PeerRouter, CompletableFuture<boolean[]>> retry) {
-      return router.startCall(context, endpoint, version, ids, retry);
+      Query query = Query.forPeer(version.segment(), version.version()).withAcknowledgement();
+      Fallback<boolean[]> fallback =
+          failed ->
+              retry.apply(isOnePartition(version, ids) ? LOCAL : router.excludeEndpoints(failed));
+      var request = Requests.createContains(query, ids);
+      var call =
+          new PeerCall<>(router.peers, context, List.of(version), request, fallback) {
+            @Override
+            protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+              return isOnePartition(version, ids)
+                  ? createRoute(version, excluded).findEndpoint(ids[0], scope)
+                  : null;
+            }
+          };
+      call.start(endpoint);
+      return call;
+    }
+
+    @Override
+    public boolean acceptsParts() {
+      return endpoint.acceptsParts();
+    }
+
+    /** Its operands have no common next choice either, so every further attempt is a fallback. */
+    @Override
+    public CompletableFuture<long[]> checkPart(
+        RequestContext context,
+        CheckPart part,
+        Function<PeerRouter, CompletableFuture<long[]>> retry) {
+      Query query =
+          Query.forPeer(part.getExpression().getText(), part.getVersions().toVersionNumbers())
+              .withAcknowledgement();
+      var request = Requests.createContainsPart(query, part.getIds(), part.getCells());
+      Fallback<long[]> fallback = failed -> retry.apply(router.excludeEndpoints(failed));
+      var call =
+          new PeerCall<>(router.peers, context, part.getVersions().toList(), request, fallback) {
+            @Override
+            protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+              return null;
+            }
+
+            @Override
+            protected boolean isFallbackWithin(Scope scope, List<Endpoint> excluded) {
+              return scope == Scope.ALL || hasOtherReaders(part, scope, excluded);
+            }
+          };
+      call.start(endpoint);
+      return call;
+    }
+
+    /** Returns whether every cell of {@code part} has another reader within {@code scope}. */
+    private boolean hasOtherReaders(CheckPart part, Scope scope, List<Endpoint> excluded) {
+      Map<Integer, Route> routes = new HashMap<>();
+      Set<Integer> visitedPartitions = new HashSet<>();
+      return part.allMatch((segmentIndex, id) -> {
+        Route route =
+            routes.computeIfAbsent(
+                segmentIndex, index -> createRoute(part.getVersions().getVersion(index), excluded));
+        return !visitedPartitions.add((segmentIndex << 16) | route.getPartition(id))
+            || route.findEndpoint(id, scope) != null;
+      });
+    }
+
+    private boolean isOnePartition(SegmentVersion version, int[] ids) {
+      Route route = createRoute(version, List.of());
+      return Arrays.stream(ids).allMatch(id -> route.getPartition(id) == route.getPartition(ids[0]));
+    }
+
+    private Route createRoute(SegmentVersion version, List<Endpoint> excluded) {
+      return new Route(router.excludeEndpoints(excluded), version, Set.of());
+    }
+
+    /** The readers of one check share a router, and a record would hash all of it for every id. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof RemoteReader reader && endpoint.equals(reader.endpoint);
+    }
+
+    @Override
+    public int hashCode() {
+      return endpoint.hashCode();
     }
   }
 }

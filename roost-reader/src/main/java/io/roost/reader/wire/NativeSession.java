@@ -1,5 +1,6 @@
 package io.roost.reader.wire;
 
+import io.roost.query.check.PartResult;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -171,6 +172,7 @@ final class NativeSession implements Session {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
       case CONTAINS -> checkIds(frame, prepareQuery(input));
+      case CONTAINS_PART -> checkPart(frame, prepareQuery(input));
       case EXPLAIN -> explainId(frame, prepareQuery(input));
       case COUNT -> countRanges(frame, prepareQuery(input));
       case PAGE -> readPage(frame, prepareQuery(input));
@@ -322,6 +324,24 @@ final class NativeSession implements Session {
         (output, result) ->
             writer.writeContains(
                 output, requestId, result.versions(), result.members(), result.idCount()));
+  }
+
+  private void checkPart(RequestFrame frame, PreparedExpression prepared) {
+    int requestId = frame.getRequestId();
+    ReplyWriter writer = selectWriter(frame);
+    RequestedVersions requested = frontEnd.readVersions(prepared);
+    CompletableFuture<PartResult> pending =
+        frontEnd.evaluator.checkPart(
+            readContext(), prepared, requested, frame.copyIds(), frame.copyCells());
+    if (frame.requestsAcknowledgement() && !pending.isDone()) {
+      replies.writeAcknowledgement(connection.getOutput(), frame);
+    }
+    replyLater(
+        requestId,
+        Operation.CHECK,
+        pending,
+        (output, result) ->
+            writer.writeCells(output, requestId, result.versions(), result.cells()));
   }
 
   private void explainId(RequestFrame frame, PreparedExpression prepared) {
