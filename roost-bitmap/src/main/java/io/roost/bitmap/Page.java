@@ -169,7 +169,8 @@ public final class Page {
     return SinglePageEncoder.PER_THREAD.get().encodePage(sortedIds, count, output);
   }
 
-  static int getEntryOffset(int chunkIndex) {
+  /** Returns the offset of an index entry. The containers follow the last one. */
+  public static int getEntryOffset(int chunkIndex) {
     return HEADER_LENGTH + ENTRY_LENGTH * chunkIndex;
   }
 

@@ -11,7 +11,6 @@ import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the results of {@link SegmentCache#probe} for up to {@link #MAX_ID_COUNT} ids at a time. It

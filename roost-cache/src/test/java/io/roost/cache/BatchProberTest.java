@@ -31,7 +31,9 @@ class BatchProberTest {
           if (results[i] != fixture.cache.probe(version, ids[i])
               || (results[i] != SegmentCache.NOT_CACHED
                   && (results[i] == SegmentCache.PRESENT) != expected.contains(ids[i]))) {
-            throw new AssertionError("seed %d, id %d: %d".formatted(seed, ids[i], results[i]));
+            throw new AssertionError(
+                "seed %d, id %d: %d, singly %d"
+                    .formatted(seed, ids[i], results[i], fixture.cache.probe(version, ids[i])));
           }
         }
         // Later batches find more and more pages.

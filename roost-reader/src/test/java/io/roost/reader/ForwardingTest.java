@@ -28,7 +28,8 @@ class ForwardingTest {
         int mask = 1 << bit;
         fleet.publish("bit" + bit, IntStream.of(ids).filter(id -> (id & mask) != 0).toArray());
       }
-      List<ReaderServer> readers = IntStream.range(0, 3).mapToObj(_ -> fleet.startReader()).toList();
+      List<ReaderServer> readers =
+          IntStream.range(0, 3).mapToObj(_ -> fleet.startReader()).toList();
       ReaderFleet.waitForMembers(readers);
       CheckEngine engine = readers.getFirst().getServices().checks();
 

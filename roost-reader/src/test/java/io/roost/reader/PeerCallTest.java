@@ -3,7 +3,6 @@ package io.roost.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.roost.bitmap.ObjectDescriptor;
@@ -34,6 +33,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -94,7 +94,10 @@ class PeerCallTest {
 
     PeerRouter next = awaitRetryRouter(ids);
 
-    assertThat(IntStream.of(ids).mapToObj(id -> next.routeSegment(VERSION, Set.of()).findPeer(id)).distinct())
+    assertThat(
+            IntStream.of(ids)
+                .mapToObj(id -> next.routeSegment(VERSION, Set.of()).findPeer(id))
+                .distinct())
         .hasSize(2)
         .doesNotContainNull();
   }
@@ -120,7 +123,8 @@ class PeerCallTest {
       CompletableFuture<boolean[]> answers =
           trackedPeers
               .createCheckRouter()
-              .routeSegment(version, Set.of()).findPeer(2)
+              .routeSegment(version, Set.of())
+              .findPeer(2)
               .checkIds(
                   context,
                   version,
@@ -165,7 +169,8 @@ class PeerCallTest {
     List<Future<?>> trackedReplies = new ArrayList<>();
     new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
         .createCheckRouter()
-        .routeSegment(version, Set.of()).findPeer(0)
+        .routeSegment(version, Set.of())
+        .findPeer(0)
         .checkIds(context, version, ids, _ -> new CompletableFuture<>())
         .cancel(false);
     return trackedReplies.size();
@@ -221,7 +226,8 @@ class PeerCallTest {
     var retryRouter = new CompletableFuture<PeerRouter>();
     peers
         .createCheckRouter()
-        .routeSegment(VERSION, Set.of()).findPeer(ids[0])
+        .routeSegment(VERSION, Set.of())
+        .findPeer(ids[0])
         .checkIds(
             context,
             VERSION,

@@ -3,7 +3,6 @@ package io.roost.cache.memory;
 import static io.roost.cache.memory.EliasFano.FIELD;
 import static io.roost.cache.memory.EliasFano.SAMPLE_SHIFT;
 import static io.roost.cache.memory.PageStore.MAX_PROBE_COUNT;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -1,5 +1,7 @@
 package io.roost.cache.memory;
 
+import io.roost.bitmap.Page;
+
 /**
  * The encoding of {@link StoredPage#location}. From the lowest bit: the page's form, its offset in
  * its region in 8-byte words, the region's index, and the region's generation. So a location tells
@@ -9,7 +11,7 @@ final class Locations {
   static final int MAX_REGION_BYTES = 8 << 20;
   static final int MAX_REGION_COUNT = 1 << 17;
 
-  // The other forms are consecutive bitmaps, which start at that many words. None is 0.
+  // The forms between these are one to four consecutive bitmaps. None is 0.
   static final int STORED_FORM = 1;
   static final int ELIAS_FANO_FORM = 7;
 
@@ -44,8 +46,13 @@ final class Locations {
     return (location ^ ((long) generation << GENERATION_SHIFT)) >>> GENERATION_SHIFT;
   }
 
+  /** Returns the offset of the first bitmap, after the header and the index of the chunks. */
+  static int getBitmapOffset(int form) {
+    return Page.getEntryOffset(form - STORED_FORM);
+  }
+
   /** Returns the address of the byte with the bit of {@code id}, in a page of bitmaps. */
   static long getBitmapByteAddress(long pageAddress, int form, int firstKey, int id) {
-    return pageAddress + form * 8L + ((id - (firstKey << 16)) >>> 3);
+    return pageAddress + getBitmapOffset(form) + ((id - (firstKey << 16)) >>> 3);
   }
 }

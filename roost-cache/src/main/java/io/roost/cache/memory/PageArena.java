@@ -12,7 +12,6 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap page storage, read without locks or atomic writes.
@@ -32,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageArena implements PageStore {
   private static final int MIN_REGION_BYTES = 128 << 10;
-  private static final long MAX_BYTES = (long) Locations.MAX_REGION_BYTES * Locations.MAX_REGION_COUNT;
+  private static final long MAX_BYTES =
+      (long) Locations.MAX_REGION_BYTES * Locations.MAX_REGION_COUNT;
   private static final int TARGET_REGION_COUNT = 128;
 
   private final class Region {
@@ -83,8 +83,7 @@ public final class PageArena implements PageStore {
   public PageArena(long byteCount) {
     if (byteCount < 2 * MIN_REGION_BYTES || byteCount > MAX_BYTES) {
       throw new IllegalArgumentException(
-          "byteCount is %d, expected %d..%d"
-              .formatted(byteCount, 2 * MIN_REGION_BYTES, MAX_BYTES));
+          "byteCount is %d, expected %d..%d".formatted(byteCount, 2 * MIN_REGION_BYTES, MAX_BYTES));
     }
     long regionCount =
         Math.max(
@@ -304,7 +303,8 @@ public final class PageArena implements PageStore {
     if (chunkCount != page.lastKey - page.firstKey + 1) {
       return Locations.STORED_FORM;
     }
-    long firstOffset = Page.getContainerOffset(source, offset, 0);
+    int form = Locations.STORED_FORM + chunkCount;
+    long firstOffset = offset + Locations.getBitmapOffset(form);
     for (int i = 0; i < chunkCount; i++) {
       if (Page.getType(source, offset, i) != ContainerType.BITMAP
           || Page.getContainerOffset(source, offset, i)
@@ -312,7 +312,7 @@ public final class PageArena implements PageStore {
         return Locations.STORED_FORM;
       }
     }
-    return (int) (firstOffset - offset) / Long.BYTES;
+    return form;
   }
 
   private int getRegionCount(long byteCount) {

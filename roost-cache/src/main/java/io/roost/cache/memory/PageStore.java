@@ -2,7 +2,6 @@ package io.roost.cache.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the bytes of cached pages. Any thread may read; only the cache thread adds and removes. The

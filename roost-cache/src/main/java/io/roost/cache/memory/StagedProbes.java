@@ -8,7 +8,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.roost.bitmap.Page;
 import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's batch of probes, grouped by the form of their pages, so that each group can fetch

@@ -150,7 +150,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     }
     List<Endpoint> tried = listEndpoints();
     Endpoint endpoint = tried.size() < maxAttemptCount ? selectEndpoint(scope, tried) : null;
-    boolean hasAlternative = endpoint != null || (fallback != null && isFallbackWithin(scope, tried));
+    boolean hasAlternative =
+        endpoint != null || (fallback != null && isFallbackWithin(scope, tried));
     if (!hasAlternative || !tryAcquire.getAsBoolean()) {
       return false;
     }

@@ -2,11 +2,11 @@ package io.roost.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.RequestContext;
+import java.util.Arrays;
 
 /** The frame header, and the field encodings that requests and replies share. */
 public final class Frames {

@@ -34,7 +34,9 @@ public final class ReplyWriter {
 
   /** Answers HELLO. {@code storeIds} is empty while the reader has not read them. */
   public void writeHello(ByteBuf output, int requestId, List<String> storeIds) {
-    int frameOffset = Frames.beginFrame(output, FrameType.REPLY, Frames.ACCEPTS_PARTS_FLAG, requestId, epoch.getAsInt());
+    int frameOffset =
+        Frames.beginFrame(
+            output, FrameType.REPLY, Frames.ACCEPTS_PARTS_FLAG, requestId, epoch.getAsInt());
     // Clients of release b050df6 read only the first list.
     boolean hasNonce = !storeIds.stream().allMatch(StoreIds::isFingerprint);
     for (List<String> ids : List.of(hasNonce ? storeIds : List.<String>of(), storeIds)) {

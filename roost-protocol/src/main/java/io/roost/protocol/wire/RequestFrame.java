@@ -181,7 +181,8 @@ public final class RequestFrame {
       return CLASSES[encodedClass - 1];
     }
     return switch (type) {
-      case CONTAINS, CONTAINS_PART, EXPLAIN -> getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
+      case CONTAINS, CONTAINS_PART, EXPLAIN ->
+          getIdCount() == 1 ? RequestClass.CHECK : RequestClass.BATCH;
       case COUNT, PAGE, SPLIT, WARM -> RequestClass.SCAN;
       case FILL -> RequestClass.BACKGROUND;
       default -> RequestClass.CONTROL;

@@ -2,13 +2,13 @@ package io.roost.query.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.roost.protocol.Arguments;
-import io.roost.query.admission.Cancellation;
 import io.roost.cache.BatchProber;
+import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Cancellation;
 import io.roost.query.plan.PlanNode;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;

@@ -2,16 +2,14 @@ package io.roost.query.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.roost.protocol.RequestClass;
-import java.util.function.Function;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.Expression;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
-import io.roost.query.plan.PlanNode;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
@@ -22,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -162,8 +161,7 @@ public final class CheckEngine {
       boolean mayForward) {
     var cells = new OperandCells(versions.getSegmentCount(), ids.length);
     return startCheck(
-        createRequest(context, prepared, versions, ids, cells, mayForward),
-        CheckRequest::toResult);
+        createRequest(context, prepared, versions, ids, cells, mayForward), CheckRequest::toResult);
   }
 
   /** Checks {@code ids} against the only segment of {@code versions}. */

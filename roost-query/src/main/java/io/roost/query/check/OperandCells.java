@@ -1,9 +1,9 @@
 package io.roost.query.check;
 
-import org.jspecify.annotations.Nullable;
 import io.roost.protocol.Expression;
 import io.roost.query.plan.PlanNode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a check knows of each id in each segment, as bit sets with one row per id. Expressions are

@@ -1,14 +1,13 @@
 package io.roost.query.check;
 
 import io.roost.protocol.RequestContext;
-import java.util.function.Function;
-import io.roost.query.version.ResolvedVersions;
-import io.roost.query.check.PeerRouter.SegmentRoute;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
 import io.roost.query.check.PeerRouter.Peer;
+import io.roost.query.check.PeerRouter.SegmentRoute;
 import io.roost.query.plan.PlanNode;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

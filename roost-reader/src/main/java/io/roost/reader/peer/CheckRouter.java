@@ -184,7 +184,8 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
 
     private boolean isOnePartition(SegmentVersion version, int[] ids) {
       Route route = createRoute(version, List.of());
-      return Arrays.stream(ids).allMatch(id -> route.getPartition(id) == route.getPartition(ids[0]));
+      return Arrays.stream(ids)
+          .allMatch(id -> route.getPartition(id) == route.getPartition(ids[0]));
     }
 
     private Route createRoute(SegmentVersion version, List<Endpoint> excluded) {

@@ -3,7 +3,6 @@ package io.roost.reader.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Expression;
-import io.roost.protocol.Ids;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.query.check.BatchEvaluator;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckPipeline {
   private static final int CAPACITY = 256;
-  private static final int MAX_ID_DIGITS = 10;
   private static final String REPLY_TEMPLATE = ":0\r\n";
 
   private final CheckEngine engine;
@@ -84,7 +82,7 @@ final class CheckPipeline {
   void addCheck(RespCommand command, ReplyQueue replies) {
     appendCheck(
         engine.prepare(command.getBytes(), command.getOffset(1), command.getLength(1)),
-        parseId(command, 2),
+        command.getId(2),
         replies);
     if (count == CAPACITY) {
       answerChecks();
@@ -152,25 +150,5 @@ final class CheckPipeline {
       connection.getOutput().writeBytes(replyBytes, 0, REPLY_TEMPLATE.length() * hitCount);
     }
     return hitCount;
-  }
-
-  /** Parses an id without allocating. Unusual text goes to {@link Ids}, which reports errors. */
-  static int parseId(RespCommand command, int argumentIndex) {
-    byte[] bytes = command.getBytes();
-    int offset = command.getOffset(argumentIndex);
-    int end = offset + command.getLength(argumentIndex);
-    while (end - offset > MAX_ID_DIGITS && bytes[offset] == '0') {
-      offset++;
-    }
-    long id = 0;
-    boolean isValid = end > offset && end - offset <= MAX_ID_DIGITS;
-    for (; isValid && offset < end; offset++) {
-      int digit = bytes[offset] - '0';
-      isValid = digit >= 0 && digit <= 9;
-      id = id * 10 + digit;
-    }
-    return isValid && id <= Ids.MAX_ID
-        ? (int) id
-        : Ids.parseId("id", command.getString(argumentIndex));
   }
 }

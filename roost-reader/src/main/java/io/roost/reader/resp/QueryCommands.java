@@ -121,7 +121,7 @@ final class QueryCommands {
     command.checkArgumentCount(2 + optionCount, 1 + Ids.MAX_BATCH_SIZE + optionCount);
     int idCount = command.getArgumentCount() - 2 - optionCount;
     for (int index = 0; index < idCount; index++) {
-      ids[index] = CheckPipeline.parseId(command, index + 2);
+      ids[index] = command.getId(index + 2);
     }
     RequestClass requestClass = idCount > 1 ? RequestClass.BATCH : RequestClass.CHECK;
     CompletableFuture<CheckResult> pending =

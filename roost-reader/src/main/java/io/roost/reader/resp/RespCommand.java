@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
 import java.util.Arrays;
 import java.util.Locale;
@@ -14,12 +15,18 @@ final class RespCommand {
   static final int MAX_COMMAND_BYTES = 384 << 10;
 
   static final int INCOMPLETE = -1;
+  private static final int FIRST_ID_INDEX = 2;
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final byte[] INLINE_PING = "PING\r\n".getBytes(UTF_8);
 
   private byte[] bytes = new byte[0];
   private int[] offsets = new int[8];
   private int[] lengths = new int[8];
+  private int[] ids = new int[8];
+
+  /** The arguments from index 2 to this one, exclusive, have their values in {@link #ids}. */
+  private int idsEndIndex;
+
   private int argumentCount;
   private int position;
 
@@ -48,8 +55,13 @@ final class RespCommand {
     if (count > offsets.length) {
       offsets = new int[count];
       lengths = new int[count];
+      ids = new int[count];
     }
+    idsEndIndex = 0;
     for (int index = 0; index < count; index++) {
+      if (index == FIRST_ID_INDEX && (index = parseIds(count, start, limit)) == count) {
+        break;
+      }
       int length = parseLength('$', limit);
       if (length == INCOMPLETE) {
         return false;
@@ -70,6 +82,37 @@ final class RespCommand {
     }
     argumentCount = count;
     return true;
+  }
+
+  /** Parses the consecutive ids after the key, and returns the index of the next argument. */
+  private int parseIds(int count, int start, int limit) {
+    byte[] source = bytes;
+    int idsLimit =
+        Math.min(
+            Math.min(limit, start + MAX_COMMAND_BYTES), source.length - CheckCommand.PADDING_BYTES);
+    int index = FIRST_ID_INDEX;
+    int offset = position;
+    for (; index < count && offset < idsLimit; index++) {
+      long parsedId = IdArguments.parseId(source, offset - 2, idsLimit);
+      if (parsedId == IdArguments.NO_ID) {
+        break;
+      }
+      // The header is "$D\r\n" or "$10\r\n". Bit 5 is set in '0' and clear in '\r'.
+      offsets[index] = offset + 4 + ((source[offset + 2] >> 5) & 1);
+      offset = IdArguments.getEnd(parsedId);
+      lengths[index] = offset - 2 - offsets[index];
+      ids[index] = (int) parsedId;
+    }
+    position = offset;
+    idsEndIndex = index;
+    return index;
+  }
+
+  /** Returns an argument as an id, or throws {@code invalid_argument}. */
+  int getId(int index) {
+    return index >= FIRST_ID_INDEX && index < idsEndIndex
+        ? ids[index]
+        : Ids.parseId("id", getString(index));
   }
 
   /** Parses the one inline command that is supported, because health checks send it. */

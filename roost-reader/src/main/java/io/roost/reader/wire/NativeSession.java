@@ -1,6 +1,5 @@
 package io.roost.reader.wire;
 
-import io.roost.query.check.PartResult;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
@@ -15,6 +14,7 @@ import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckResult;
+import io.roost.query.check.PartResult;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;

@@ -32,7 +32,7 @@ class RespCommandFuzzTest {
       assertThat(new RespCommand().parse(input, 0, limit)).isFalse();
     }
     int lastIndex = command.getArgumentCount() - 1;
-    assertThat(describeOutcome(() -> CheckPipeline.parseId(command, lastIndex)))
+    assertThat(describeOutcome(() -> command.getId(lastIndex)))
         .isEqualTo(describeOutcome(() -> Ids.parseId("id", command.getString(lastIndex))));
   }
 
