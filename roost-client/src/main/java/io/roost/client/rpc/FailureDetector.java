@@ -46,6 +46,11 @@ public final class FailureDetector {
     sampleNanos = nowNanos;
   }
 
+  /** Returns whether the reader is neither suspected nor slower than the others. */
+  public boolean isHealthy(long nowNanos) {
+    return !isSuspected(nowNanos) && getExcessLatencyNanos(nowNanos) == 0;
+  }
+
   public boolean isResponsive() {
     return isResponsive.get();
   }

@@ -1,7 +1,6 @@
 package io.roost.reader.peer;
 
 import io.roost.client.rpc.Endpoint;
-import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.HedgedCall.Fallback;
 import io.roost.client.rpc.ReplicaSelector;
 import io.roost.client.rpc.ReplicaSelector.Scope;
@@ -97,17 +96,16 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
       }
       for (int rank = 0; !chosenPeers.isEmpty() && rank < segment.getReplicaCount(); rank++) {
         var replica = new RemoteReader(router, selector.getEndpoint(segment.getChoice(id, rank)));
-        if (chosenPeers.contains(replica) && isHealthy(replica.endpoint.getFailureDetector())) {
+        if (chosenPeers.contains(replica)
+            && replica
+                .endpoint
+                .getFailureDetector()
+                .isHealthy(router.peers.context.getNowNanos())) {
           return replica;
         }
       }
       Endpoint endpoint = findEndpoint(id, Scope.ALL);
       return endpoint == null ? null : new RemoteReader(router, endpoint);
-    }
-
-    private boolean isHealthy(FailureDetector detector) {
-      long nowNanos = router.peers.context.getNowNanos();
-      return !detector.isSuspected(nowNanos) && detector.getExcessLatencyNanos(nowNanos) == 0;
     }
   }
 
