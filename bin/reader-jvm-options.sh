@@ -32,6 +32,10 @@ reader_jvm_options=(
   -XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000
   '-XX:CompileCommand=dontinline,software.amazon.*::*' '-XX:CompileCommand=dontinline,org.apache.hc.*::*'
   '-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture*::*'
+  # A MemorySegment access takes five of those levels, so the loops of probes must start at the first.
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.*Probes::probe*'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.EliasFanoProbes::setMemberBits'
+  '-XX:CompileCommand=inline,io.roost.cache.memory.EliasFanoProbes::selectZero'
   -XX:TrimNativeHeapInterval=1000 -XX:+PerfDisableSharedMem
   # Without these Netty allocates before it checks that limit, and only a collection frees a refused buffer.
   --add-opens=java.base/java.nio=ALL-UNNAMED -Dio.netty.tryReflectionSetAccessible=true

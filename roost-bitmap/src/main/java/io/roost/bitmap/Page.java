@@ -51,7 +51,11 @@ public final class Page {
 
   /** Returns whether the page holds the unsigned {@code id}, which may be outside its key range. */
   public static boolean contains(MemorySegment memory, long offset, int id) {
-    int chunkIndex = findChunk(memory, offset, id >>> 16);
+    return contains(memory, offset, findChunk(memory, offset, id >>> 16), id);
+  }
+
+  /** As above, given the result of {@link #findChunk} for the id. */
+  public static boolean contains(MemorySegment memory, long offset, int chunkIndex, int id) {
     return chunkIndex >= 0
         && Containers.contains(
             memory,
@@ -62,8 +66,7 @@ public final class Page {
   }
 
   /** Returns the offset of a byte of the page that {@link #contains} is likely to read. */
-  public static long estimateOffset(MemorySegment memory, long offset, int id) {
-    int chunkIndex = findChunk(memory, offset, id >>> 16);
+  public static long estimateOffset(MemorySegment memory, long offset, int chunkIndex, int id) {
     if (chunkIndex < 0) {
       return offset;
     }

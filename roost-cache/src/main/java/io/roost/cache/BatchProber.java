@@ -30,6 +30,9 @@ public final class BatchProber {
 
   private static final int MAX_SAMPLE_INTERVAL = 256;
 
+  /** The records of a smaller table stay in the CPU's caches anyway. */
+  private static final int MIN_COPIED_ENTRY_COUNT = 64;
+
   private final CacheController controller;
   private final LongAdder hitCount;
   private final long[] locations = new long[MAX_ID_COUNT];
@@ -86,7 +89,8 @@ public final class BatchProber {
         Arrays.fill(locations, start, end, CachedPage.NO_LOCATION);
         Arrays.fill(firstKeys, start, end, 0);
       } else {
-        locateIds(cached, ids, start, end);
+        cached.table.locateIds(ids, start, end, firstKeys, locations);
+        var _ = countProbes(cached, ids, start, end);
       }
     }
     boolean isValid = controller.store.probeAll(locations, firstKeys, ids, 0, count, results);
@@ -132,7 +136,16 @@ public final class BatchProber {
     if (start == end) {
       return;
     }
-    locateIds(cached, ids, start, end);
+    PageTable table = cached.table;
+    int interval = countProbes(cached, ids, start, end);
+    if (interval > 1 && table.getEntryCount() >= MIN_COPIED_ENTRY_COUNT) {
+      table.locateIdsFromCopy(ids, start, end, firstKeys, locations, controller.clock.getTick());
+      if (controller.store.probeAll(locations, firstKeys, ids, start, end, results)) {
+        return;
+      }
+      table.discardLocationCopy();
+    }
+    table.locateIds(ids, start, end, firstKeys, locations);
     if (!controller.store.probeAll(locations, firstKeys, ids, start, end, results)) {
       for (int i = start; i < end; i++) {
         results[i] = probeSingly(cached, ids[i]);
@@ -140,10 +153,9 @@ public final class BatchProber {
     }
   }
 
-  /** Sets the locations and the first keys, and counts the probes. */
-  private void locateIds(CachedVersion cached, int[] ids, int start, int end) {
+  /** Counts one in every few ids that many times, and returns that interval. */
+  private int countProbes(CachedVersion cached, int[] ids, int start, int end) {
     PageTable table = cached.table;
-    table.locateIds(ids, start, end, firstKeys, locations);
     // A stale rate only changes the variance of the counts.
     float pageRate = cached.history.hitRate / Math.max(table.getEntryCount(), 1);
     int interval =
@@ -158,6 +170,7 @@ public final class BatchProber {
         controller.probes.recordProbes(page, ids[i], interval);
       }
     }
+    return interval;
   }
 
   /** Repeats a probe that has been counted, and includes the version's successors. */

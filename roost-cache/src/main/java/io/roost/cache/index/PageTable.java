@@ -1,5 +1,6 @@
 package io.roost.cache.index;
 
+import io.roost.cache.memory.PageStore;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.placement.LocalAssignment.Role;
@@ -21,21 +22,26 @@ import org.jspecify.annotations.Nullable;
 public final class PageTable {
   public static final int MAX_KEY = 0xFFFF;
 
-  private static final int FIRST_KEY_FIELD = 0;
-  private static final int OFFSET_FIELD = 1;
-  private static final int CHECKSUM_FIELD = 2;
+  private static final int OFFSET_FIELD = 0;
+  private static final int CHECKSUM_FIELD = 1;
 
   /** The cardinality, which is 0 unless the entry is a page, and above it the role. */
-  private static final int CARDINALITY_FIELD = 3;
+  private static final int CARDINALITY_FIELD = 2;
 
-  private static final int FIELD_COUNT = 4;
+  private static final int FIELD_COUNT = 3;
   private static final int ROLE_SHIFT = 29;
   private static final Role[] ROLES = Role.values();
-  private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 8;
+  private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 12;
   private static final int PAGE_HEAP_BYTES = 80;
+
+  private static final int MAX_COPY_AGE_TICKS = 100;
+
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record LocationCopy(long[] locations, int tick) {}
 
   private final CachedVersion version;
   private final char[] lastKeys;
+  private final int[] entryFirstKeys;
   private final int[] fields;
   private final @Nullable CachedPage[] pages;
 
@@ -43,6 +49,9 @@ public final class PageTable {
   private final @Nullable CachedPage emptyPage;
 
   private final KeySearch search;
+  /** Any thread fills it. Its elements are read and written whole, as on every 64-bit JVM. */
+  private volatile @Nullable LocationCopy locationCopy;
+
   private int recordCount;
 
   /** Creates the table that omits every page. */
@@ -51,8 +60,7 @@ public final class PageTable {
     ObjectDescriptor object = version.version.object();
     lastKeys = new char[] {(char) object.lastKey(), MAX_KEY};
     fields = new int[2 * FIELD_COUNT];
-    fields[FIRST_KEY_FIELD] = object.firstKey();
-    fields[FIELD_COUNT + FIRST_KEY_FIELD] = MAX_KEY + 1;
+    entryFirstKeys = new int[] {object.firstKey(), MAX_KEY + 1};
     pages = new CachedPage[2];
     emptyPage = null;
     search = KeySearch.create(lastKeys);
@@ -67,6 +75,7 @@ public final class PageTable {
       entryCount += startsEntry(selected, i) ? 1 : 0;
     }
     lastKeys = new char[entryCount];
+    entryFirstKeys = new int[entryCount];
     fields = new int[entryCount * FIELD_COUNT];
     pages = new CachedPage[entryCount];
     emptyPage = pageCount > 1 ? new CachedPage(version, 0, 0, 0, 0) : null;
@@ -74,7 +83,7 @@ public final class PageTable {
     for (int i = 0; i < pageCount; i++) {
       if (startsEntry(selected, i)) {
         int base = ++entry * FIELD_COUNT;
-        fields[base + FIRST_KEY_FIELD] = directory.getFirstKey(i);
+        entryFirstKeys[entry] = directory.getFirstKey(i);
         fields[base + OFFSET_FIELD] = directory.getOffset(i);
         fields[base + CHECKSUM_FIELD] = directory.getChecksum(i);
         fields[base + CARDINALITY_FIELD] = selected.get(i) ? directory.getCardinality(i) : 0;
@@ -83,7 +92,7 @@ public final class PageTable {
     }
     lastKeys[++entry] = MAX_KEY;
     search = KeySearch.create(lastKeys);
-    fields[entry * FIELD_COUNT + FIRST_KEY_FIELD] = MAX_KEY + 1;
+    entryFirstKeys[entry] = MAX_KEY + 1;
     fields[entry * FIELD_COUNT + OFFSET_FIELD] = directory.getOffset(pageCount);
     for (CachedPage page : version.table.pages) {
       if (page != null) {
@@ -121,9 +130,42 @@ public final class PageTable {
     // The records miss the CPU's caches, so they are read in a short loop of their own.
     @Nullable CachedPage[] records = pages;
     for (int i = start; i < end; i++) {
-      CachedPage page = records[(int) locations[i]];
-      locations[i] = page == null ? CachedPage.NO_LOCATION : page.getLocation();
+      locations[i] = getLocation(records[(int) locations[i]]);
     }
+  }
+
+  /**
+   * As {@link #locateIds}, from a dense copy of the locations that a busy table keeps. A copied
+   * location may be outdated, which {@link PageStore#probeAll} detects, or belong to an evicted
+   * page whose bytes are still intact. The copy expires long before a generation can recur.
+   */
+  public void locateIdsFromCopy(
+      int[] ids, int start, int end, int[] firstKeys, long[] locations, int tick) {
+    LocationCopy copy = locationCopy;
+    if (copy == null || tick - copy.tick > MAX_COPY_AGE_TICKS) {
+      copy = new LocationCopy(new long[pages.length], tick);
+      locationCopy = copy;
+    }
+    long[] copiedLocations = copy.locations;
+    for (int i = start; i < end; i++) {
+      int entry = findEntry(ids[i] >>> 16);
+      firstKeys[i] = getFirstKey(entry);
+      locations[i] = copiedLocations[entry];
+      if (locations[i] == CachedPage.NO_LOCATION) {
+        locations[i] = getLocation(pages[entry]);
+        if (locations[i] != CachedPage.NO_LOCATION) {
+          copiedLocations[entry] = locations[i];
+        }
+      }
+    }
+  }
+
+  public void discardLocationCopy() {
+    locationCopy = null;
+  }
+
+  private static long getLocation(@Nullable CachedPage page) {
+    return page == null ? CachedPage.NO_LOCATION : page.getLocation();
   }
 
   /** Returns whether the table shows that the chunk {@code key} has no ids. */
@@ -143,7 +185,7 @@ public final class PageTable {
 
   /** Returns the entry's first key that may hold ids. Its keys below that are empty. */
   public int getFirstKey(int entry) {
-    return fields[entry * FIELD_COUNT + FIRST_KEY_FIELD];
+    return entryFirstKeys[entry];
   }
 
   public int getLastKey(int entry) {
@@ -285,7 +327,7 @@ public final class PageTable {
   }
 
   int getHeapBytes() {
-    return lastKeys.length * ENTRY_HEAP_BYTES
+    return lastKeys.length * (ENTRY_HEAP_BYTES + (locationCopy == null ? 0 : Long.BYTES))
         + (recordCount + (emptyPage == null ? 0 : 1)) * PAGE_HEAP_BYTES;
   }
 

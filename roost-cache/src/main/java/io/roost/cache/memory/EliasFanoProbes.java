@@ -66,8 +66,7 @@ final class EliasFanoProbes {
     readHeaders(memory, count, ids);
     prefetcher.loadLines(memory, lineAddresses, count);
     prefetcher.loadLines(memory, lineAddresses, readSamples(memory, count));
-    findBuckets(memory, count);
-    prefetcher.loadLines(memory, lineAddresses, count);
+    prefetcher.loadLines(memory, lineAddresses, findBuckets(memory, count));
     matchBuckets(memory, count, results);
   }
 
@@ -90,17 +89,14 @@ final class EliasFanoProbes {
       long position = readSample(memory, addresses[i], headers[i], bucket);
       positions[i] = position;
       // A bucket takes up to two bits on average, and selectZero reads 32 bytes at a time.
-      long firstAddress = position >>> 3;
-      long lastAddress = firstAddress + (((bucket & SAMPLE_MASK) >>> 2) | 31);
-      lineAddresses[lineCount++] = firstAddress;
-      lineAddresses[lineCount] = lastAddress;
-      lineCount += (int) ((firstAddress ^ lastAddress) >>> 6) & 1;
+      lineCount = addLines(lineCount, position >>> 3, ((bucket & SAMPLE_MASK) >>> 2) | 31);
     }
     return lineCount;
   }
 
-  /** Replaces each position by that of the bucket's low bits. */
-  private void findBuckets(MemorySegment memory, int count) {
+  /** Replaces each position by that of the bucket's low bits, and counts their lines. */
+  private int findBuckets(MemorySegment memory, int count) {
+    int lineCount = 0;
     for (int i = 0; i < count; i++) {
       long header = headers[i];
       int bucket = getBucket(header, values[i]);
@@ -110,8 +106,16 @@ final class EliasFanoProbes {
       bucketSizes[i] = size;
       // An empty bucket needs no low bits, so it reads the first word of the memory instead.
       positions[i] = getLowPosition(addresses[i], header, endRank - size) & (-size >> 31);
-      lineAddresses[i] = positions[i] >>> 3;
+      lineCount = addLines(lineCount, positions[i] >>> 3, Long.BYTES - 1);
     }
+    return lineCount;
+  }
+
+  /** Appends the lines of two bytes at most 63 apart, and returns the new {@code lineCount}. */
+  private int addLines(int lineCount, long address, int distance) {
+    lineAddresses[lineCount] = address;
+    lineAddresses[lineCount + 1] = address + distance;
+    return lineCount + 1 + (int) (((address & 63) + distance) >>> 6);
   }
 
   private void matchBuckets(MemorySegment memory, int count, byte[] results) {

@@ -29,6 +29,7 @@ final class StagedProbes {
   private final int[] storedRows = new int[MAX_PROBE_COUNT];
   private final long[] storedAddresses = new long[MAX_PROBE_COUNT];
   private final long[] containerAddresses = new long[MAX_PROBE_COUNT];
+  private final int[] chunkIndexes = new int[MAX_PROBE_COUNT];
   private int storedCount;
 
   /** Sets the results that need no page bytes, and groups the other probes. */
@@ -92,12 +93,14 @@ final class StagedProbes {
   private void probeStoredPages(MemorySegment memory, int[] ids, byte[] results) {
     prefetcher.loadLines(memory, storedAddresses, storedCount);
     for (int i = 0; i < storedCount; i++) {
-      containerAddresses[i] = Page.estimateOffset(memory, storedAddresses[i], ids[storedRows[i]]);
+      int id = ids[storedRows[i]];
+      chunkIndexes[i] = Page.findChunk(memory, storedAddresses[i], id >>> 16);
+      containerAddresses[i] = Page.estimateOffset(memory, storedAddresses[i], chunkIndexes[i], id);
     }
     prefetcher.loadLines(memory, containerAddresses, storedCount);
     for (int i = 0; i < storedCount; i++) {
       int row = storedRows[i];
-      results[row] = Page.contains(memory, storedAddresses[i], ids[row]) ? PRESENT : ABSENT;
+      results[row] = Page.contains(memory, storedAddresses[i], chunkIndexes[i], ids[row]) ? PRESENT : ABSENT;
     }
   }
 }

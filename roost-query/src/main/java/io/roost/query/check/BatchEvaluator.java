@@ -82,8 +82,7 @@ public final class BatchEvaluator {
           Arrays.copyOf(ids, idCount),
           mayForward);
     }
-    probeCells(prepared.getPlan(), versions, ids, 0, idCount, idCount > 1);
-    if (cells.evaluateRows(prepared.getPlan(), members)) {
+    if (evaluateIds(prepared.getPlan(), versions, ids, idCount)) {
       lastVersions = versions;
       return null;
     }
@@ -226,6 +225,17 @@ public final class BatchEvaluator {
     for (int i = 0; i < probeCount; i++) {
       results[probeIndexes[i]] = probeResults[i];
     }
+  }
+
+  /** Returns whether the cache decides every id. If not, {@link #cells} has what is known. */
+  private boolean evaluateIds(PlanNode plan, ResolvedVersions versions, int[] ids, int count) {
+    if (count == 1 && plan.kind == PlanNode.Kind.OPERAND) {
+      members[0] = engine.cache.probe(versions.getVersion(0), ids[0]);
+      cells.reset(1, 1);
+      return members[0] != Expression.UNKNOWN;
+    }
+    probeCells(plan, versions, ids, 0, count, count > 1);
+    return cells.evaluateRows(plan, members);
   }
 
   private void probeCells(
