@@ -66,6 +66,29 @@ class BatchProberTest {
     assertThat(reportedCount).isBetween(196_000L, 204_000L);
   }
 
+  @Test
+  void busyVersionGivesNoAnswerFromMemoryThatAnotherHasTaken() {
+    int[] members = IntStream.range(0, 1 << 20).map(i -> 20 * i).toArray();
+    SegmentVersion busy = fixture.addObject("busy", 1, members);
+    int[] ids = new SplittableRandom(1).ints(1000, 0, members.length).map(i -> 20 * i).toArray();
+    Arrays.stream(ids).forEach(id -> fixture.checkId(busy, id));
+    for (int tick = 0; tick < 50; tick++) {
+      prober.probeIds(busy, ids, ids.length, results, true);
+      fixture.runMaintenance();
+    }
+    assertThat(Arrays.copyOf(results, ids.length)).containsOnly(SegmentCache.PRESENT);
+
+    fixture.cache.setMemoryLimit(0);
+    fixture.runTasks();
+    fixture.cache.setMemoryLimit(Long.MAX_VALUE);
+    SegmentVersion other =
+        fixture.addObject("other", 1, Arrays.stream(members).map(id -> id + 1).toArray());
+    Arrays.stream(ids).forEach(id -> fixture.checkId(other, id));
+
+    prober.probeIds(busy, ids, ids.length, results, true);
+    assertThat(Arrays.copyOf(results, ids.length)).doesNotContain(SegmentCache.ABSENT);
+  }
+
   /** Returns members and their neighbours: shuffled, ascending, or in stretches of both. */
   private static int[] generateIds(SplittableRandom random, int[] members) {
     int[] ids = new int[random.nextInt(1, BatchProber.MAX_ID_COUNT + 1)];

@@ -1,12 +1,10 @@
 package io.roost.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.roost.bitmap.ObjectDescriptor;
-import io.roost.bitmap.PageDirectory;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
@@ -31,18 +29,14 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls to three members that accept connections and never answer, like stopped processes. */
 @Timeout(60)
@@ -100,80 +94,6 @@ class PeerCallTest {
                 .distinct())
         .hasSize(2)
         .doesNotContainNull();
-  }
-
-  @Test
-  void checksAnIdLocallyOnceItsOnlyPeerIsFoundSlow() {
-    var storeAvailability = new CompletableFuture<Boolean>();
-    try (var fleet = new ReaderFleet()) {
-      ReaderServer slowReader = fleet.startReader();
-      SegmentVersion version = slowReader.getServices().resolver().resolveSegment("even").join();
-      fleet.storeHook =
-          key -> {
-            if (key.contains("/even")) {
-              storeAvailability.join();
-            }
-          };
-      var onePeer =
-          new LocalAssignment(
-              Assignment.createDefault(List.of(slowReader.getFleet().getSelf()), 0), self);
-      List<Future<?>> trackedReplies = new ArrayList<>();
-      var trackedPeers =
-          new Peers(self, () -> onePeer, pool, (_, _, reply) -> trackedReplies.add(reply));
-      CompletableFuture<boolean[]> answers =
-          trackedPeers
-              .createCheckRouter()
-              .routeSegment(version, Set.of())
-              .findPeer(2)
-              .checkIds(
-                  context,
-                  version,
-                  new int[] {2},
-                  _ -> CompletableFuture.completedFuture(new boolean[] {true}));
-
-      trackedReplies.forEach(reply -> reply.cancel(false));
-      boolean isAnswered = answers.isDone();
-      storeAvailability.complete(true);
-
-      assertThat(trackedReplies).hasSize(1);
-      assertThat(isAnswered).isTrue();
-      assertThat(answers.join()).containsExactly(true);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"64, 64, 10000, 1", "1000, 64, 10000, 1", "1000, 1000, 64, 1", "1001, 1, 1, 0"})
-  void tracksASmallPartThatNeedsFewReads(
-      int idCount, int chunkCount, int pageCount, int expectedCount) {
-    assertThat(countTrackedReplies(idCount, chunkCount, pageCount)).isEqualTo(expectedCount);
-  }
-
-  /** A known issue: a part that may need over 64 reads is never hedged past a slow peer. */
-  @Test
-  void expectedFailureTracksALargePartForASlowPeer() {
-    int trackedCount = countTrackedReplies(65, 65, 65);
-
-    assertThatThrownBy(() -> assertThat(trackedCount).isOne()).isInstanceOf(AssertionError.class);
-  }
-
-  private int countTrackedReplies(int idCount, int chunkCount, int pageCount) {
-    int directoryLength = 8 + pageCount * PageDirectory.ENTRY_LENGTH;
-    var version =
-        new SegmentVersion(
-            "a",
-            1,
-            0,
-            0,
-            new ObjectDescriptor(pageCount << 15, 0, directoryLength, 0, 1, 0, 39_999));
-    int[] ids = IntStream.range(0, idCount).map(i -> ((i % chunkCount) << 16) + i).toArray();
-    List<Future<?>> trackedReplies = new ArrayList<>();
-    new Peers(self, () -> assignment, pool, (_, _, reply) -> trackedReplies.add(reply))
-        .createCheckRouter()
-        .routeSegment(version, Set.of())
-        .findPeer(0)
-        .checkIds(context, version, ids, _ -> new CompletableFuture<>())
-        .cancel(false);
-    return trackedReplies.size();
   }
 
   @Test

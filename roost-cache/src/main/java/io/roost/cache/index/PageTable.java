@@ -1,8 +1,8 @@
 package io.roost.cache.index;
 
-import io.roost.cache.memory.PageStore;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
+import io.roost.cache.memory.PageStore;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -49,6 +49,7 @@ public final class PageTable {
   private final @Nullable CachedPage emptyPage;
 
   private final KeySearch search;
+
   /** Any thread fills it. Its elements are read and written whole, as on every 64-bit JVM. */
   private volatile @Nullable LocationCopy locationCopy;
 

@@ -100,7 +100,8 @@ final class StagedProbes {
     prefetcher.loadLines(memory, containerAddresses, storedCount);
     for (int i = 0; i < storedCount; i++) {
       int row = storedRows[i];
-      results[row] = Page.contains(memory, storedAddresses[i], chunkIndexes[i], ids[row]) ? PRESENT : ABSENT;
+      results[row] =
+          Page.contains(memory, storedAddresses[i], chunkIndexes[i], ids[row]) ? PRESENT : ABSENT;
     }
   }
 }

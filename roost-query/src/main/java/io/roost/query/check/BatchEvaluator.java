@@ -107,8 +107,7 @@ public final class BatchEvaluator {
     int segmentCount = prepared.getExpression().getSegmentCount();
     int wordCount = OperandCells.getLength(segmentCount, ids.length);
     Arguments.checkRange("the number of cell words", cellWords.length, wordCount, wordCount);
-    RoostException refusal =
-        ids.length > 1 ? engine.misses.findBatchRefusal(context, ids.length * segmentCount) : null;
+    RoostException refusal = ids.length > 1 ? engine.misses.findBatchRefusal() : null;
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
