@@ -7,6 +7,7 @@ import io.roost.cache.SegmentCache;
 import io.roost.cache.VersionDeriver;
 import io.roost.cache.disk.DiskSettings;
 import io.roost.cache.disk.FillEnvironment;
+import io.roost.cache.load.ChangeBlockLoader;
 import io.roost.cache.load.StorePageSource;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.client.connection.ConnectionPool;
@@ -255,6 +256,7 @@ public final class ReaderServer implements AutoCloseable {
             resolver::listLatestVersions,
             resolver::findLatestVersion,
             new ChangeSetReader(pointerStore)::readRecord,
+            new ChangeBlockLoader(fetcher)::loadIds,
             fleet::getAssignment));
     Catalog catalog = Catalog.of(resolver);
     fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));

@@ -84,6 +84,7 @@ final class DiskFiller {
   private final double nanosPerBlock;
   private final Queue<String> changedSegments = new ArrayBlockingQueue<>(4096);
   private final Semaphore wakeUps = new Semaphore(0);
+  private final Semaphore changedIdBudget = new Semaphore(ChangeChain.MAX_TOTAL_ID_COUNT);
   private final List<PendingRead> pendingReads = new ArrayList<>();
   private final Map<String, VersionFill> fillsBySegment = new HashMap<>();
 
@@ -222,11 +223,13 @@ final class DiskFiller {
             () -> RangeFutures.discardResult(result)));
   }
 
-  /** It counts as a long read, which bounds the ids on the heap. */
-  void startChangeRead(VersionFill fill, Consumer<Optional<VersionChange>> consumer) {
-    var result = VersionChange.readChange(fill.share.version, store.index, environment);
-    Runnable action = () -> consumer.accept(result.exceptionally(_ -> Optional.empty()).join());
+  /** Its reads do not pass through the queue of data reads, so it counts as a long one. */
+  ChangeChain startChangeRead(VersionFill fill, Consumer<Optional<VersionChange>> consumer) {
+    var chain = new ChangeChain(fill.share, store.index, environment, changedIdBudget);
+    var result = chain.readChange();
+    Runnable action = () -> consumer.accept(result.join());
     addRead(new PendingRead(fill, VersionFill.MAX_READ_LENGTH / 2, 0, result, action, () -> {}));
+    return chain;
   }
 
   private void addRead(PendingRead read) {
@@ -329,6 +332,7 @@ final class DiskFiller {
     readyFills.remove(fill);
     if (fill.pendingCount == 0) {
       fillsBySegment.remove(segment);
+      fill.releaseChange();
       if (!fill.hasFailed || fill.isSuperseded) {
         plan.considerSegment(segment, fill.isSuperseded);
       }

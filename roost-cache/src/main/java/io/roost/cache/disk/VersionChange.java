@@ -6,61 +6,20 @@ import io.roost.bitmap.PageDeriver;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.PageEntry;
 import io.roost.storage.SegmentVersion;
-import io.roost.storage.metadata.ChangeSet;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
-/** The ids in which a version differs from an ancestor on disk, by their change sets. */
-record VersionChange(SegmentVersion base, InvertedIds ids) {
-  /** Change sets are read one after another, so a longer chain is no faster than the object. */
-  private static final int MAX_CHAIN_LENGTH = 32;
-
-  /** Bounds the heap. */
-  private static final int MAX_ID_COUNT = 1 << 17;
-
-  /** Follows the change sets back from {@code version} to the first object that is on disk. */
-  static CompletableFuture<Optional<VersionChange>> readChange(
-      SegmentVersion version, DiskIndex index, FillEnvironment environment) {
-    return new VersionChange(version, InvertedIds.NONE)
-        .extendChain(MAX_CHAIN_LENGTH, index, environment);
-  }
-
-  private CompletableFuture<Optional<VersionChange>> extendChain(
-      int remainingCount, DiskIndex index, FillEnvironment environment) {
-    if (remainingCount == 0 || ids.getCount() > MAX_ID_COUNT) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return environment
-        .changeSets()
-        .apply(base)
-        .thenCompose(found -> {
-          Optional<VersionChange> change =
-              found
-                  .filter(ChangeSet.class::isInstance)
-                  .map(record -> prependChangeSet((ChangeSet) record));
-          return change.isEmpty() || index.findObject(ObjectId.of(change.get().base)) != null
-              ? CompletableFuture.completedFuture(change)
-              : change.get().extendChain(remainingCount - 1, index, environment);
-        });
-  }
-
-  private VersionChange prependChangeSet(ChangeSet changeSet) {
-    return new VersionChange(
-        changeSet.base(),
-        InvertedIds.of(
-            IntStream.concat(
-                ids.streamIds(0, Character.MAX_VALUE),
-                changeSet.ids().streamIds(0, Character.MAX_VALUE))));
-  }
-
+/**
+ * The ids in which a version differs from an ancestor on disk, by their change sets.
+ *
+ * @param unknownKeys the chunks whose changes were not read, because this reader has no role there
+ */
+record VersionChange(SegmentVersion base, InvertedIds ids, BitSet unknownKeys) {
   /**
    * Returns the keys of both versions' pages, except for those that have no changed id and equal
    * entries in both directories. A page that was verified against one entry verifies against the
@@ -71,7 +30,8 @@ record VersionChange(SegmentVersion base, InvertedIds ids) {
     var keys = new BitSet();
     for (PageEntry page : listPagesWithoutOffsets(directory)) {
       if (!basePages.remove(page)
-          || ids.streamIds(page.firstKey(), page.lastKey()).findAny().isPresent()) {
+          || ids.streamIds(page.firstKey(), page.lastKey()).findAny().isPresent()
+          || !unknownKeys.get(page.firstKey(), page.lastKey() + 1).isEmpty()) {
         keys.set(page.firstKey(), page.lastKey() + 1);
       }
     }

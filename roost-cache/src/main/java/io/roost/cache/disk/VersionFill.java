@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +46,7 @@ final class VersionFill {
   private final BitSet derivableKeys = new BitSet(0);
   private @Nullable PageDirectory directory;
   private @Nullable VersionChange change;
+  private @Nullable ChangeChain chain;
   private boolean isOpened;
 
   VersionFill(DiskFiller filler, VersionShare share, Role role, boolean isNewVersion) {
@@ -80,7 +80,7 @@ final class VersionFill {
     boolean isOnDisk = stored != null && RangeRead.isHeldBy(stored, request);
     filler.startRead(this, request, !isOnDisk, bytes -> acceptDirectory(request, bytes, isOnDisk));
     if (hasBase && !hasFailed) {
-      filler.startChangeRead(this, (Optional<VersionChange> found) -> change = found.orElse(null));
+      chain = filler.startChangeRead(this, found -> change = found.orElse(null));
     }
   }
 
@@ -96,6 +96,16 @@ final class VersionFill {
     }
     if (derivableKeys.isEmpty()) {
       filler.plan.retireBases(share);
+      releaseChange();
+    }
+  }
+
+  /** Call it only while no change set is being read. */
+  void releaseChange() {
+    if (chain != null) {
+      chain.releaseIds();
+      chain = null;
+      change = null;
     }
   }
 

@@ -2,12 +2,16 @@ package io.roost.cache.disk;
 
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.roost.bitmap.InvertedIds;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeIndex;
+import io.roost.storage.metadata.ChangeIndex.Block;
 import io.roost.storage.metadata.ChangeSet;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -50,6 +54,34 @@ final class DiskChangeTest {
 
     assertThat(disk.storeReadCount).hasValue(1);
     assertThat(disk.countMisses(disk.catalog.get("large"))).isZero();
+  }
+
+  @Test
+  void derivesItsShareFromTheBlocksOfALargeChange() {
+    disk.assignment = DiskFixture.createAssignment(3);
+    SegmentVersion base = disk.publishSegment("large", 8192);
+    disk.startTier(16 * MIB);
+    long missCount = disk.countMisses(base);
+    disk.storeReadCount.set(0);
+    // Together they exceed the budget of ids, so each must have returned its part.
+    for (int i = 0; i < 4; i++) {
+      int value = 20_000 + i;
+      SegmentVersion next =
+          disk.publishChange(
+              "large",
+              RoaringBitmap.bitmapOf(
+                  IntStream.range(0, 1024).map(key -> (key << 16) + value).toArray()));
+      List<Block> blocks =
+          IntStream.range(0, 128).mapToObj(j -> new Block(8 * j, 8 * j + 7, 8000, 0, 0)).toList();
+      disk.changeSets.compute(next, (_, change) -> new ChangeIndex(change.base(), blocks));
+      disk.followSegment("large");
+      disk.runNextSweep();
+    }
+
+    assertThat(disk.storeReadCount).hasValue(4);
+    assertThat(disk.countMisses(disk.catalog.get("large")))
+        .isPositive()
+        .isCloseTo(missCount, within(missCount / 50));
   }
 
   @Test

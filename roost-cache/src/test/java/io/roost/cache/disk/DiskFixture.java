@@ -23,6 +23,8 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.ChangeIndex;
+import io.roost.storage.metadata.ChangeRecord;
 import io.roost.storage.metadata.ChangeSet;
 import java.io.File;
 import java.io.IOException;
@@ -52,7 +54,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
   }
 
   final NavigableMap<String, SegmentVersion> catalog = new TreeMap<>();
-  final Map<SegmentVersion, ChangeSet> changeSets = new HashMap<>();
+  final Map<SegmentVersion, ChangeRecord> changeSets = new HashMap<>();
   final AtomicInteger storeReadCount = new AtomicInteger();
   final AtomicLong storeReadBytes = new AtomicLong();
   final Path fileDirectory;
@@ -114,6 +116,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
                 catalog::get,
                 version ->
                     CompletableFuture.completedFuture(Optional.ofNullable(changeSets.get(version))),
+                this::loadChangedIds,
                 () -> assignment));
     filler.store.refreshFiles();
   }
@@ -285,6 +288,17 @@ final class DiskFixture implements PageSource, AutoCloseable {
         .get(request.version())
         .getBytes()
         .asSlice(request.getOffset(), request.getLength());
+  }
+
+  private CompletableFuture<InvertedIds> loadChangedIds(
+      SegmentVersion version, List<ChangeIndex.Block> blocks) {
+    var ids =
+        InvertedIds.of(
+            RoaringBitmap.xor(getIds(version), getIds(changeSets.get(version).base())).stream());
+    return CompletableFuture.completedFuture(
+        InvertedIds.of(
+            blocks.stream()
+                .flatMapToInt(block -> ids.streamIds(block.firstKey(), block.lastKey()))));
   }
 
   private List<SegmentVersion> listVersions(String startAfter) {

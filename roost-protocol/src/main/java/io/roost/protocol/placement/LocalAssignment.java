@@ -82,11 +82,6 @@ public final class LocalAssignment {
       target = assignment.target().locateSegment(segment, layout);
     }
 
-    /** Returns the number of replicas that share each partition's checks. */
-    public int getReplicaCount() {
-      return Math.max(1, target.getReplicaCount());
-    }
-
     public SegmentPlacement getTarget() {
       return target;
     }
