@@ -3,7 +3,7 @@ package io.roost.cache.disk;
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDeriver;
-import io.roost.cache.disk.FillPlan.Candidate;
+import io.roost.cache.disk.FillQueue.Candidate;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;
@@ -14,14 +14,11 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -48,12 +45,6 @@ final class DiskFiller {
 
   /** No read starts for this long after the store or a peer has refused one. */
   private static final Duration REFUSAL_PAUSE = Duration.ofMillis(100);
-
-  /** With 64 reads of 50 ms, a reader loads 1,280 small objects a second. */
-  private static final int MAX_PENDING_READS = 64;
-
-  /** A fifth of the smallest pool of fetch buffers. */
-  private static final int MAX_PENDING_BYTES = 6 << 20;
 
   /** New versions and finished reads wait for at most this many steps. */
   private static final int MAX_STEPS_IN_A_ROW = 32;
@@ -87,12 +78,6 @@ final class DiskFiller {
   private final Semaphore changedIdBudget = new Semaphore(ChangeChain.MAX_TOTAL_ID_COUNT);
   private final List<PendingRead> pendingReads = new ArrayList<>();
   private final Map<String, VersionFill> fillsBySegment = new HashMap<>();
-
-  /** The fills that have a next step. */
-  private final NavigableSet<VersionFill> readyFills =
-      new TreeSet<>(
-          Comparator.<VersionFill>comparingInt(fill -> fill.rank)
-              .thenComparing(fill -> fill.share.version.segment()));
 
   private long refreshNanos;
   private long saveNanos;
@@ -173,6 +158,7 @@ final class DiskFiller {
     for (PendingRead read : pendingReads.stream().filter(read -> read.result.isDone()).toList()) {
       pendingReads.remove(read);
       read.fill.pendingCount--;
+      read.fill.queue.addReads(-1, read.length);
       read.action.run();
       continueFill(read.fill);
     }
@@ -182,7 +168,7 @@ final class DiskFiller {
     }
     boolean hasMoreWork = store.isWritable() && plan.updatePlan();
     int stepCount = 0;
-    while (stepCount < MAX_STEPS_IN_A_ROW && canStartStep() && runBestStep()) {
+    while (stepCount < MAX_STEPS_IN_A_ROW && runBestStep()) {
       stepCount++;
     }
     backlogCount = store.isWritable() ? plan.countBacklog() + fillsBySegment.size() : 0;
@@ -228,13 +214,14 @@ final class DiskFiller {
     var chain = new ChangeChain(fill.share, store.index, environment, changedIdBudget);
     var result = chain.readChange();
     Runnable action = () -> consumer.accept(result.join());
-    addRead(new PendingRead(fill, VersionFill.MAX_READ_LENGTH / 2, 0, result, action, () -> {}));
+    addRead(new PendingRead(fill, VersionFill.MAX_READ_LENGTH / 4, 0, result, action, () -> {}));
     return chain;
   }
 
   private void addRead(PendingRead read) {
     pendingReads.add(read);
     read.fill.pendingCount++;
+    read.fill.queue.addReads(1, read.length);
     var _ = read.result.whenComplete((_, _) -> wakeUps.release());
   }
 
@@ -249,7 +236,7 @@ final class DiskFiller {
       // The source reports its own failures.
       fill.hasFailed = true;
       if (RoostException.from(failure).getCode().isRetryable()) {
-        plan.dropCandidate(fill.rank);
+        fill.queue.dropRank(fill.rank);
         long pauseEndNanos = nanoClock.getAsLong() + REFUSAL_PAUSE.toNanos();
         budgetNanos += Math.max(0, pauseEndNanos - budgetNanos);
       }
@@ -260,7 +247,7 @@ final class DiskFiller {
 
   private void failWrite(VersionFill fill, Exception cause) {
     fill.hasFailed = true;
-    plan.dropCandidate(fill.rank);
+    fill.queue.dropRank(fill.rank);
     store.stopWrites(cause);
   }
 
@@ -279,29 +266,27 @@ final class DiskFiller {
     }
   }
 
-  private boolean canStartStep() {
-    return store.isWritable()
-        && plan.hasRanks()
-        && nanoClock.getAsLong() - budgetNanos >= 0
-        && pendingReads.size() < MAX_PENDING_READS
-        && pendingReads.stream().mapToInt(PendingRead::length).sum() < MAX_PENDING_BYTES;
-  }
-
-  /** Returns false if there is nothing to do. */
+  /** Returns false if nothing can be done now. */
   private boolean runBestStep() {
-    if (!readyFills.isEmpty() && readyFills.last().rank >= plan.getBestRank()) {
-      VersionFill fill = readyFills.last();
-      try {
-        fill.runNextStep();
-      } catch (IOException | RuntimeException failure) {
-        failWrite(fill, failure);
-      }
-      continueFill(fill);
-    } else if (plan.getBestRank() > 0) {
-      startFill(plan.takeCandidate());
-    } else {
+    FillQueue queue = plan.selectQueue();
+    if (queue == null
+        || !store.isWritable()
+        || !plan.hasRanks()
+        || nanoClock.getAsLong() - budgetNanos < 0) {
       return false;
     }
+    Candidate candidate = queue.pollCandidate();
+    if (candidate != null) {
+      startFill(candidate);
+      return true;
+    }
+    VersionFill fill = queue.readyFills.last();
+    try {
+      fill.runNextStep();
+    } catch (IOException | RuntimeException failure) {
+      failWrite(fill, failure);
+    }
+    continueFill(fill);
     return true;
   }
 
@@ -326,10 +311,10 @@ final class DiskFiller {
   private void continueFill(VersionFill fill) {
     String segment = fill.share.version.segment();
     if (fill.hasNextStep()) {
-      readyFills.add(fill);
+      fill.queue.readyFills.add(fill);
       return;
     }
-    readyFills.remove(fill);
+    fill.queue.readyFills.remove(fill);
     if (fill.pendingCount == 0) {
       fillsBySegment.remove(segment);
       fill.releaseChange();

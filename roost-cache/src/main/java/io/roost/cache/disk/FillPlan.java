@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import io.roost.cache.disk.FillQueue.Candidate;
 import io.roost.cache.index.CachedVersion;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
@@ -10,10 +11,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,6 @@ final class FillPlan {
   /** Readers may serve a replaced version for 2 s. */
   static final Duration RETIREMENT_DELAY = Duration.ofSeconds(3);
 
-  /** Bounds the heap. The next sweep finds those that did not fit. */
-  static final int MAX_CANDIDATE_COUNT = 16_384;
-
-  /**
-   * A segment whose latest version lacks bytes on disk.
-   *
-   * @param isNewVersion whether checks may be about to switch to it
-   */
-  record Candidate(int rank, String segment, boolean isNewVersion) {}
-
   private record Retirement(ObjectId id, String segment, long deadlineNanos) {}
 
   final DiskSpace space;
@@ -45,14 +34,17 @@ final class FillPlan {
   private final LongSupplier nanoClock;
   private final SweepSchedule schedule;
   private final Queue<Retirement> retirements = new ArrayDeque<>();
-  private final NavigableSet<Candidate> candidates =
-      new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparing(Candidate::segment));
+
+  /** With 64 reads of 50 ms, a reader loads 1,280 small objects a second. */
+  private final FillQueue smallObjects = new FillQueue(64, 2 << 20);
+
+  /** The two queues' bytes are a quarter of the smallest pool of fetch buffers. */
+  private final FillQueue largeObjects = new FillQueue(24, 5 << 20);
+
+  private final List<FillQueue> queues = List.of(smallObjects, largeObjects);
 
   /** The last segment of the sweep in progress, or null if there is none. */
   private @Nullable String sweptSegment;
-
-  /** The highest rank of the candidates that were dropped since the last sweep began, or 0. */
-  private int droppedRank;
 
   private Placement placement = Assignment.EMPTY.target();
   private boolean hasRanks;
@@ -70,27 +62,28 @@ final class FillPlan {
   /** Returns the number of candidates, and one more while a sweep is requested or running. */
   int countBacklog() {
     boolean isSweepPending = sweptSegment != null || schedule.isRequested();
-    return candidates.size() + (isSweepPending && isCatalogAvailable ? 1 : 0);
+    return queues.stream().mapToInt(FillQueue::getCandidateCount).sum()
+        + (isSweepPending && isCatalogAvailable ? 1 : 0);
   }
 
-  /** Returns the highest rank, or 0 if there is no candidate. */
-  int getBestRank() {
-    return candidates.isEmpty() ? 0 : candidates.last().rank;
+  FillQueue getQueue(VersionShare share) {
+    return CachedVersion.isReadWhole(share.version) ? smallObjects : largeObjects;
   }
 
-  Candidate takeCandidate() {
-    return candidates.removeLast();
-  }
-
-  /** Notes that data of {@code rank} is missing, and that only a sweep will queue it again. */
-  void dropCandidate(int rank) {
-    droppedRank = Math.max(droppedRank, rank);
+  /** Returns the best queue that may start a read. Standby copies wait for all replicas. */
+  @Nullable FillQueue selectQueue() {
+    int bestRank = Math.max(smallObjects.getBestRank(), largeObjects.getBestRank());
+    return queues.stream()
+        .filter(queue ->
+            queue.canStartRead() && VersionShare.haveSameRole(queue.getBestRank(), bestRank))
+        .max(Comparator.comparingInt(FillQueue::getBestRank))
+        .filter(queue -> queue.getBestRank() > 0)
+        .orElse(null);
   }
 
   /** Forgets what ranks below data that did not fit. */
   void rejectRank(int rank) {
-    candidates.headSet(new Candidate(rank, "", false)).clear();
-    droppedRank = droppedRank <= rank ? 0 : droppedRank;
+    queues.forEach(queue -> queue.rejectRank(rank));
   }
 
   /** Returns whether a sweep has ranked what is on disk, without which nothing may be evicted. */
@@ -114,13 +107,13 @@ final class FillPlan {
       return false;
     }
     followPlacement(target);
-    if (droppedRank > getBestRank()) {
+    if (queues.stream().anyMatch(FillQueue::needsSweep)) {
       schedule.requestSweep();
     }
     long startNanos = nanoClock.getAsLong();
     if (sweptSegment == null && schedule.tryStartSweep(startNanos)) {
       sweptSegment = "";
-      droppedRank = 0;
+      queues.forEach(FillQueue::startSweep);
       index.sweepNumber++;
       rates.decayRates();
     }
@@ -226,10 +219,8 @@ final class FillPlan {
       retireBases(share);
     }
     if (role != Role.NONE) {
-      candidates.add(new Candidate(share.getRank(role), share.version.segment(), isNewVersion));
-      if (candidates.size() > MAX_CANDIDATE_COUNT) {
-        dropCandidate(candidates.removeFirst().rank);
-      }
+      getQueue(share)
+          .addCandidate(new Candidate(share.getRank(role), share.version.segment(), isNewVersion));
     }
   }
 

@@ -29,6 +29,7 @@ final class VersionFill {
   static final int MAX_DERIVED_LENGTH = 4 * Page.MAX_LENGTH;
 
   final VersionShare share;
+  final FillQueue queue;
   final int rank;
 
   /** The reads in flight. */
@@ -53,6 +54,7 @@ final class VersionFill {
     this.filler = filler;
     this.share = share;
     this.role = role;
+    queue = filler.plan.getQueue(share);
     rank = share.getRank(role);
     priority = isNewVersion && role == Role.REPLICA ? Priority.PREFETCH : Priority.SCAN;
   }

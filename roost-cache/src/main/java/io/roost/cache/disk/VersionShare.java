@@ -54,6 +54,10 @@ final class VersionShare {
     };
   }
 
+  static boolean haveSameRole(int rank, int otherRank) {
+    return rank / ROLE_RANK_COUNT == otherRank / ROLE_RANK_COUNT;
+  }
+
   BlockRun rankRun(BlockRun run) {
     return run.withRank(
         getRank(

@@ -211,13 +211,24 @@ final class DiskFillTest {
 
   @Test
   void loadsMoreObjectsThanOneSweepQueuesWithoutWaitingForThePeriod() {
-    int count = FillPlan.MAX_CANDIDATE_COUNT + 100;
+    int count = FillQueue.MAX_CANDIDATE_COUNT + 100;
     IntStream.range(0, count).forEach(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)));
     disk.startTier(80 * MIB);
     disk.startTier(80 * MIB);
 
     assertThat(disk.tier.getStatistics().objectCount()).isEqualTo(count);
     assertThat(disk.storeReadCount).hasValue(count);
+  }
+
+  @Test
+  void loadsLargeObjectsWhileSmallOnesWaitForTheStore() {
+    IntStream.range(0, 500).forEach(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)));
+    SegmentVersion large = disk.publishSegment("large", 3000);
+    disk.openTier(8 * MIB);
+    disk.isStalled = request -> !request.version().equals(large);
+    disk.fillUntil(() -> disk.tier.holdsKeys(large, 0, Character.MAX_VALUE));
+
+    assertThat(disk.tier.getStatistics().objectCount()).isOne();
   }
 
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {

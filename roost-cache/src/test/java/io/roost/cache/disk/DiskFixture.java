@@ -40,6 +40,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -61,6 +63,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
   volatile Fault readFault = () -> {};
   volatile Fault writeFault = () -> {};
   LocalAssignment assignment = createAssignment(1);
+  Predicate<RangeRequest> isStalled = _ -> false;
   long writeBytesPerSecond = 1024 * MIB;
   long indexBytes = MIB;
   long fileSystemBytes = 1024 * MIB;
@@ -172,11 +175,17 @@ final class DiskFixture implements PageSource, AutoCloseable {
   }
 
   void finishFill() {
+    fillUntil(() -> tier.getStatistics().backlogCount() == 0);
+  }
+
+  void fillUntil(BooleanSupplier condition) {
+    long deadlineNanos = nanoTime.get() + Duration.ofMinutes(10).toNanos();
     do {
+      assertThat(nanoTime).hasValueLessThan(deadlineNanos);
       // Time stands still during a read, which would otherwise time out.
       advanceClock(Duration.ofMillis(openBufferCount.get() == 0 ? 10 : 0));
       filler.runStep();
-    } while (tier.getStatistics().backlogCount() > 0);
+    } while (!condition.getAsBoolean());
   }
 
   void runNextSweep() {
@@ -267,6 +276,9 @@ final class DiskFixture implements PageSource, AutoCloseable {
 
   @Override
   public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+    if (isStalled.test(request)) {
+      return new CompletableFuture<>();
+    }
     storeReadCount.incrementAndGet();
     storeReadBytes.addAndGet(request.getLength());
     FetchedRange range = allocateBuffer(request.getLength());

@@ -1,0 +1,99 @@
+package io.roost.cache.disk;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waiting work and the reads in flight for small or for large objects. The first are limited by
+ * the store's latency and request rate and the second by bandwidth, so both load at once. Confined
+ * to the filler's thread.
+ */
+final class FillQueue {
+  /** Bounds the heap. The next sweep finds those that did not fit. */
+  static final int MAX_CANDIDATE_COUNT = 16_384;
+
+  /**
+   * A segment whose latest version lacks bytes on disk.
+   *
+   * @param isNewVersion whether checks may be about to switch to it
+   */
+  record Candidate(int rank, String segment, boolean isNewVersion) {}
+
+  /** The started fills that have a next step. */
+  final NavigableSet<VersionFill> readyFills =
+      new TreeSet<>(
+          Comparator.<VersionFill>comparingInt(fill -> fill.rank)
+              .thenComparing(fill -> fill.share.version.segment()));
+
+  private final NavigableSet<Candidate> candidates =
+      new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparing(Candidate::segment));
+  private final int maxReadCount;
+  private final int maxReadBytes;
+  private int readCount;
+  private int readBytes;
+
+  /** The highest rank of the candidates that were dropped since the last sweep began, or 0. */
+  private int droppedRank;
+
+  FillQueue(int maxReadCount, int maxReadBytes) {
+    this.maxReadCount = maxReadCount;
+    this.maxReadBytes = maxReadBytes;
+  }
+
+  int getCandidateCount() {
+    return candidates.size();
+  }
+
+  /** Returns the highest rank of a ready fill or a candidate, or 0 if there is none. */
+  int getBestRank() {
+    return Math.max(
+        readyFills.isEmpty() ? 0 : readyFills.last().rank,
+        candidates.isEmpty() ? 0 : candidates.last().rank);
+  }
+
+  /** Removes and returns the best candidate, unless a ready fill ranks as high. */
+  @Nullable Candidate pollCandidate() {
+    return !readyFills.isEmpty() && readyFills.last().rank == getBestRank()
+        ? null
+        : candidates.pollLast();
+  }
+
+  void addCandidate(Candidate candidate) {
+    candidates.add(candidate);
+    if (candidates.size() > MAX_CANDIDATE_COUNT) {
+      dropRank(candidates.removeFirst().rank);
+    }
+  }
+
+  /** Notes that data of {@code rank} is missing, and that only a sweep will queue it again. */
+  void dropRank(int rank) {
+    droppedRank = Math.max(droppedRank, rank);
+  }
+
+  /** Forgets what ranks below data that did not fit. */
+  void rejectRank(int rank) {
+    candidates.headSet(new Candidate(rank, "", false)).clear();
+    droppedRank = droppedRank <= rank ? 0 : droppedRank;
+  }
+
+  /** Returns whether a sweep would find something better than what is queued. */
+  boolean needsSweep() {
+    return droppedRank > getBestRank();
+  }
+
+  void startSweep() {
+    droppedRank = 0;
+  }
+
+  boolean canStartRead() {
+    return readCount < maxReadCount && readBytes < maxReadBytes;
+  }
+
+  /** Adds 1 or -1 reads of {@code length} bytes to those in flight. */
+  void addReads(int difference, int length) {
+    readCount += difference;
+    readBytes += difference * length;
+  }
+}
