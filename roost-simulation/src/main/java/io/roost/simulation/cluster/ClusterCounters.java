@@ -33,7 +33,11 @@ public final class ClusterCounters {
   /** The requests from clients and peers, by machine index. */
   public final long[] requestCounts;
 
+  /** The misses in partitions of which the reader is a replica, by machine index. */
+  public final long[] replicaMissCounts;
+
   public ClusterCounters(int readerCount) {
+    replicaMissCounts = new long[readerCount];
     requestCounts = new long[readerCount];
   }
 
@@ -51,6 +55,8 @@ public final class ClusterCounters {
       sum.storeBytes += part.storeBytes;
       sum.peerBytes += part.peerBytes;
       Arrays.setAll(sum.requestCounts, i -> sum.requestCounts[i] + part.requestCounts[i]);
+      Arrays.setAll(
+          sum.replicaMissCounts, i -> sum.replicaMissCounts[i] + part.replicaMissCounts[i]);
     }
     return sum;
   }

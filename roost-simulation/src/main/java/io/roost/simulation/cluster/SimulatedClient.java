@@ -1,6 +1,7 @@
 package io.roost.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.SegmentCache;
@@ -24,12 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One zone's client, with the real {@link Router}, and the path of its checks through the readers.
- * It knows every segment's layout, and fails a check once no reader is left to try.
+ * It knows every segment's layout, and fails a check once no reader is left to try, or its read has
+ * been refused until its deadline.
  */
 final class SimulatedClient {
   private static final int MAX_SEED_COUNT = 24;
   private static final int MAX_ATTEMPT_COUNT = 32;
   private static final int MAX_BATCH_READ_COUNT = 64;
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = TIMEOUT_NANOS / 10;
 
   final Router router;
   private final SimulatedCluster cluster;
@@ -94,8 +99,10 @@ final class SimulatedClient {
         counters.missCount += cluster.getMissWeight();
         counters.twoReadMissCount +=
             cache.needsTwoReads(operands[i], id) ? cluster.getMissWeight() : 0;
-        replica.pendingCheckCount++;
-        loads.add(cache.load(operands[i], id).whenComplete((_, _) -> replica.pendingCheckCount--));
+        int servingIndex = replica.getDriver().getAssignment().getServingIndex();
+        counters.replicaMissCounts[replica.machineIndex] +=
+            replica.locateVersion(operands[i]).isReplica(id, servingIndex) ? 1 : 0;
+        loads.add(loadPage(replica, operands[i], id, cluster.clock.getNanos() + TIMEOUT_NANOS));
       }
     }
     if (isForwarded && operands.length > 1) {
@@ -109,6 +116,28 @@ final class SimulatedClient {
             .whenComplete((_, failure) ->
                 counters.failedCount += failure == null ? 0 : cluster.getMissWeight());
     return true;
+  }
+
+  /** A refused check is routed again after a backoff, until its deadline. */
+  private CompletableFuture<?> loadPage(
+      SimulatedReader replica, SegmentVersion version, int id, long deadlineNanos) {
+    replica.pendingCheckCount++;
+    return requireNonNull(replica.cache)
+        .load(version, id)
+        .whenComplete((_, _) -> replica.pendingCheckCount--)
+        .thenAccept(_ -> {})
+        .exceptionallyComposeAsync(
+            failure -> {
+              SimulatedReader reader = findReader(new SegmentVersion[] {version}, id);
+              if (reader == null || cluster.clock.getNanos() >= deadlineNanos) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              SimulatedReader next = reader.findReplica(reader.locateVersion(version), id);
+              return next.cache == null
+                  ? CompletableFuture.allOf()
+                  : loadPage(next, version, id, deadlineNanos).thenAccept(_ -> {});
+            },
+            task -> cluster.clock.schedule(RETRY_DELAY_NANOS, task));
   }
 
   /** Returns the number of ids that miss. */

@@ -34,15 +34,16 @@ final class SimulatedPageSource implements PageSource {
 
   private record Range(SegmentVersion version, int offset, int length) {}
 
+  final SimulatedReadQueue queue;
+
   private final SimulatedCluster cluster;
   private final SimulatedReader reader;
-  private final ModelledReadQueue queue;
   private final Map<Range, CompletableFuture<Void>> storeReads = new HashMap<>();
 
   SimulatedPageSource(SimulatedCluster cluster, SimulatedReader reader) {
     this.cluster = cluster;
     this.reader = reader;
-    queue = new ModelledReadQueue(cluster, reader.process, reader.machineIndex);
+    queue = new SimulatedReadQueue(cluster, reader.process, reader.machineIndex);
   }
 
   @Override
@@ -124,7 +125,7 @@ final class SimulatedPageSource implements PageSource {
     var range = new Range(request.version(), request.getOffset(), request.getLength());
     CompletableFuture<Void> read = storeReads.get(range);
     if (read == null) {
-      read = queue.addRead(request.priority(), range.length());
+      read = queue.addRead(request);
       storeReads.put(range, read);
       var _ = read.whenComplete((_, _) -> storeReads.remove(range));
     }

@@ -40,7 +40,7 @@ public final class SimulatedReader implements Catalog {
   /** As in a process with a memory limit of 4 GiB. */
   private static final long RATE_HEAP_BYTES = 26 << 20;
 
-  final int machineIndex;
+  public final int machineIndex;
   final SimulatedProcess process;
   final SimulatedPageSource pageSource;
 
@@ -86,6 +86,7 @@ public final class SimulatedReader implements Catalog {
     if (machineIndex < settings.realCacheCount()) {
       cache =
           new SegmentCache(settings.cache(), new SizeOnlyStore(cacheBytes), pageSource, process);
+      cache.followRateLimits(pageSource.queue::getRateLimit);
       process.scheduleRepeatedly(MAINTENANCE_INTERVAL, cache::runMaintenance);
       driver.start(this, DataPlane.of(cache, this, this::drainForwardedCounts));
     } else {

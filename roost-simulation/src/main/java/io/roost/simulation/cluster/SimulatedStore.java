@@ -1,11 +1,13 @@
 package io.roost.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roost.reader.fleet.FleetStore;
 import io.roost.reader.fleet.SavedAssignment;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
@@ -31,6 +33,7 @@ public final class SimulatedStore {
   private final BitSet disconnectedMachines = new BitSet();
   private double readsPerSecond;
   private double failureRatio;
+  private long refilledNanos;
   private String decodedEtag = "";
   private Optional<SavedAssignment> decodedAssignment = Optional.empty();
 
@@ -63,8 +66,15 @@ public final class SimulatedStore {
     return !disconnectedMachines.get(machineIndex);
   }
 
-  double getReadsPerSecond() {
-    return readsPerSecond;
+  /** The readers with real caches share their part of the limit, with a burst of one second. */
+  boolean tryAcceptRead() {
+    int readerCount = Math.min(cluster.settings.readerCount(), cluster.settings.realCacheCount());
+    long nowNanos = cluster.clock.getNanos();
+    long nextNanos =
+        Math.max(refilledNanos, nowNanos) + (long) (1e9 / readsPerSecond / readerCount);
+    boolean isAccepted = nextNanos - nowNanos <= SECONDS.toNanos(1);
+    refilledNanos = isAccepted ? nextNanos : refilledNanos;
+    return isAccepted;
   }
 
   long sampleLatency() {

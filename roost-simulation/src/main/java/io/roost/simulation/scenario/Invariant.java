@@ -92,6 +92,18 @@ public enum Invariant {
       Status.EXPECTED_FAILURE,
       scenario -> scenario.hasOnlyFault(Fault::isGraceful),
       run -> getMissRise(run, run.disturbed())),
+  HANDOVER_EXCESS(
+      "points by which misses rise while readers drain and return, beyond the lost capacity's",
+      0.3,
+      Status.EXPECTED_FAILURE,
+      scenario -> scenario.hasOnlyFault(Fault::isGraceful),
+      run -> getMissRise(run, run.disturbed()) - run.computeCapacityMissRise()),
+  READY_MISSES(
+      "misses a second, beyond the steady ones, of a reader that is ready after a restart of all",
+      28,
+      Status.EXPECTED_FAILURE,
+      Invariant::isFleetRestart,
+      Measurements::readyMissRate),
   LOAD_BALANCE(
       "requests of the busiest reader over the mean",
       1.5,

@@ -1,6 +1,10 @@
 package io.roost.simulation.scenario;
 
 import io.roost.simulation.cluster.ClusterCounters;
+import io.roost.simulation.cluster.IdealCache;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The result of a {@link ScenarioRun}. Recovery starts when the last fault has been reverted and
@@ -15,6 +19,9 @@ import io.roost.simulation.cluster.ClusterCounters;
  * @param maxDrainSeconds the longest time from a SIGTERM to its exit
  * @param savedMemberShare the least share of the fleet in the saved placement while none ran
  * @param movedShare the share of the range replicas that have moved when all are ready again
+ * @param readyMissRate the most misses a second, beyond its steady ones, that a restarted reader
+ *     has in its own partitions just after it becomes ready
+ * @param readyCounts the number of ready readers in each step of the disturbed period
  * @param isSettled whether the run ends with one planner, one placement and no pending handover
  */
 public record Measurements(
@@ -28,9 +35,32 @@ public record Measurements(
     double maxDrainSeconds,
     double savedMemberShare,
     double movedShare,
+    double readyMissRate,
+    List<Integer> readyCounts,
     boolean isSettled) {
   public static double getMissPercent(ClusterCounters period) {
     return 100 * period.dividePerCheck(period.missCount);
+  }
+
+  /**
+   * Returns the points by which the disturbed misses would exceed the steady ones if only capacity
+   * mattered: in an ideal cache that has the steady misses, and shrinks with the ready readers.
+   */
+  public double computeCapacityMissRise() {
+    IdealCache cache = scenario.workload().createIdealCache();
+    long capacityBytes = cache.findCapacity(getMissPercent(steady) / 100);
+    if (Boolean.getBoolean("trueCapacity"))
+      capacityBytes = scenario.cluster().cache().dataBytes() * scenario.cluster().readerCount();
+    long readerBytes = capacityBytes / scenario.cluster().readerCount();
+    Map<Integer, Double> ratesByCount = new HashMap<>();
+    double meanRate =
+        readyCounts.stream()
+            .mapToDouble(count ->
+                ratesByCount.computeIfAbsent(
+                    count, _ -> cache.computeMissRate(count * readerBytes)))
+            .average()
+            .orElse(0);
+    return 100 * Math.max(0, meanRate - cache.computeMissRate(capacityBytes));
   }
 
   @Override

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,7 @@ public final class ScenarioRun {
 
   private static final int MEASURED_SECONDS = 10;
   private static final int RECOVERY_SECONDS = 30;
+  private static final int READY_SECONDS = 2;
 
   /** Ends a wait that a broken fleet would never end. */
   private static final int MAX_WAIT_SECONDS = 90;
@@ -52,6 +55,11 @@ public final class ScenarioRun {
   // The last step that ended in each state.
   private int lastUnroutedStep;
   private int lastUnreadyStep;
+
+  private final List<Integer> readyCounts = new ArrayList<>();
+
+  /** The first step after which each process was ready. */
+  private final Map<SimulatedReader, Integer> readySteps = new LinkedHashMap<>();
 
   private int fleetOfOneStepCount;
   private double savedMemberShare = 1;
@@ -102,10 +110,12 @@ public final class ScenarioRun {
     int endStep = steps.size();
     runUntil(this::isSettled, MAX_WAIT_SECONDS);
 
+    ClusterCounters steady = sumSteps(faultStep - MEASURED_SECONDS * STEPS_PER_SECOND, faultStep);
+    int readyStep = Math.max(recoveryStep, lastUnreadyStep);
     return new Measurements(
         scenario,
-        sumSteps(faultStep - MEASURED_SECONDS * STEPS_PER_SECOND, faultStep),
-        sumSteps(faultStep, Math.max(recoveryStep, lastUnreadyStep)),
+        steady,
+        sumSteps(faultStep, readyStep),
         sumSteps(endStep - MEASURED_SECONDS * STEPS_PER_SECOND, endStep),
         getSecondsUntil(lastUnroutedStep, recoveryStep),
         getSecondsUntil(lastUnreadyStep, recoveryStep),
@@ -113,7 +123,25 @@ public final class ScenarioRun {
         injector.getMaxDrainSeconds(),
         savedMemberShare,
         movedShare,
+        computeReadyMissRate(steady, faultStep),
+        readyCounts.subList(faultStep, readyStep),
         isSettled());
+  }
+
+  /** See {@link Measurements#readyMissRate}. */
+  private double computeReadyMissRate(ClusterCounters steady, int faultStep) {
+    double maxRate = 0;
+    for (var entry : readySteps.entrySet()) {
+      int machine = entry.getKey().machineIndex;
+      int endStep = entry.getValue() + READY_SECONDS * STEPS_PER_SECOND;
+      if (entry.getValue() > faultStep && endStep <= steps.size()) {
+        double rate =
+            (double) sumSteps(entry.getValue(), endStep).replicaMissCounts[machine] / READY_SECONDS;
+        maxRate =
+            Math.max(maxRate, rate - (double) steady.replicaMissCounts[machine] / MEASURED_SECONDS);
+      }
+    }
+    return maxRate;
   }
 
   private void startReaders() {
@@ -169,8 +197,11 @@ public final class ScenarioRun {
     steps.add(cluster.takeCounters());
     int readerCount = scenario.cluster().readerCount();
     lastUnroutedStep = isRouted() ? lastUnroutedStep : steps.size();
-    lastUnreadyStep =
-        countReaders(SimulatedReader::isReady) == readerCount ? lastUnreadyStep : steps.size();
+    List<SimulatedReader> ready =
+        cluster.listReaders().stream().filter(SimulatedReader::isReady).toList();
+    ready.forEach(reader -> readySteps.putIfAbsent(reader, steps.size()));
+    readyCounts.add(ready.size());
+    lastUnreadyStep = ready.size() == readerCount ? lastUnreadyStep : steps.size();
     fleetOfOneStepCount += countReaders(ScenarioRun::isFleetOfOne) > 0 ? 1 : 0;
     if (isLogged && steps.size() % STEPS_PER_SECOND == 0) {
       logSecond();
