@@ -10,6 +10,11 @@ public sealed interface RangeRequest permits PageRequest, DirectoryRequest {
 
   Priority priority();
 
+  /** Returns the probes that wait for the range, and those of the next seconds. */
+  default double expectedHits() {
+    return priority().getDefaultHits();
+  }
+
   int getOffset();
 
   int getLength();

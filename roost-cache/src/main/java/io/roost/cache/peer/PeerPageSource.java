@@ -7,7 +7,6 @@ import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
-import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +36,8 @@ import java.util.function.Supplier;
  * reply can overwrite a buffer that was reused.
  */
 public final class PeerPageSource implements PageSource {
+  private static final int MAX_LOST_LOADER_COUNT = 3;
+
   private final FillServer server;
   private final PeerTransport transport;
   private final BufferAllocator allocator;
@@ -81,20 +83,16 @@ public final class PeerPageSource implements PageSource {
         transfers,
         result,
         error ->
-            shouldReadStore(request, error)
+            shouldReadStore(error)
                 ? startRead(server.reads.addRead(request))
                 : CompletableFuture.failedFuture(error));
     return result;
   }
 
-  private static boolean shouldReadStore(RangeRequest request, RoostException fillError) {
-    return switch (fillError.getCode()) {
-      // These two come from this reader's own store read, which has already been retried.
-      case STORE_UNAVAILABLE, VERSION_EXPIRED -> false;
-      // Fills that wait for a slow store hold all buffers. The cache repeats a refused prefetch.
-      case OVERLOADED -> request.priority() != Priority.PREFETCH;
-      default -> true;
-    };
+  /** Any other failure is the store's or a loader's refusal, and a second read would add load. */
+  private static boolean shouldReadStore(RoostException fillError) {
+    return !fillError.getCode().isRetryable() && fillError.getCode() != ErrorCode.VERSION_EXPIRED
+        || fillError.getCode() == ErrorCode.READER_UNAVAILABLE;
   }
 
   /**
@@ -146,8 +144,7 @@ public final class PeerPageSource implements PageSource {
       return List.of(
           new Transfer(
               request,
-              () ->
-                  roles.listDirectorySources(version.object().firstKey(), transport::isResponsive),
+              isUsable -> roles.listDirectorySources(version.object().firstKey(), isUsable),
               mayLoad));
     }
     List<PageEntry> pages = pageRequest.pages();
@@ -161,7 +158,7 @@ public final class PeerPageSource implements PageSource {
       transfers.add(
           new Transfer(
               pageRequest.slice(start, end),
-              () -> roles.listPageSources(firstKey, transport::isResponsive),
+              isUsable -> roles.listPageSources(firstKey, isUsable),
               mayLoad));
     }
     return List.copyOf(transfers);
@@ -189,9 +186,9 @@ public final class PeerPageSource implements PageSource {
 
   /** Copies a range whose pages have the same sources. Its steps run one after another. */
   private final class Transfer {
-    private final Supplier<List<FillSource>> listPeers;
+    private final Function<Predicate<Member>, List<FillSource>> listPeers;
     private final boolean mayLoad;
-    private final List<Member> lostReplicas = new ArrayList<>();
+    private final List<Member> lostLoaders = new ArrayList<>();
     private List<FillSource> peers;
     private RangeRequest remainder;
 
@@ -201,10 +198,13 @@ public final class PeerPageSource implements PageSource {
     /** Only the first request may load, or else a source could read one page again and again. */
     private boolean isFirstRequest = true;
 
-    Transfer(RangeRequest request, Supplier<List<FillSource>> listPeers, boolean mayLoad) {
+    Transfer(
+        RangeRequest request,
+        Function<Predicate<Member>, List<FillSource>> listPeers,
+        boolean mayLoad) {
       this.remainder = request;
       this.listPeers = listPeers;
-      this.peers = listPeers.get();
+      this.peers = listPeers.apply(transport::isResponsive);
       this.mayLoad = mayLoad;
     }
 
@@ -231,17 +231,27 @@ public final class PeerPageSource implements PageSource {
 
     /** Writes the remainder to the start of {@code destination}, unless {@code caller} ends. */
     CompletableFuture<Void> copyBytes(MemorySegment destination, Future<?> caller) {
+      boolean hasRequestedLoad = hasPeer() && isLoadRequested();
       return readVerifiedPrefix(destination.asSlice(0, remainder.getLength()))
           .thenCompose(length -> {
             if (length == remainder.getLength() || caller.isDone()) {
               return CompletableFuture.allOf();
             }
+            boolean hasLostPages =
+                length == 0 && !isFirstRequest && hasPeer() && peers.get(sourceIndex).mayLoad();
             isFirstRequest = length == 0;
-            if (length > 0) {
+            if (hasLostPages && mayLoad) {
+              // The loader is asked again, now to load the page.
+              return copyBytes(destination, caller);
+            } else if (length > 0) {
               remainder = ((PageRequest) remainder).skipBytes(length);
-            } else if (hasLostFirstReplica()) {
-              lostReplicas.add(peers.get(sourceIndex).member());
-              peers = listPeers.get();
+            } else if (hasRequestedLoad && lostLoaders.size() < MAX_LOST_LOADER_COUNT) {
+              // Its successor loads for all waiting callers, which would otherwise each read the
+              // store.
+              lostLoaders.add(peers.get(sourceIndex).member());
+              peers =
+                  listPeers.apply(
+                      peer -> !lostLoaders.contains(peer) && transport.isResponsive(peer));
               sourceIndex = 0;
             } else if (sourceIndex++ == peers.size()) {
               throw new RoostException(
@@ -252,34 +262,36 @@ public final class PeerPageSource implements PageSource {
           });
     }
 
-    /**
-     * Its successor then loads for all waiting callers, which would otherwise each read the store.
-     * Each peer counts once, so that the transfer ends even if peers keep recovering.
-     */
-    private boolean hasLostFirstReplica() {
-      return mayLoad
-          && hasPeer()
-          && !lostReplicas.contains(peers.get(sourceIndex).member())
-          && peers.get(sourceIndex).mayLoad()
-          && !transport.isResponsive(peers.get(sourceIndex).member());
+    private boolean isLoadRequested() {
+      return mayLoad && isFirstRequest && (!hasPeer() || peers.get(sourceIndex).mayLoad());
     }
 
+    /** Fails only like the loader, since every other peer is optional. */
     private CompletableFuture<Integer> readVerifiedPrefix(MemorySegment destination) {
-      boolean requestsLoad = mayLoad && isFirstRequest;
+      boolean requestsLoad = isLoadRequested();
       if (!hasPeer()) {
         return server.readPrefix(remainder, requestsLoad, destination);
       }
-      return requestPrefix(remainder, requestsLoad && peers.get(sourceIndex).mayLoad(), destination)
-          .thenApply(length -> {
-            if (length == 0) {
-              return 0;
+      return requestPrefix(remainder, requestsLoad, destination)
+          .exceptionally(failure -> {
+            int length = recordFailure();
+            if (requestsLoad) {
+              throw RoostException.from(failure);
             }
-            RangeRequest prefix = remainder.getPrefix(length);
-            prefix.verifyBytes(destination.asSlice(0, length));
-            receivedBytes.add(length);
-            return prefix.getLength();
+            return length;
           })
-          .exceptionally(_ -> recordFailure());
+          .thenApply(length -> length == 0 ? 0 : verifyPrefix(length, destination));
+    }
+
+    private int verifyPrefix(int length, MemorySegment destination) {
+      try {
+        RangeRequest prefix = remainder.getPrefix(length);
+        prefix.verifyBytes(destination.asSlice(0, length));
+        receivedBytes.add(length);
+        return prefix.getLength();
+      } catch (RuntimeException _) {
+        return recordFailure();
+      }
     }
 
     private CompletableFuture<Integer> requestPrefix(

@@ -12,8 +12,9 @@ public interface PeerTransport {
 
   /**
    * Writes an unverified prefix of the requested bytes to {@code destination} and returns its
-   * length, which is 0 if {@code source} lacks the first page. The future fails after a timeout.
-   * Nothing is written after it has completed, or past the end of {@code destination}.
+   * length, which is 0 if {@code source} lacks the first page, or has failed and may be bypassed.
+   * The future fails if the source is overloaded, or if the retry budget allows no bypass. Nothing
+   * is written after it has completed, or past the end of {@code destination}.
    *
    * @param mayLoad whether this request may start store reads. Any request waits for one in flight.
    */

@@ -133,11 +133,11 @@ final class SharedStoreReads {
       RangeFutures.discardResult(result);
     }
 
-    /** A check does not wait for a prefetch, which the store may be throttling. */
+    /** A request does not wait for a read that the store's queue would start after its own. */
     private boolean isUsableFor(RangeRequest other) {
       return result.isDone()
           ? !result.isCompletedExceptionally()
-          : request.priority().compareTo(other.priority()) <= 0;
+          : request.expectedHits() >= other.priority().getDefaultHits();
     }
   }
 

@@ -25,14 +25,21 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
   private static final int WHOLE_OBJECT_FLAG = 4;
   private static final int ENTRY_LENGTH = 10;
 
+  /** The other flags hold the binary logarithm of the pages' expected hits, or 0 if unknown. */
+  private static final int HITS_SHIFT = 3;
+
+  private static final int HITS_BIAS = 16;
+
   /** Above the largest directory, and the largest object that is read together with one. */
   private static final int MAX_DIRECTORY_READ_LENGTH = 257 << 10;
 
   void writeTo(ByteBuf output) {
     SegmentVersion version = range.version();
     ObjectDescriptor object = version.object();
+    int hitsField = Math.clamp(Math.getExponent(range.expectedHits()) + HITS_BIAS, 1, 31);
     output.writeByte(
-        (mayLoad ? LOAD_FLAG : 0)
+        (hitsField << HITS_SHIFT)
+            | (mayLoad ? LOAD_FLAG : 0)
             | (range.priority().compareTo(Priority.BATCH) <= 0 ? URGENT_FLAG : 0)
             | (range.getOffset() == 0 ? WHOLE_OBJECT_FLAG : 0));
     output.writeShortLE(version.segment().length()).writeCharSequence(version.segment(), UTF_8);
@@ -53,13 +60,16 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
   /** Decodes {@code input}, or throws {@code invalid_argument}. */
   static FillRequest readFrom(ByteBuf input) {
     try {
-      int flags = input.readByte();
+      int flags = input.readUnsignedByte();
       Priority priority = (flags & URGENT_FLAG) != 0 ? Priority.CHECK : Priority.PREFETCH;
+      int hitsField = flags >>> HITS_SHIFT;
+      double expectedHits =
+          hitsField == 0 ? priority.getDefaultHits() : Math.scalb(1.0, hitsField - HITS_BIAS);
       SegmentVersion version = readVersion(input);
       boolean hasPages = input.isReadable();
       RangeRequest range =
           hasPages
-              ? new PageRequest(version, readEntries(input), priority)
+              ? new PageRequest(version, readEntries(input), priority, expectedHits)
               : new DirectoryRequest(version, (flags & WHOLE_OBJECT_FLAG) != 0, priority);
       Arguments.checkRange(
           "length",

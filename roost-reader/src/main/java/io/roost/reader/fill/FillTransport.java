@@ -1,5 +1,7 @@
 package io.roost.reader.fill;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.load.RangeFetcher.Priority;
@@ -8,6 +10,11 @@ import io.roost.cache.peer.PeerTransport;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.client.rpc.CallContext;
+import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.FailureDetector;
+import io.roost.client.rpc.HedgedCall;
+import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.Member;
 import io.roost.protocol.RequestClass;
@@ -22,9 +29,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends FILL frames from an event loop that serves no checks.
@@ -33,16 +40,13 @@ import java.util.stream.Stream;
  */
 final class FillTransport implements PeerTransport, AutoCloseable {
   /**
-   * Above the 5 s after which the peer's own store read fails. Leaving earlier would add a read by
-   * every caller to a store that is already slow. Pings detect a dead or paused peer.
+   * A peer that has not answered by then is left, if the retry budget allows it. Leaving a loader
+   * earlier would add a read to a store that is slow for all readers.
    */
-  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
-  private static final Duration CACHE_TIMEOUT = Duration.ofMillis(250);
-
-  private static final Duration BULK_CACHE_TIMEOUT = Duration.ofMillis(600);
-
-  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
+  /** Above the 5 s after which the peer's own store read fails. */
+  private static final Duration TIMEOUT = HEDGE_DELAY.multipliedBy(3);
 
   /** 2 MiB of replies: 700 MB/s at a round trip of 3 ms, and a queue of 35 ms at 60 MB/s. */
   private static final int MAX_BULK_REQUESTS = 16;
@@ -53,12 +57,10 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private final ConnectionPool checkConnections;
   private final ConnectionPool urgentConnections;
   private final ConnectionPool bulkConnections;
-  private final SlowPeerDetector slowPeers;
+  private final CallContext context = new CallContext((_, _) -> {}, 0);
 
   /** Only the failure detection of {@code checkConnections} is used. */
-  FillTransport(
-      ConnectionPool checkConnections, ConnectionOptions options, SlowPeerDetector slowPeers) {
-    this.slowPeers = slowPeers;
+  FillTransport(ConnectionPool checkConnections, ConnectionOptions options) {
     this.checkConnections = checkConnections;
     urgentConnections = new ConnectionPool(eventLoop, options);
     bulkConnections = new ConnectionPool(eventLoop, options);
@@ -66,38 +68,49 @@ final class FillTransport implements PeerTransport, AutoCloseable {
 
   @Override
   public boolean isResponsive(Member member) {
-    return !slowPeers.isBypassed(member)
-        && Stream.of(checkConnections, urgentConnections, bulkConnections)
-            .allMatch(pool -> pool.getEndpoint(member).isResponsive());
+    return Stream.of(checkConnections, urgentConnections, bulkConnections)
+        .map(pool -> pool.getEndpoint(member).getFailureDetector())
+        .allMatch(FailureDetector::isResponsive);
   }
 
   @Override
   public CompletableFuture<Integer> readPrefix(
       FillSource source, RangeRequest request, boolean mayLoad, MemorySegment destination) {
-    var call = new FillCall(new FillRequest(request, mayLoad), destination);
-    Priority priority = request.priority();
-    Duration timeout =
-        priority == Priority.SCAN
-            ? SCAN_TIMEOUT
-            : source.mayLoad()
-                ? LOAD_TIMEOUT
-                : priority == Priority.CHECK ? CACHE_TIMEOUT : BULK_CACHE_TIMEOUT;
-    Supplier<CompletableFuture<Integer>> send =
-        () -> {
-          CompletableFuture<Integer> reply =
-              (priority == Priority.CHECK ? urgentConnections : bulkConnections)
-                  .getEndpoint(source.member())
-                  .sendWhileResponsive(
-                      call, RequestContext.of(Deadline.after(timeout), RequestClass.BACKGROUND));
-          if (source.mayLoad() && priority != Priority.SCAN) {
-            slowPeers.trackFill(source.member(), request.version(), priority, reply);
-          }
-          return reply.whenComplete((_, _) -> call.detachDestination());
-        };
+    var fill = new FillCall(new FillRequest(request, mayLoad), destination);
     // A request that may load spends its time waiting for the store, not on the link.
-    return mayLoad || priority == Priority.CHECK
-        ? send.get()
-        : bulkWindow.submitRequest(priority, send);
+    return mayLoad || request.priority() == Priority.CHECK
+        ? startCall(source.member(), fill)
+        : bulkWindow.submitRequest(request.priority(), () -> startCall(source.member(), fill));
+  }
+
+  /** The caller knows the next source, so the call's only alternative is an empty prefix. */
+  private CompletableFuture<Integer> startCall(Member peer, FillCall fill) {
+    RangeRequest range = fill.request.range();
+    boolean isCheck = range.priority() == Priority.CHECK;
+    var requestContext =
+        RequestContext.of(
+            Deadline.after(TIMEOUT), isCheck ? RequestClass.CHECK : RequestClass.BACKGROUND);
+    var call =
+        new HedgedCall<Integer, Integer>(context, fill, requestContext, _ -> completedFuture(0)) {
+          @Override
+          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            return null;
+          }
+
+          @Override
+          protected Integer convertReply(Integer length, Endpoint source, int epoch) {
+            return length;
+          }
+        };
+    call.start((isCheck ? urgentConnections : bulkConnections).getEndpoint(peer));
+    // A read with few expected hits may wait in the peer's queue for longer.
+    if (!fill.request.mayLoad() || range.expectedHits() >= Priority.BATCH.getDefaultHits()) {
+      var _ =
+          call.copy()
+              .orTimeout(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+              .handle((_, failure) -> failure != null && call.startHedge(Scope.ALL));
+    }
+    return call.whenComplete((_, _) -> fill.detachDestination());
   }
 
   /** Closes the connections to every other reader. */

@@ -82,7 +82,7 @@ public final class PeerFills implements AutoCloseable {
             key -> store.pointers.getRange(key, 0, MemorySegment.ofArray(new byte[1])),
             VirtualThreads::startThread,
             System::nanoTime);
-    transport = new FillTransport(checkConnections, options, slowPeers);
+    transport = new FillTransport(checkConnections, options);
     pageSource = new PeerPageSource(server, transport, store.allocator, assignment);
   }
 

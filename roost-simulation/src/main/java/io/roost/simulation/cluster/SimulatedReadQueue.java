@@ -3,7 +3,6 @@ package io.roost.simulation.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.ErrorCode;
@@ -24,10 +23,9 @@ final class SimulatedReadQueue {
 
     Fetch(RangeRequest request) {
       Priority priority = request.priority();
-      double expectedHits =
-          request instanceof PageRequest pages ? pages.expectedHits() : priority.getDefaultHits();
       read =
-          new StoreReadQueue.Read<>(this, request.version().getObjectKey(), priority, expectedHits);
+          new StoreReadQueue.Read<>(
+              this, request.version().getObjectKey(), priority, request.expectedHits());
       length = request.getLength();
       deadlineNanos = process.getNanos() + SECONDS.toNanos(priority == Priority.CHECK ? 1 : 3);
     }
