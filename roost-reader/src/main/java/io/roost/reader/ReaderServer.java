@@ -204,9 +204,7 @@ public final class ReaderServer implements AutoCloseable {
     cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
-    var peers =
-        new Peers(
-            fleet.getSelf(), fleet::getAssignment, peerConnections, fills.getSlowPeerTracker());
+    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
     // Prepared expressions get the other half.
     long checkBytes = memory.getCheckHeapBytes() / 2;
     var admission =
@@ -215,6 +213,13 @@ public final class ReaderServer implements AutoCloseable {
                 checkBytes, memory.getScanHeapBytes(), fetcher.getScanBudgetBytes()),
             System::nanoTime);
     var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
+    // A reader without a catalog has no assignment either. It serves by pointer reads or refuses.
+    checks.setQueryGate(() -> {
+      if (fleet.getMembers().isEmpty() && resolver.isReady()) {
+        throw new RoostException(
+            ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
+      }
+    });
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(

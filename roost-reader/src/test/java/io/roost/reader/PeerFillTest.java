@@ -17,6 +17,7 @@ import io.roost.protocol.wire.Requests;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.SegmentVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,45 @@ final class PeerFillTest {
       });
     } finally {
       eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  @Test
+  void aReaderLeavesALoaderWhoseReadHangs() {
+    var storeAvailability = new CompletableFuture<Boolean>();
+    try (var fleet = new ReaderFleet()) {
+      List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
+      ReaderFleet.waitForMembers(readers);
+      SegmentVersion version =
+          readers.getFirst().getServices().resolver().resolveSegment("even").join();
+      ReaderServer caller =
+          readers.stream()
+              .filter(reader ->
+                  !reader
+                      .getFleet()
+                      .getAssignment()
+                      .getRoles("even", version.chooseLayout())
+                      .isServingReplica(version.object().firstKey()))
+              .findFirst()
+              .orElseThrow();
+      // The loader's retries and hedges hang too, until the caller has given up on it.
+      PeerFills fills = caller.getServices().fills();
+      fleet.storeHook =
+          key -> {
+            if (key.startsWith(ObjectKey.PREFIX) && fills.getStatistics().failureCount() == 0) {
+              storeAvailability.join();
+            }
+          };
+      try {
+        fills
+            .getPageSource()
+            .readDirectory(new DirectoryRequest(version, true, Priority.CHECK))
+            .join()
+            .close();
+      } finally {
+        storeAvailability.complete(true);
+      }
+      assertThat(fills.getStatistics().failureCount()).isPositive();
     }
   }
 

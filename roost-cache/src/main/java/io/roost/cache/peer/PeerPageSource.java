@@ -89,10 +89,12 @@ public final class PeerPageSource implements PageSource {
     return result;
   }
 
-  /** Any other failure is the store's or a loader's refusal, and a second read would add load. */
+  /** After a refusal or a failure of the store, a second read would only add load. */
   private static boolean shouldReadStore(RoostException fillError) {
-    return !fillError.getCode().isRetryable() && fillError.getCode() != ErrorCode.VERSION_EXPIRED
-        || fillError.getCode() == ErrorCode.READER_UNAVAILABLE;
+    return switch (fillError.getCode()) {
+      case OVERLOADED, STORE_UNAVAILABLE, VERSION_EXPIRED -> false;
+      default -> true;
+    };
   }
 
   /**
@@ -248,6 +250,7 @@ public final class PeerPageSource implements PageSource {
             } else if (hasRequestedLoad && lostLoaders.size() < MAX_LOST_LOADER_COUNT) {
               // Its successor loads for all waiting callers, which would otherwise each read the
               // store.
+              failureCount.increment();
               lostLoaders.add(peers.get(sourceIndex).member());
               peers =
                   listPeers.apply(

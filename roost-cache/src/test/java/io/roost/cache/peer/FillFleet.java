@@ -156,6 +156,7 @@ final class FillFleet {
     boolean hasFreeBuffers = true;
     boolean knowsVersion = true;
     boolean isUnreachable;
+    boolean isOverloaded;
     boolean corruptsReplies;
 
     Reader(Member member, long maxRetainedBytes) {
@@ -217,8 +218,9 @@ final class FillFleet {
       Reader peer = readers.get(peerSource.member().address().port() - 1);
       if (peer.isUnreachable) {
         unresponsivePeers.add(peer.member);
-        return CompletableFuture.failedFuture(
-            new RoostException(ErrorCode.READER_UNAVAILABLE, "injected failure"));
+        return completedFuture(0);
+      } else if (peer.isOverloaded) {
+        return CompletableFuture.failedFuture(new RoostException(ErrorCode.OVERLOADED, "injected"));
       }
       return completedFuture(request.getPrefix(2 * Page.MAX_LENGTH))
           .thenComposeAsync(

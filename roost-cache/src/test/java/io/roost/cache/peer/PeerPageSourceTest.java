@@ -13,6 +13,8 @@ import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.FillFleet.Reader;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PeerPageSourceTest {
@@ -169,17 +172,35 @@ final class PeerPageSourceTest {
     assertThat(fleet.storeBytes).isEqualTo(ALL_PAGES.getLength());
   }
 
-  @Test
-  void aPrefetchWithoutABufferDoesNotBypassTheFirstReplica() {
+  @ParameterizedTest
+  @CsvSource({"PREFETCH, true", "PREFETCH, false", "CHECK, true", "CHECK, false"})
+  void aRefusedFillDoesNotBypassTheLoader(Priority priority, boolean lacksBuffer) {
     var fleet = new FillFleet(6, THREE_BY_RANGE, RETAINED_BYTES, 1);
     Reader reader = fleet.readers.getFirst();
-    reader.hasFreeBuffers = false;
+    reader.assignment =
+        Assignment.of(1, FillFleet.createPlacement(fleet.readers.subList(1, 6), THREE_BY_RANGE));
+    reader.hasFreeBuffers = !lacksBuffer;
+    fleet.readers.forEach(peer -> peer.isOverloaded = !lacksBuffer);
 
-    assertThat(reader.source.readRange(ALL_PAGES)).isCompletedExceptionally();
+    var result = reader.source.readRange(new PageRequest(VERSION, PAGES, priority));
+    fleet.expireReads();
+
+    assertThat(RoostException.from(result.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
     assertThat(fleet.storeBytes).isZero();
+  }
 
-    var check = new PageRequest(VERSION, PAGES, Priority.CHECK);
-    fleet.assertResult(check, reader.source.readRange(check));
+  @ParameterizedTest
+  @CsvSource({"0.5, 2", "1, 1"})
+  void aCheckWaitsForAPrefetchWithAsManyExpectedHits(double expectedHits, int expectedReadCount) {
+    var fleet = new FillFleet(1, SegmentRule.DEFAULT, RETAINED_BYTES, 1);
+    FillServer server = fleet.readers.getFirst().server;
+    var prefetch = new PageRequest(VERSION, PAGES, Priority.PREFETCH, expectedHits);
+
+    var _ = server.prepareBytes(prefetch, true);
+    var _ = server.prepareBytes(new PageRequest(VERSION, PAGES, Priority.CHECK), true);
+
+    assertThat(fleet.storeBytes).isEqualTo((long) expectedReadCount * prefetch.getLength());
   }
 
   @Test

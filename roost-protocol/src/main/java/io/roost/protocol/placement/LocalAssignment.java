@@ -36,7 +36,7 @@ public final class LocalAssignment {
   public record FillSource(Member member, boolean mayLoad) {}
 
   private final Assignment assignment;
-  private final String zone;
+  private final Member self;
   private final int servingIndex;
   private final int targetIndex;
   private final Map<Long, Integer> coldOrder = new HashMap<>();
@@ -52,7 +52,7 @@ public final class LocalAssignment {
    */
   public LocalAssignment(Assignment assignment, Member self, List<Long> coldIncarnations) {
     this.assignment = assignment;
-    zone = self.zone();
+    this.self = self;
     servingIndex = assignment.serving().topology().findMemberIndex(self);
     targetIndex = assignment.target().topology().findMemberIndex(self);
     coldIncarnations.forEach(incarnation -> coldOrder.put(incarnation, coldOrder.size() + 1));
@@ -60,6 +60,15 @@ public final class LocalAssignment {
 
   public Assignment getAssignment() {
     return assignment;
+  }
+
+  /** Returns whether this reader has never been warm, as far as the planner knows. */
+  public boolean isCold() {
+    return isCold(self);
+  }
+
+  public boolean isCold(Member member) {
+    return coldOrder.containsKey(member.incarnation());
   }
 
   /** Returns this reader's index in the serving topology, or {@link Topology#NO_MEMBER}. */
@@ -187,7 +196,7 @@ public final class LocalAssignment {
       int replicaCount = serving.getReplicaCount();
       IntStream nearRanks =
           IntStream.range(0, replicaCount)
-              .filter(rank -> getMember(serving, id, rank).zone().equals(zone));
+              .filter(rank -> getMember(serving, id, rank).zone().equals(self.zone()));
       int holderCount = Math.min(Math.max(2, replicaCount), serving.getChoiceCount());
       return IntStream.concat(nearRanks, IntStream.range(0, holderCount))
           .filter(rank -> serving.getChoice(id, rank) != servingIndex)

@@ -50,6 +50,7 @@ public final class CheckEngine {
   private final AdmissionController admission;
   private final PeerRouter peers;
   private final ExpressionCache expressions;
+  private volatile Runnable queryGate = () -> {};
 
   /**
    * Creates an engine.
@@ -73,7 +74,13 @@ public final class CheckEngine {
 
   /** Returns the expression with the given UTF-8 bytes, or throws {@code invalid_argument}. */
   public PreparedExpression prepare(byte[] source, int offset, int length) {
+    queryGate.run();
     return expressions.getExpression(source, offset, length);
+  }
+
+  /** Runs {@code gate} before each query of any protocol. It throws to refuse the query. */
+  public void setQueryGate(Runnable gate) {
+    queryGate = gate;
   }
 
   /** Returns the expression with the given text, or throws {@code invalid_argument}. */

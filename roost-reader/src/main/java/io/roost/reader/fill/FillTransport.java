@@ -19,6 +19,7 @@ import io.roost.protocol.Deadline;
 import io.roost.protocol.Member;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Request;
@@ -29,6 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +59,15 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private final ConnectionPool checkConnections;
   private final ConnectionPool urgentConnections;
   private final ConnectionPool bulkConnections;
+  private final Supplier<LocalAssignment> assignment;
   private final CallContext context = new CallContext((_, _) -> {}, 0);
 
   /** Only the failure detection of {@code checkConnections} is used. */
-  FillTransport(ConnectionPool checkConnections, ConnectionOptions options) {
+  FillTransport(
+      ConnectionPool checkConnections,
+      ConnectionOptions options,
+      Supplier<LocalAssignment> assignment) {
+    this.assignment = assignment;
     this.checkConnections = checkConnections;
     urgentConnections = new ConnectionPool(eventLoop, options);
     bulkConnections = new ConnectionPool(eventLoop, options);
@@ -68,9 +75,10 @@ final class FillTransport implements PeerTransport, AutoCloseable {
 
   @Override
   public boolean isResponsive(Member member) {
-    return Stream.of(checkConnections, urgentConnections, bulkConnections)
-        .map(pool -> pool.getEndpoint(member).getFailureDetector())
-        .allMatch(FailureDetector::isResponsive);
+    return isStartingTogether(member)
+        || Stream.of(checkConnections, urgentConnections, bulkConnections)
+            .map(pool -> pool.getEndpoint(member).getFailureDetector())
+            .allMatch(FailureDetector::isResponsive);
   }
 
   @Override
@@ -90,8 +98,17 @@ final class FillTransport implements PeerTransport, AutoCloseable {
     var requestContext =
         RequestContext.of(
             Deadline.after(TIMEOUT), isCheck ? RequestClass.CHECK : RequestClass.BACKGROUND);
+    // The attempt stays in flight while the fallback waits.
+    long delayNanos =
+        fill.request.mayLoad() && isStartingTogether(peer) ? HEDGE_DELAY.toNanos() : 0;
+    HedgedCall.Fallback<Integer> fallback =
+        _ ->
+            delayNanos == 0
+                ? completedFuture(0)
+                : new CompletableFuture<Integer>()
+                    .completeOnTimeout(0, delayNanos, TimeUnit.NANOSECONDS);
     var call =
-        new HedgedCall<Integer, Integer>(context, fill, requestContext, _ -> completedFuture(0)) {
+        new HedgedCall<Integer, Integer>(context, fill, requestContext, fallback) {
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return null;
@@ -111,6 +128,12 @@ final class FillTransport implements PeerTransport, AutoCloseable {
               .handle((_, failure) -> failure != null && call.startHedge(Scope.ALL));
     }
     return call.whenComplete((_, _) -> fill.detachDestination());
+  }
+
+  /** Readers that start together miss pings while they compile, and each would load for itself. */
+  private boolean isStartingTogether(Member peer) {
+    LocalAssignment current = assignment.get();
+    return current.isCold() && current.isCold(peer);
   }
 
   /** Closes the connections to every other reader. */

@@ -16,11 +16,8 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.version.VersionResolver;
-import io.roost.reader.peer.SlowPeerTracker;
 import io.roost.storage.SegmentVersion;
-import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +48,6 @@ public final class PeerFills implements AutoCloseable {
   final FillServer server;
 
   private final ReaderCache cache;
-  private final SlowPeerDetector slowPeers;
   private final FillTransport transport;
   private final PeerPageSource pageSource;
   private final Supplier<LocalAssignment> assignment;
@@ -77,12 +73,7 @@ public final class PeerFills implements AutoCloseable {
     cache = new ReaderCache(store.pointers);
     server =
         new FillServer(store.pages, store.bufferBytes / RETAINED_BUFFER_DIVISOR, cache, worker);
-    slowPeers =
-        new SlowPeerDetector(
-            key -> store.pointers.getRange(key, 0, MemorySegment.ofArray(new byte[1])),
-            VirtualThreads::startThread,
-            System::nanoTime);
-    transport = new FillTransport(checkConnections, options);
+    transport = new FillTransport(checkConnections, options, assignment);
     pageSource = new PeerPageSource(server, transport, store.allocator, assignment);
   }
 
@@ -98,10 +89,6 @@ public final class PeerFills implements AutoCloseable {
 
   public PageSource getPageSource() {
     return pageSource;
-  }
-
-  public SlowPeerTracker getSlowPeerTracker() {
-    return slowPeers;
   }
 
   /** Returns a fetcher that prefers the peers' caches to {@code store}. */
@@ -124,7 +111,6 @@ public final class PeerFills implements AutoCloseable {
    */
   public void runMaintenance() {
     server.runMaintenance();
-    slowPeers.runMaintenance();
     pendingPreparations.removeIf(CompletableFuture::isDone);
     if (!pendingPreparations.isEmpty() && !cache.services.resultNow().resolver().isReady()) {
       var error =

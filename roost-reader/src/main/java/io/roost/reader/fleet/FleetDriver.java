@@ -61,12 +61,12 @@ public final class FleetDriver {
   }
 
   /**
-   * Returns whether the reader takes new queries from peers and Java clients. After it has left,
-   * those of a fleet that is shutting down would keep it from ever finishing its work.
+   * Returns whether the drain has ended. The reader then refuses peers and Java clients, whose
+   * queries would keep a fleet that is shutting down from ever finishing its work.
    */
-  public boolean acceptsQueries() {
+  public boolean hasLeft() {
     MemberStateMachine current = member;
-    return current != null && !current.stopped.isDone() && !getMembers().isEmpty();
+    return current != null && current.stopped.isDone();
   }
 
   /** Returns the readers that callers use. */

@@ -15,22 +15,16 @@ import java.util.function.Supplier;
 public final class Peers {
   final Supplier<LocalAssignment> assignment;
   final ConnectionPool pool;
-  final SlowPeerTracker slowPeers;
   final CallContext context = new CallContext((_, _) -> {}, 0);
 
   private final Member self;
 
   private volatile ReplicaSelector selector;
 
-  public Peers(
-      Member self,
-      Supplier<LocalAssignment> assignment,
-      ConnectionPool pool,
-      SlowPeerTracker slowPeers) {
+  public Peers(Member self, Supplier<LocalAssignment> assignment, ConnectionPool pool) {
     this.self = self;
     this.assignment = assignment;
     this.pool = pool;
-    this.slowPeers = slowPeers;
     selector = ReplicaSelector.forReader(Topology.EMPTY, pool::getEndpoint, self);
   }
 

@@ -160,10 +160,8 @@ final class NativeSession implements Session {
     if (wasStoreIdPending) {
       throw StoreIdentity.createPendingError();
     }
-    // A reader without a catalog has no assignment either, and the resolver names that cause.
-    if (!services.fleet().acceptsQueries() && services.resolver().isReady()) {
-      throw new RoostException(
-          ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet");
+    if (services.fleet().hasLeft()) {
+      throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "This reader has left the fleet");
     }
     return frontEnd.prepareExpression(input);
   }

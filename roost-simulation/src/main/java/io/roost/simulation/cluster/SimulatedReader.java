@@ -144,7 +144,7 @@ public final class SimulatedReader implements Catalog {
   }
 
   boolean answersQueries() {
-    return isFresh() && driver.acceptsQueries();
+    return isFresh() && !driver.getMembers().isEmpty() && !driver.hasLeft();
   }
 
   SegmentPlacement locateVersion(SegmentVersion version) {

@@ -56,6 +56,9 @@ public final class Planner {
   /** The last target while no member was draining. */
   private Placement stableTarget;
 
+  /** A fleet that is loading answers only some checks, so its probes would distort the rates. */
+  private boolean isRestarting;
+
   private int tickCount;
 
   // How long the target topology has been unchanged, and how long changes have been waiting.
@@ -112,6 +115,7 @@ public final class Planner {
       var placement = new Placement(target, assignment.target().rules());
       assignment =
           new Assignment(assignment.epoch(), placement, placement, assignment.standbyShare());
+      isRestarting = true;
     } else {
       assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
     }
@@ -176,6 +180,9 @@ public final class Planner {
 
   public void recordReport(MemberStatus status, LoadReport load) {
     membership.recordStatus(status);
+    if (isRestarting) {
+      return;
+    }
     load.segments().forEach(rates::addLoad);
     ranges.addSample(load.cache());
     caches.addSample(load.cache());
@@ -229,6 +236,9 @@ public final class Planner {
     long previousTargetId = assignment.target().topology().getId();
     updateTopologies(cacheBytes);
     coldIncarnations = membership.listColdMembers().stream().map(Member::incarnation).toList();
+    isRestarting &=
+        targetTicks < WARM_TIMEOUT_TICKS
+            && !membership.hasWarmMajority(assignment.serving().topology());
     if (!membership.hasDrainingMembers()) {
       stableTarget = assignment.target();
     }

@@ -1,5 +1,6 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -76,6 +77,26 @@ final class PlannerTest {
                   .getId())
           .isEqualTo(saved.getId());
     }
+  }
+
+  @Test
+  void aRestartedFleetKeepsItsSavedRatesUntilItIsWarm() {
+    Planner planner = restorePlanner(createAssignment(0, 1), List.of());
+    planner.restoreRate(new SegmentRate("refused", 100, 100, 100));
+    Member saved = PlannerFixture.createMember(0);
+    var restarted = new Member(saved.id(), saved.address(), 100, saved.zone());
+    var load = new LoadReport(List.of(new SegmentLoad("answered", 1, 1)), Map.of());
+    for (int tick = 0; tick < 20 * TICKS_PER_SECOND; tick++) {
+      if (tick == 10 * TICKS_PER_SECOND) {
+        assertThat(planner.startSave(Stream.empty()).getFirst().probeRate()).isEqualTo(100);
+      }
+      long warmTopologyId = tick < 10 * TICKS_PER_SECOND ? 0 : 1;
+      planner.recordReport(
+          new MemberStatus(restarted, false, false, 1 << 30, warmTopologyId, List.of()), load);
+      planner.runTick(tick * TICK.toNanos());
+    }
+
+    assertThat(planner.startSave(Stream.empty()).getFirst().segment()).isEqualTo("answered");
   }
 
   @Test
