@@ -216,7 +216,7 @@ final class FillFleet {
     public CompletableFuture<Integer> readPrefix(
         FillSource peerSource, RangeRequest request, boolean mayLoad, MemorySegment destination) {
       Reader peer = readers.get(peerSource.member().address().port() - 1);
-      if (peer.isUnreachable) {
+      if (peer.isUnreachable || peerSource.member().isAbsent()) {
         unresponsivePeers.add(peer.member);
         return completedFuture(0);
       } else if (peer.isOverloaded) {

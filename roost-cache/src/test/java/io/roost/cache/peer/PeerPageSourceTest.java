@@ -18,6 +18,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
+import io.roost.protocol.placement.Topology;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -157,13 +158,18 @@ final class PeerPageSourceTest {
     var fleet = new FillFleet(12, SegmentRule.ALL_READERS, RETAINED_BYTES, seed);
     List<Reader> arrivals = new ArrayList<>(fleet.readers);
     Collections.shuffle(arrivals, fleet.random);
-    arrivals.forEach(reader -> reader.isUnreachable = true);
+    Placement saved = arrivals.getFirst().assignment.serving();
 
     List<Long> coldIncarnations = new ArrayList<>();
     for (Reader reader : arrivals) {
-      reader.isUnreachable = false;
       coldIncarnations.add(reader.member.incarnation());
       reader.coldIncarnations = coldIncarnations;
+      Topology topology =
+          saved
+              .topology()
+              .withProcesses(member ->
+                  coldIncarnations.contains(member.incarnation()) ? member : member.markAbsent());
+      reader.assignment = Assignment.of(1, new Placement(topology, saved.rules()));
       fleet.assertResult(ALL_PAGES, reader.source.readRange(ALL_PAGES));
       reader.cacheReplicatedPages();
       fleet.expireReads();

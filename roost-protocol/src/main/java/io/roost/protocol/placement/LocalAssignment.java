@@ -145,7 +145,8 @@ public final class LocalAssignment {
      * the partition then asks one that does. The loader comes last, unless it is this reader.
      */
     private List<FillSource> listSources(
-        int firstKey, int holderCount, Predicate<Member> isResponsive) {
+        int firstKey, int holderCount, Predicate<Member> isReachable) {
+      Predicate<Member> isResponsive = member -> !member.isAbsent() && isReachable.test(member);
       int id = firstKey << 16;
       Member loader = findLoader(id, isResponsive);
       List<Member> holders = new ArrayList<>();

@@ -31,13 +31,6 @@ public final class Planner {
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
 
-  /**
-   * Marks a saved member that has not started again. It keeps its slots, so that a restart moves no
-   * data, and callers find it unresponsive. Its saved incarnation could be answered: in a copy of a
-   * bucket, the saved members belong to the original.
-   */
-  private static final long ABSENT_INCARNATION = Long.MAX_VALUE;
-
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
   /** Half of the rate changes that one reply can carry. */
@@ -91,7 +84,7 @@ public final class Planner {
     ranges = new RangePlanner(findLatestVersion);
     if (!isSaved) {
       assignment.target().topology().getMembers().stream()
-          .filter(member -> !isAbsent(member))
+          .filter(member -> !member.isAbsent())
           .forEach(membership::addMember);
     }
   }
@@ -103,10 +96,7 @@ public final class Planner {
    */
   public void finishRestore() {
     UnaryOperator<Member> markUnlessAlive =
-        member ->
-            membership.isAlive(member)
-                ? member
-                : new Member(member.id(), member.address(), ABSENT_INCARNATION, member.zone());
+        member -> membership.isAlive(member) ? member : member.markAbsent();
     Topology serving = assignment.serving().topology().withProcesses(markUnlessAlive);
     Topology target = assignment.target().topology().withProcesses(markUnlessAlive);
     List<Member> survivors = serving.getMembers().stream().filter(membership::isAlive).toList();
@@ -291,12 +281,8 @@ public final class Planner {
     boolean hasNewId =
         staying.stream().anyMatch(member -> target.findMemberIndex(member.id()) == NO_MEMBER);
     return target.getMembers().stream()
-        .filter(member -> isAbsent(member) && !hasNewId && targetTicks < WARM_TIMEOUT_TICKS)
+        .filter(member -> member.isAbsent() && !hasNewId && targetTicks < WARM_TIMEOUT_TICKS)
         .toList();
-  }
-
-  private static boolean isAbsent(Member member) {
-    return member.incarnation() == ABSENT_INCARNATION;
   }
 
   /** An absent member's slots have no holder to wait for, so its successor takes them at once. */
@@ -305,7 +291,7 @@ public final class Planner {
     for (Member member : staying) {
       int index = topology.findMemberIndex(member.id());
       if (index != NO_MEMBER
-          && isAbsent(topology.getMember(index))
+          && topology.getMember(index).isAbsent()
           && member.zone().equals(topology.getMember(index).zone())) {
         successors.put(member.id(), member);
       }
