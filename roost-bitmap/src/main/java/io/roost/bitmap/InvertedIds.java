@@ -55,9 +55,24 @@ public final class InvertedIds {
 
   /** Returns the ids of the chunks {@code firstKey..lastKey} in ascending unsigned order. */
   public IntStream streamIds(int firstKey, int lastKey) {
-    int first = Arrays.binarySearch(biasedIds, (firstKey << 16) ^ Integer.MIN_VALUE);
-    int last = Arrays.binarySearch(biasedIds, ((lastKey << 16) | 0xFFFF) ^ Integer.MIN_VALUE);
-    return Arrays.stream(biasedIds, first < 0 ? ~first : first, last < 0 ? ~last : last + 1)
-        .map(id -> id ^ Integer.MIN_VALUE);
+    return IntStream.range(countIdsBelow(firstKey), countIdsBelow(lastKey + 1)).map(this::getId);
+  }
+
+  /** Returns whether the chunks {@code firstKey..lastKey} have any of the ids. */
+  public boolean hasIds(int firstKey, int lastKey) {
+    return countIdsBelow(firstKey) < countIdsBelow(lastKey + 1);
+  }
+
+  /** Returns the number of ids in the chunks before {@code key}, which may be 65,536. */
+  int countIdsBelow(int key) {
+    if (key == Chunks.KEY_COUNT) {
+      return biasedIds.length;
+    }
+    int index = Arrays.binarySearch(biasedIds, (key << 16) ^ Integer.MIN_VALUE);
+    return index < 0 ? ~index : index;
+  }
+
+  int getId(int index) {
+    return biasedIds[index] ^ Integer.MIN_VALUE;
   }
 }

@@ -118,6 +118,10 @@ public final class Page {
     return memory.get(U16, offset + getEntryOffset(chunkIndex) + CARDINALITY_FIELD) + 1;
   }
 
+  static void setCardinality(MemorySegment page, int chunkIndex, int cardinality) {
+    page.set(U16, getEntryOffset(chunkIndex) + CARDINALITY_FIELD, (char) (cardinality - 1));
+  }
+
   public static ContainerType getType(MemorySegment memory, long offset, int chunkIndex) {
     return ContainerType.of(
         (getLocation(memory, offset, chunkIndex) & RUN_FLAG) != 0,

@@ -20,6 +20,34 @@ public final class PageDeriver {
   private int[] ids = {};
   private int nextIndex;
 
+  /**
+   * Inverts the ids in a page's bitmap containers, which is ten times as fast as encoding it again.
+   * The caller must verify the result, which is not canonical if a container should change its
+   * type.
+   *
+   * @return false if an id's chunk has no bitmap container. The page is then partly changed.
+   */
+  public static boolean tryInvertInPlace(byte[] page, int firstKey, int lastKey, InvertedIds ids) {
+    MemorySegment memory = MemorySegment.ofArray(page);
+    int endIndex = ids.countIdsBelow(lastKey + 1);
+    for (int index = ids.countIdsBelow(firstKey); index < endIndex; ) {
+      int key = ids.getId(index) >>> 16;
+      int chunkIndex = Page.findChunk(memory, 0, key);
+      if (chunkIndex < 0 || Page.getType(memory, 0, chunkIndex) != ContainerType.BITMAP) {
+        return false;
+      }
+      int offset = (int) Page.getContainerOffset(memory, 0, chunkIndex);
+      int cardinality = Page.getCardinality(memory, 0, chunkIndex);
+      for (int id; index < endIndex && (id = ids.getId(index)) >>> 16 == key; index++) {
+        int byteIndex = offset + ((id & 0xFFFF) >>> 3);
+        page[byteIndex] ^= (byte) (1 << (id & 7));
+        cardinality += 2 * ((page[byteIndex] >> (id & 7)) & 1) - 1;
+      }
+      Page.setCardinality(memory, chunkIndex, cardinality);
+    }
+    return true;
+  }
+
   /** Starts the page of the chunks {@code pageFirstKey..pageLastKey}. */
   public void beginPage(int pageFirstKey, int pageLastKey, InvertedIds invertedIds) {
     firstKey = pageFirstKey;

@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a version's answers and pages from the cached pages of another. Thread-safe. */
 final class DerivedPages {
-  private record Buffers(PageDeriver deriver, MemorySegment page) {}
+  private static final class Buffers {
+    final PageDeriver deriver = new PageDeriver();
+    final byte[] pageBytes = new byte[Page.MAX_LENGTH];
+    final MemorySegment page = MemorySegment.ofArray(pageBytes);
+  }
 
-  private static final ThreadLocal<Buffers> BUFFERS =
-      ThreadLocal.withInitial(
-          () -> new Buffers(new PageDeriver(), MemorySegment.ofArray(new byte[Page.MAX_LENGTH])));
+  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
   private final PageStore store;
   private final ProbeBuffer probes;
@@ -118,6 +120,10 @@ final class DerivedPages {
       sourcePages.add(page);
     }
     Buffers buffers = BUFFERS.get();
+    if (sourcePages.size() == 1
+        && tryInvertInPlace(sourcePages.getFirst(), ids, expected, buffers)) {
+      return buffers.page.asSlice(0, expected.length());
+    }
     try {
       buffers.deriver.beginPage(expected.firstKey(), expected.lastKey(), ids);
       for (CachedPage page : sourcePages) {
@@ -133,6 +139,26 @@ final class DerivedPages {
       return null;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  private boolean tryInvertInPlace(
+      CachedPage source, InvertedIds ids, PageEntry expected, Buffers buffers) {
+    // Only a page that is cached in its stored form is likely to have bitmap containers.
+    if (source.storedLength != expected.length()
+        || source.firstKey != expected.firstKey()
+        || source.lastKey != expected.lastKey()
+        || source.getCachedLength() < source.storedLength
+        || !store.copyPage(source, buffers.page)
+        || !PageDeriver.tryInvertInPlace(
+            buffers.pageBytes, expected.firstKey(), expected.lastKey(), ids)) {
+      return false;
+    }
+    try {
+      Page.verify(buffers.page, 0, expected.length(), expected.checksum());
+      return true;
+    } catch (CorruptDataException _) {
+      return false;
     }
   }
 

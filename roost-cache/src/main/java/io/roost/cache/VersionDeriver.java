@@ -235,8 +235,7 @@ public final class VersionDeriver {
         continue;
       }
       boolean isUnchanged =
-          successor.ids.streamIds(page.firstKey(), page.lastKey()).findAny().isEmpty()
-              && hasEqualPage(base.table, page);
+          !successor.ids.hasIds(page.firstKey(), page.lastKey()) && hasEqualPage(base.table, page);
       MemorySegment bytes =
           isUnchanged ? null : controller.derivedPages.derivePage(base.table, successor.ids, page);
       if (isUnchanged || bytes != null) {

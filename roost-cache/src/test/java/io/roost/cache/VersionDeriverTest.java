@@ -95,6 +95,25 @@ final class VersionDeriverTest {
     assertAnswers(random);
   }
 
+  /** The first chunk's bitmap container becomes an array of the same length. */
+  @Test
+  void densePagesAreDerived() {
+    var random = new SplittableRandom(1);
+    var ids = RoaringBitmap.bitmapOfUnordered(random.ints(1_000_000, 1 << 16, 1 << 21).toArray());
+    ids.add(IntStream.rangeClosed(0, 4096).map(index -> 2 * index).toArray());
+    loadFirstVersion(ids);
+    RoaringBitmap change = RoaringBitmap.bitmapOf(0);
+    change.add(random.ints(5000, 1 << 16, 1 << 21).toArray());
+    SegmentVersion next = publishChange(change);
+
+    deriver.onNewVersion(next);
+    fixture.runTasks();
+
+    assertThat(fixture.readBytes).isEqualTo(next.object().directoryLength());
+    assertThat(countEqualCopies(next)).isEqualTo(countPages(next));
+    assertAnswers(random);
+  }
+
   @Test
   void bothVersionsHitAlthoughOnlyOneIsInMemory() {
     var random = new SplittableRandom(1);
