@@ -144,6 +144,7 @@ final class BatchLoad {
       } else if (table.isPage(entry)) {
         nextCountedIndex = findIndex(table.getLastKey(entry) + 1);
         int idCount = nextCountedIndex - startIndex;
+        cached.newBatchProbeCount += ids.length > 1 ? idCount : 0;
         controller.counter.countProbes(cached, key, idCount, idCount);
         if (startIndex == 0 || nextCountedIndex == ids.length) {
           controller.missWindow.pinPage(table.getOrCreatePage(entry));

@@ -6,6 +6,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ class FleetUpdatesTest {
   @Test
   void missOnARatedSegmentIsOneRead() {
     SegmentVersion version = addObject("a", IDS.length);
-    var _ = fixture.applyRate(version, 0.01f);
+    var _ = fixture.applyRate(version, 0.005f);
     fixture.runTicks(10);
     assertThat(fixture.readBytes).isEqualTo(version.object().directoryLength());
     fixture.readCount = 0;
@@ -166,6 +167,34 @@ class FleetUpdatesTest {
     }
     fixture.runTicks(30);
     assertThat(fixture.listCachedKeys(moved)).isEmpty();
+  }
+
+  @Test
+  void reportsBatchesOnlyFromTheThirdReportThatHasAny() {
+    SegmentVersion version = addObject("batches", 1_000_000);
+    int[] ids = Arrays.copyOf(IDS, 500);
+    assertThat(fixture.checkId(version, ids[499])).isTrue();
+    BatchProber prober = fixture.cache.createProber();
+    List<Integer> counts = new ArrayList<>();
+    for (int report = 0; report < 4; report++) {
+      prober.probeIds(version, ids, ids.length, new byte[ids.length], /* isBatch= */ true);
+      assertThat(fixture.checkId(version, ids[0])).isTrue();
+      fixture.runTicks(4);
+      CompletableFuture<List<SegmentLoad>> loads = fixture.cache.drainLoad();
+      fixture.runTasks();
+      counts.add(loads.resultNow().getFirst().probeCount());
+    }
+    assertThat(counts).containsExactly(3, 2, 501, 501);
+  }
+
+  @Test
+  void prefetchesASmallSegmentThatOnlyThePlannerExpectsToBeProbed() {
+    SegmentVersion version = addObject("unprobed", 200_000);
+    var _ =
+        fixture.cache.applyRates(
+            List.of(new SegmentRate("unprobed", 0.01f, 0.01f, 50)), _ -> version);
+    fixture.runTicks(20);
+    assertThat(fixture.cache.probe(version, IDS[100_000])).isEqualTo(SegmentCache.PRESENT);
   }
 
   @Test

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The record of one segment version. Other threads than the cache thread only look up pages. */
 public final class CachedVersion {
   /** This object, its history, its table's headers, its {@link SegmentVersion} and a map entry. */
-  private static final int FIXED_HEAP_BYTES = 420;
+  private static final int FIXED_HEAP_BYTES = 440;
 
   /** An object up to this size is read whole, which spares the second request for 1.5 ms. */
   private static final int MAX_WHOLE_OBJECT_BYTES = 128 << 10;

@@ -35,6 +35,14 @@ public final class VersionHistory {
   /** Until this tick, read-ahead is following a campaign through the version. */
   public int sequentialEndTick;
 
+  /** The load reports with probes of batches, decayed up to the last of them. */
+  public float batchReportCount;
+
+  public int batchReportTick;
+
+  /** The share of the last report's probes that came from batches. */
+  public float batchShare;
+
   // The planner's estimate, for the whole fleet.
 
   public float fleetRate;

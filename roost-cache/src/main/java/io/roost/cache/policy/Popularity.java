@@ -96,6 +96,8 @@ public final class Popularity {
       history.fleetRate = replaced.history.fleetRate;
       history.fleetExposureSeconds = replaced.history.fleetExposureSeconds;
       history.fleetRateTick = replaced.history.fleetRateTick;
+      history.batchReportCount = replaced.history.batchReportCount;
+      history.batchReportTick = replaced.history.batchReportTick;
       history.sequentialEndTick = replaced.history.sequentialEndTick;
     }
   }
@@ -278,8 +280,13 @@ public final class Popularity {
       // Beside the planner's rate, the local count is reduced by two standard deviations.
       double count =
           background.hitCount + (usesFleetRate ? -2 * Math.sqrt(background.hitCount) : PRIOR_COUNT);
+      boolean isEvidence =
+          background.hitCount >= MIN_EVIDENCE_COUNT || CachedVersion.isReadWhole(version.version);
       raiseEstimate(
-          version, count / history.exposureSeconds, background.hitCount, background.weight);
+          version,
+          count / history.exposureSeconds,
+          isEvidence ? background.hitCount : 0,
+          background.weight);
     }
   }
 
@@ -291,9 +298,7 @@ public final class Popularity {
     VersionHistory history = version.history;
     if (weight > 0 && rate > 0) {
       history.rateDensity = (float) Math.max(history.rateDensity, rate / weight);
-      if (probeCount >= MIN_EVIDENCE_COUNT || CachedVersion.isReadWhole(version.version)) {
-        history.evidenceDensity = (float) Math.max(history.evidenceDensity, probeCount / weight);
-      }
+      history.evidenceDensity = (float) Math.max(history.evidenceDensity, probeCount / weight);
     }
   }
 

@@ -42,9 +42,21 @@ public final class ProbeCounter {
   /** Bounds the heap of a report that nobody collects. */
   private static final int MAX_REPORTED_SEGMENT_COUNT = 20_000;
 
+  /** Batches are reported from the third report that has any in about this time. */
+  private static final float BATCH_DECAY_SECONDS = 120;
+
+  /** A probe in a batch takes about this share of the CPU time of one in a single check. */
+  private static final float BATCH_PROBE_COST = 0.05f;
+
   private static final class Load {
+    final VersionHistory history;
     long probeCount;
+    long batchCount;
     double spreadCount;
+
+    Load(VersionHistory history) {
+      this.history = history;
+    }
   }
 
   private final CacheClock clock;
@@ -114,14 +126,26 @@ public final class ProbeCounter {
   /** Returns the probes since the last call. */
   public List<SegmentLoad> drainLoad() {
     List<SegmentLoad> result = new ArrayList<>(loads.size());
-    loads.forEach((segment, load) ->
-        result.add(
-            new SegmentLoad(
-                segment,
-                Math.clamp(load.probeCount, 0, Integer.MAX_VALUE),
-                (int) Math.rint(load.spreadCount))));
+    loads.forEach((segment, load) -> result.add(summarizeLoad(segment, load)));
     loads = HashMap.newHashMap(result.size());
     return result;
+  }
+
+  /** Counts a batch as one probe until more have followed, so that it moves no replica. */
+  private SegmentLoad summarizeLoad(String segment, Load load) {
+    VersionHistory history = load.history;
+    long batchCount = Math.min(load.batchCount, load.probeCount);
+    history.batchShare = (float) batchCount / Math.max(1, load.probeCount);
+    long probeCount = load.probeCount;
+    if (batchCount > 0) {
+      float seconds = clock.getActiveSecondsSince(history.batchReportTick);
+      history.batchReportCount =
+          history.batchReportCount * (float) Math.exp(-seconds / BATCH_DECAY_SECONDS) + 1;
+      history.batchReportTick = clock.getActiveTick();
+      probeCount -= history.batchReportCount > 2 ? 0 : batchCount - 1;
+    }
+    int count = Math.clamp(probeCount, 0, Integer.MAX_VALUE);
+    return new SegmentLoad(segment, count, (int) Math.min(count, Math.rint(load.spreadCount)));
   }
 
   /** Returns the keys that were probed since the last call. */
@@ -131,7 +155,8 @@ public final class ProbeCounter {
 
   private void sampleKey(CachedVersion version, int key, int probeCount) {
     pageKeys.addProbes(key, 1);
-    rangeKeys.addProbes(key, version.isByRange ? probeCount : 0);
+    float cost = 1 - (1 - BATCH_PROBE_COST) * version.history.batchShare;
+    rangeKeys.addProbes(key, version.isByRange ? cost * probeCount : 0);
   }
 
   /** Adds probes to the load report alone. */
@@ -139,13 +164,15 @@ public final class ProbeCounter {
     version.lastProbeTick = clock.getTick();
     Load load = loads.get(version.version.segment());
     if (load == null && loads.size() < MAX_REPORTED_SEGMENT_COUNT) {
-      load = new Load();
+      load = new Load(version.history);
       loads.put(version.version.segment(), load);
     }
     if (load != null) {
       load.probeCount += probeCount;
       load.spreadCount += spreadCount;
+      load.batchCount += version.newBatchProbeCount;
     }
+    version.newBatchProbeCount = 0;
   }
 
   /** Returns the number of probes that predict probes of other pages. */

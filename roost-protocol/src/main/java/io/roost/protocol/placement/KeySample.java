@@ -14,10 +14,10 @@ public record KeySample(List<Integer> keys, int probesPerKey) {
     private final int[] keys = new int[MAX_KEY_COUNT];
     private int keyCount;
     private int probesPerKey = 1;
-    private long pendingCount;
+    private double pendingCount;
     private long sequence;
 
-    public void addProbes(int key, int probeCount) {
+    public void addProbes(int key, double probeCount) {
       for (pendingCount += probeCount; pendingCount >= probesPerKey; ) {
         pendingCount -= probesPerKey;
         keys[keyCount++] = key;

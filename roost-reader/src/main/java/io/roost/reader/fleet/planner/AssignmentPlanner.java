@@ -36,7 +36,10 @@ public final class AssignmentPlanner {
   // Shares of the mean reader's probes.
   private static final double HOT_LOAD = 0.005;
   private static final double MAX_REPLICA_LOAD = 0.02;
-  private static final double MAX_PARTITION_LOAD = 0.2;
+  private static final double HOT_LOCAL_LOAD = 0.2;
+
+  /** Is divided by the square root of the fleet's size, because chance imbalance grows with it. */
+  private static final double MAX_PARTITION_LOAD = 0.7;
 
   /** Every reader must receive a new version of such an object within a second. */
   private static final int MAX_ALL_READERS_BYTES = 4 << 20;
@@ -80,6 +83,7 @@ public final class AssignmentPlanner {
   private final Topology topology;
   private final FleetLoad load;
   private final double maxBytes;
+  private final double maxSlotShare;
   private final double budgetBytes;
   private final Map<String, HotSegment> hotSegments = new LinkedHashMap<>();
   private final Set<HotSegment> byRangeOperands = new HashSet<>();
@@ -88,12 +92,17 @@ public final class AssignmentPlanner {
   private double byNameBytes;
 
   private AssignmentPlanner(
-      Placement previous, Topology topology, FleetLoad load, double maxBytes) {
+      Placement previous, Topology topology, FleetLoad load, double shareBytes) {
     this.previous = previous;
     this.topology = topology;
     this.load = load;
-    this.maxBytes = maxBytes;
-    budgetBytes = Math.min(maxBytes, load.affordableBytes());
+    budgetBytes = Math.min(shareBytes, load.affordableBytes());
+    maxBytes = Math.max(shareBytes, load.affordableBytes());
+    maxSlotShare =
+        findMaxShare(
+            new SegmentPlacement(topology, SegmentRule.BY_RANGE, "", 0),
+            0,
+            KeyDistribution.KEY_COUNT - 1);
   }
 
   /** Returns the probes per second from which a segment gets a rule. It keeps it down to half. */
@@ -121,8 +130,12 @@ public final class AssignmentPlanner {
     double fleetBytes = (double) cacheBytes * target.getMemberCount();
     var planner = new AssignmentPlanner(previous.target(), fitted, load, copyShare * fleetBytes);
     planner.selectHotSegments();
+    // The worst overloads come first, in case the budget runs out.
+    double maxLoad = MAX_PARTITION_LOAD / Math.sqrt(target.getMemberCount());
+    planner.spreadLoad(Math.max(maxLoad, HOT_LOCAL_LOAD));
+    planner.spreadLoad(maxLoad);
     planner.colocateOperands();
-    planner.buyCopies();
+    planner.addRedundancy();
     if (planner.rules.values().stream().anyMatch(SegmentRule::isByRange)) {
       // Slots are fitted only while they hold no data, so they change without a handover.
       serving = serving.equals(target) ? fitted : serving;
@@ -150,51 +163,68 @@ public final class AssignmentPlanner {
     return new Assignment(epoch, serving, target, standbyShare);
   }
 
-  /**
-   * Colocated operands cause no more forwarding, so they stay colocated while they are hot. A local
-   * segment needs a rule only if it overloads its few slots.
-   */
+  /** A local segment needs a rule only if it overloads its few slots. */
   private void selectHotSegments() {
-    PartitionScheme scheme = topology.getScheme();
-    for (HotSegment segment : load.segments()) {
-      SegmentRule rule = previous.getRule(segment.name());
-      boolean isLocal = scheme.isLocal(segment.getLayout());
-      double minRate =
+    List<HotSegment> segments = new ArrayList<>(load.segments());
+    // Copies that exist count double, so that noise does not move them.
+    segments.sort(
+        Comparator.comparingDouble(
+            segment -> -segment.rate() * (hasRule(segment) ? 2 : 1) / segment.object().length()));
+    for (HotSegment segment : segments) {
+      boolean isLocal = topology.getScheme().isLocal(segment.getLayout());
+      double heat =
           isLocal
-              ? MAX_PARTITION_LOAD
-                  * load.readerRate()
-                  * scheme.countRangesPerPage(1, segment.getKeySpan())
-              : getHotRate(load.readerRate());
-      if (topology.getMemberCount() < 2
-          || segment.rate() < (rule.equals(SegmentRule.DEFAULT) ? minRate : minRate / 2)) {
-        continue;
+              ? getPeakLoad(segment, true) / HOT_LOCAL_LOAD
+              : segment.rate() / getHotRate(load.readerRate());
+      if (topology.getMemberCount() > 1 && heat >= (hasRule(segment) ? 0.5 : 1)) {
+        hotSegments.put(segment.name(), segment);
       }
-      hotSegments.put(segment.name(), segment);
-      if (rule.equals(SegmentRule.ALL_READERS)) {
-        copyToAllReaders(segment);
-      } else if (rule.isByRange()
-          || isLocal
-          || (segment.object().length() > MAX_ALL_READERS_BYTES / 2
-              && scheme.countRangesPerPage(segment.object().length(), segment.getKeySpan()) == 1)) {
-        byRangeOperands.add(segment);
-      }
+    }
+  }
+
+  private boolean hasRule(HotSegment segment) {
+    return previous.rules().containsKey(segment.name());
+  }
+
+  /**
+   * Gives each segment the fewest copies that overload no reader, whatever hits they displace.
+   * Placement by range is preferred unless it copies more, because it evens the bytes too.
+   */
+  private void spreadLoad(double maxLoad) {
+    for (HotSegment segment : hotSegments.values()) {
+      var byName = new SegmentRule(false, countReplicas(segment, false, maxLoad));
+      var byRange = new SegmentRule(true, countReplicas(segment, true, 2 * maxLoad));
+      boolean isByRange =
+          topology.getScheme().isLocal(segment.getLayout())
+              || (segment.object().length() > MAX_ALL_READERS_BYTES / 2
+                  && computeCopyBytes(segment, byRange) <= computeCopyBytes(segment, byName));
+      var _ = tryReplicas(segment, isByRange ? byRange : byName, maxBytes - copyBytes);
     }
   }
 
   /**
    * Gives checks of several segments a reader that holds them all. Small shared operands go to all
    * readers, so that the others stay where they are. Otherwise the operands are placed by range.
+   * Colocated operands cause no more forwarding, so they stay colocated while they are hot.
    */
   private void colocateOperands() {
+    for (HotSegment segment : hotSegments.values()) {
+      SegmentRule rule = previous.getRule(segment.name());
+      if (rule.equals(SegmentRule.ALL_READERS)) {
+        copyToAllReaders(segment);
+      } else if (rule.isByRange()) {
+        byRangeOperands.add(segment);
+      }
+    }
     for (OperandGroup group : listOperandGroups()) {
       List<HotSegment> segments = new ArrayList<>(group.segments());
-      segments.removeIf(segment -> rules.containsKey(segment.name()));
+      segments.removeIf(this::isOnAllReaders);
       List<HotSegment> shared =
           segments.subList(0, Math.max(0, segments.size() - (group.hasColdOperand() ? 0 : 1)));
       if (shared.stream().allMatch(segment -> segment.object().length() <= MAX_ALL_READERS_BYTES)) {
         shared.forEach(this::copyToAllReaders);
       }
-      segments.removeIf(segment -> rules.containsKey(segment.name()));
+      segments.removeIf(this::isOnAllReaders);
       if (segments.size() > 1 || topology.getScheme().hasLocalSegments()) {
         byRangeOperands.addAll(segments);
       }
@@ -222,88 +252,98 @@ public final class AssignmentPlanner {
     return counts.keySet();
   }
 
+  private boolean isOnAllReaders(HotSegment segment) {
+    return getRule(segment).equals(SegmentRule.ALL_READERS);
+  }
+
   private void copyToAllReaders(HotSegment segment) {
     var _ =
         segment.object().length() <= MAX_ALL_READERS_BYTES
             && !topology.getScheme().isLocal(segment.getLayout())
-            && tryRule(segment, SegmentRule.ALL_READERS, false);
+            && tryRule(segment, SegmentRule.ALL_READERS, getFreeBytesByName());
   }
 
-  /** Gives each segment one replica per zone, or as many as its load needs. */
-  private void buyCopies() {
-    List<HotSegment> segments = new ArrayList<>(hotSegments.values());
-    segments.removeIf(segment -> rules.containsKey(segment.name()));
-    segments.sort(Comparator.comparingDouble(this::getCopyValue).reversed());
+  /** Gives each segment one replica per zone, or more, so that a slow reader delays few checks. */
+  private void addRedundancy() {
     int zoneCount = topology.getZoneCount();
-    for (HotSegment segment : segments) {
-      if (byRangeOperands.contains(segment)
-          && tryReplicas(segment, true, topology.getRangeReplicaCount())) {
-        continue;
+    for (HotSegment segment : hotSegments.values()) {
+      var byRange = new SegmentRule(true, topology.getRangeReplicaCount());
+      boolean isByRange = getRule(segment).isByRange() || byRangeOperands.contains(segment);
+      if (!isOnAllReaders(segment)
+          && !(isByRange && tryReplicas(segment, byRange, budgetBytes - copyBytes))) {
+        int count =
+            Math.ceilDiv(countReplicas(segment, false, MAX_REPLICA_LOAD), zoneCount) * zoneCount;
+        var _ =
+            tryReplicas(
+                segment,
+                new SegmentRule(false, Math.clamp(count, 2, topology.getMemberCount())),
+                getFreeBytesByName());
       }
-      double neededCount = getPeakLoad(segment, SegmentRule.DEFAULT) / MAX_REPLICA_LOAD;
-      int previousCount = previous.getRule(segment.name()).replicaCount();
-      int count =
-          Math.clamp(previousCount, (int) neededCount + 1, (int) (neededCount * HYSTERESIS) + 1);
-      count = Math.max(2, Math.ceilDiv(count, zoneCount) * zoneCount);
-      var _ = tryReplicas(segment, false, Math.min(count, topology.getMemberCount()));
     }
     rules.values().removeIf(SegmentRule.DEFAULT::equals);
   }
 
+  private double getFreeBytesByName() {
+    return Math.min(budgetBytes - copyBytes, BY_NAME_BUDGET_SHARE * budgetBytes - byNameBytes);
+  }
+
+  /** Returns how many replicas of the hottest partition have at most {@code maxLoad} each. */
+  private int countReplicas(HotSegment segment, boolean isByRange, double maxLoad) {
+    double count = getPeakLoad(segment, isByRange) / maxLoad;
+    int previousCount = previous.getRule(segment.name()).replicaCount();
+    return Math.min(
+        isByRange ? topology.getRangeReplicaCount() : topology.getMemberCount(),
+        Math.clamp(previousCount, (int) count + 1, (int) (count * HYSTERESIS) + 1));
+  }
+
   /** Returns the probes of the segment's hottest partition over those of the mean reader. */
-  private double getPeakLoad(HotSegment segment, SegmentRule rule) {
-    SegmentPlacement placement = locateSegment(segment, rule);
+  private double getPeakLoad(HotSegment segment, boolean isByRange) {
+    SegmentPlacement placement = locateSegment(segment, new SegmentRule(isByRange, 1));
+    int firstKey = segment.object().firstKey();
     int lastKey = segment.object().lastKey();
+    double share =
+        isByRange && !placement.isLocal()
+            ? maxSlotShare
+            : findMaxShare(placement, firstKey, lastKey);
+    return segment.rate()
+        * Math.min(1, share / load.keyWeights().getShare(firstKey, lastKey))
+        / Math.max(load.readerRate(), MIN_HOT_RATE / HOT_LOCAL_LOAD);
+  }
+
+  private double findMaxShare(SegmentPlacement placement, int firstKey, int lastKey) {
     double maxShare = 0;
-    for (int key = segment.object().firstKey();
-        key <= lastKey;
-        key = placement.getLastKey(key) + 1) {
-      maxShare =
-          Math.max(
-              maxShare,
-              load.keyWeights().getShare(key, Math.min(lastKey, placement.getLastKey(key))));
+    for (int key = firstKey, endKey; key <= lastKey; key = endKey + 1) {
+      endKey = Math.min(lastKey, placement.getLastKey(key));
+      maxShare = Math.max(maxShare, load.keyWeights().getShare(key, endKey));
     }
-    return segment.rate()
-        * maxShare
-        / load.keyWeights().getShare(segment.object().firstKey(), lastKey)
-        / Math.max(load.readerRate(), MIN_HOT_RATE / MAX_PARTITION_LOAD);
+    return maxShare;
   }
 
-  /** Copies that exist count double, so that noise does not move them. */
-  private double getCopyValue(HotSegment segment) {
-    return segment.rate()
-        / segment.object().length()
-        * (previous.rules().containsKey(segment.name()) ? 2 : 1);
-  }
-
-  private boolean tryReplicas(HotSegment segment, boolean isByRange, int maxCount) {
-    double neededCount = getPeakLoad(segment, new SegmentRule(isByRange, 1)) / MAX_PARTITION_LOAD;
-    int count = maxCount;
-    while (count > 0
-        && !tryRule(
-            segment, new SegmentRule(isByRange, count), count > 1 && count - 1 < neededCount)) {
+  /** Sets the rule with as many of its replicas as fit in {@code freeBytes}, if any. */
+  private boolean tryReplicas(HotSegment segment, SegmentRule rule, double freeBytes) {
+    int count = rule.replicaCount();
+    while (count > 0 && !tryRule(segment, new SegmentRule(rule.isByRange(), count), freeBytes)) {
       count--;
     }
     return count > 0;
   }
 
-  /** Sets the rule if its copies fit. Those that the balance of load needs may cost any hits. */
-  private boolean tryRule(HotSegment segment, SegmentRule rule, boolean isNeeded) {
+  private boolean tryRule(HotSegment segment, SegmentRule rule, double freeBytes) {
+    SegmentRule current = getRule(segment);
     double bytes = computeCopyBytes(segment, rule);
-    double freeBytes =
-        isNeeded
-            ? maxBytes - copyBytes
-            : Math.min(
-                budgetBytes - copyBytes,
-                rule.isByRange() ? budgetBytes : BY_NAME_BUDGET_SHARE * budgetBytes - byNameBytes);
+    double currentBytes = computeCopyBytes(segment, current);
     boolean isGrowing = bytes > computeCopyBytes(segment, previous.getRule(segment.name()));
-    if (bytes * (isGrowing ? HYSTERESIS : 1) > Math.max(0, freeBytes)) {
+    if ((bytes - currentBytes) * (isGrowing ? HYSTERESIS : 1) > Math.max(0, freeBytes)) {
       return false;
     }
-    copyBytes += bytes;
-    byNameBytes += rule.isByRange() ? 0 : bytes;
+    copyBytes += bytes - currentBytes;
+    byNameBytes += (rule.isByRange() ? 0 : bytes) - (current.isByRange() ? 0 : currentBytes);
     rules.put(segment.name(), rule);
     return true;
+  }
+
+  private SegmentRule getRule(HotSegment segment) {
+    return rules.getOrDefault(segment.name(), SegmentRule.DEFAULT);
   }
 
   private double computeCopyBytes(HotSegment segment, SegmentRule rule) {

@@ -82,20 +82,18 @@ final class RangePlanner {
       return topology;
     }
     int replicaCount =
-        serving.rules().values().stream()
+        load.segments().stream()
+            .map(segment -> serving.getRule(segment.name()))
             .filter(rule -> rule.isByRange() && !scheme.hasLocalSegments())
             .mapToInt(SegmentRule::replicaCount)
-            .max()
+            .findFirst()
             .orElse(1);
     double imbalance = topology.computeImbalance(keys, replicaCount);
     if (imbalance < MIN_GAIN) {
       return topology;
     }
     double maxLoad =
-        scheme.hasLocalSegments()
-            ? MAX_LOCAL_SLOT_LOAD
-            : (double) Math.min(replicaCount, topology.getZoneCount())
-                / RangeBalancer.MIN_SLOTS_PER_MEMBER;
+        scheme.hasLocalSegments() ? MAX_LOCAL_SLOT_LOAD : 1.0 / RangeBalancer.MIN_SLOTS_PER_MEMBER;
     Topology candidate =
         topology.withLoad(scheme.withSplits(keys, maxLoad / topology.getMemberCount()), keys);
     if (candidate.computeImbalance(keys, replicaCount) * MIN_GAIN > imbalance) {

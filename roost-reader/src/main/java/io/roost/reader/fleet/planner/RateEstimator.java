@@ -24,7 +24,7 @@ final class RateEstimator {
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then seven more.
+  // A history is one array: three exponentially decayed fields per window, then four more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -37,35 +37,17 @@ final class RateEstimator {
   /** The number of saves that had started before the segment's first probe. */
   private static final int SAVE_COUNT = NEW_COUNT + 3;
 
-  /** The highest uncapped count of an interval, decayed like the second window. */
-  private static final int PEAK_COUNT = NEW_COUNT + 4;
-
-  /** The number of consecutive intervals, up to the last, whose counts were far above the rate. */
-  private static final int SURGE_LENGTH = NEW_COUNT + 5;
-
-  /** The probes above the rate in those intervals, or infinity if the segment was cold. */
-  private static final int SURGE_EXCESS_COUNT = NEW_COUNT + 6;
-
-  /** Readers report in different phases, so two intervals can share the probes of one batch. */
-  private static final int MAX_INTERVALS_PER_BATCH = 2;
-
-  /** The largest batch has 10,000 ids, but readers have reported 18,400 probes for one. */
-  private static final float MAX_BATCH_EXCESS_COUNT = 19_000;
-
-  /** An interval counts this many probes more than recent ones allow, so one batch is no surge. */
-  private static final float MAX_BURST_COUNT = 5;
-
-  private static final float MIN_WARM_RATE = 5;
   private static final float CONTRADICTION_FACTOR = 3;
-  private static final float MAX_GROWTH_PER_INTERVAL = 30;
-  private static final float MAX_COUNT_WITHOUT_PRECEDENT = 100;
   private static final float MIN_SIGNIFICANT_COUNT = 10;
-  private static final int MIN_SINGLETON_COUNT = 100;
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
   private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[SURGE_EXCESS_COUNT + 1];
+  private final float[] emptyHistory = new float[SAVE_COUNT + 1];
   private final int maxSegmentCount;
+
+  /** The segments with no, one, two and more probes in the longest window. */
+  private final int[] segmentCounts = new int[4];
+
   private boolean hasNewProbes;
   private boolean hasChangedSinceSave;
   private double totalRate;
@@ -119,11 +101,13 @@ final class RateEstimator {
     }
     advanceHistory(emptyHistory, seconds, decays);
     totalRate = 0;
+    Arrays.fill(segmentCounts, 0);
     histories.forEach((segment, history) -> {
       advanceHistory(history, seconds, decays);
       restartIfContradicted(history);
       float rate = getRate(history);
       totalRate += rate;
+      segmentCounts[Math.min(3, Math.round(history[LONGEST + COUNT]))]++;
       float higher = Math.max(rate, history[ANNOUNCED_RATE]);
       if (higher > 2 * Math.min(rate, history[ANNOUNCED_RATE])
           && higher * history[LONGEST + EXPOSURE] >= MIN_SIGNIFICANT_COUNT) {
@@ -174,11 +158,8 @@ final class RateEstimator {
    * to be probed soon, as in a young fleet whose traffic reaches most of the catalog.
    */
   List<SegmentRate> listUnprobedRates(Stream<String> segments) {
-    long singletonCount =
-        histories.values().stream()
-            .filter(history -> Math.round(history[LONGEST + COUNT]) == 1)
-            .count();
-    if (singletonCount < MIN_SINGLETON_COUNT) {
+    long singletonCount = segmentCounts[1];
+    if (singletonCount < MIN_SIGNIFICANT_COUNT) {
       return List.of();
     }
     long maxCount =
@@ -194,43 +175,15 @@ final class RateEstimator {
   }
 
   private static void advanceHistory(float[] history, float seconds, float[] decays) {
-    float expectedCount = getRate(history) * seconds;
-    boolean isSurge = history[NEW_COUNT] > CONTRADICTION_FACTOR * expectedCount;
-    history[SURGE_LENGTH] = isSurge ? history[SURGE_LENGTH] + 1 : 0;
-    // A campaign on a cold segment must be noticed in its second interval, whatever its size.
-    float excessCount =
-        getRate(history) < MIN_WARM_RATE
-            ? Float.POSITIVE_INFINITY
-            : history[NEW_COUNT] - expectedCount;
-    history[SURGE_EXCESS_COUNT] = isSurge ? history[SURGE_EXCESS_COUNT] + excessCount : 0;
-    // A count above twice the rate needs a recent precedent, or one batch would move replicas.
-    float precedentCount =
-        Math.max(2 * expectedCount, mayBeSplitBatch(history) ? 0 : history[PEAK_COUNT]);
-    float maxCount =
-        Math.min(
-            MAX_GROWTH_PER_INTERVAL * history[WINDOW_LENGTH + COUNT],
-            Math.max(MAX_COUNT_WITHOUT_PRECEDENT, precedentCount));
-    float count = Math.min(history[NEW_COUNT], MAX_BURST_COUNT + maxCount);
-    history[PEAK_COUNT] = Math.max(history[NEW_COUNT], decayCount(history[PEAK_COUNT], decays[1]));
-    float spreadCount = count == 0 ? 0 : history[NEW_SPREAD_COUNT] * count / history[NEW_COUNT];
     for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
       float decay = decays[window / WINDOW_LENGTH];
-      history[window + COUNT] = decayCount(history[window + COUNT], decay) + count;
+      history[window + COUNT] = decayCount(history[window + COUNT], decay) + history[NEW_COUNT];
       history[window + SPREAD_COUNT] =
-          decayCount(history[window + SPREAD_COUNT], decay) + spreadCount;
+          decayCount(history[window + SPREAD_COUNT], decay) + history[NEW_SPREAD_COUNT];
       history[window + EXPOSURE] = history[window + EXPOSURE] * decay + seconds;
     }
     history[NEW_COUNT] = 0;
     history[NEW_SPREAD_COUNT] = 0;
-  }
-
-  private static boolean mayBeSplitBatch(float[] history) {
-    return history[SURGE_LENGTH] == MAX_INTERVALS_PER_BATCH
-        && history[SURGE_EXCESS_COUNT] <= MAX_BATCH_EXCESS_COUNT;
-  }
-
-  private static boolean mayBeOneBatch(float[] history) {
-    return history[SURGE_LENGTH] < MAX_INTERVALS_PER_BATCH || mayBeSplitBatch(history);
   }
 
   /** Rounds a negligible count to zero, because arithmetic on subnormal numbers is slow. */
@@ -243,8 +196,7 @@ final class RateEstimator {
       float expectedCount = getRate(history) * history[window + EXPOSURE];
       float lower = Math.min(expectedCount, history[window + COUNT]);
       float higher = Math.max(expectedCount, history[window + COUNT]);
-      boolean isBurst = window == 0 && higher > expectedCount && mayBeOneBatch(history);
-      if (!isBurst && higher > CONTRADICTION_FACTOR * lower + MAX_BURST_COUNT + 1) {
+      if (higher > CONTRADICTION_FACTOR * (lower + 2)) {
         for (int longer = window + WINDOW_LENGTH; longer <= LONGEST; longer += WINDOW_LENGTH) {
           System.arraycopy(history, window, history, longer, WINDOW_LENGTH);
         }
@@ -263,9 +215,17 @@ final class RateEstimator {
     return history[LONGEST + COUNT] / Math.max(1, history[LONGEST + EXPOSURE]);
   }
 
-  private static SegmentRate toRate(String segment, float[] history) {
+  /** A single probe gets the Good-Turing rate, which is low if few segments get a second one. */
+  private SegmentRate toRate(String segment, float[] history) {
+    float factor =
+        history[LONGEST + COUNT] < 1.5f
+            ? Math.min(1, (2f * segmentCounts[2] + 1) / (segmentCounts[1] + 1))
+            : 1;
     float exposure = Math.max(1, history[LONGEST + EXPOSURE]);
     return new SegmentRate(
-        segment, getRate(history), history[LONGEST + SPREAD_COUNT] / exposure, exposure);
+        segment,
+        factor * getRate(history),
+        factor * history[LONGEST + SPREAD_COUNT] / exposure,
+        exposure);
   }
 }

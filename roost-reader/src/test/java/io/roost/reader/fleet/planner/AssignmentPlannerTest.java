@@ -1,7 +1,6 @@
 package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
@@ -55,7 +54,7 @@ final class AssignmentPlannerTest {
         .extracting(fleet.getAssignment().serving()::getRule)
         .as("the audience's wide pages would be on two readers each")
         .containsExactly(SegmentRule.DEFAULT, SegmentRule.BY_RANGE, SegmentRule.BY_RANGE);
-    assertThat(fleet.getAssignment().standbyShare()).isLessThan(0.002f);
+    assertThat(fleet.getAssignment().standbyShare()).isLessThan(0.001f);
   }
 
   @Test
@@ -72,47 +71,9 @@ final class AssignmentPlannerTest {
   }
 
   @Test
-  void oneLargeBatchMovesNoReplica() {
-    assertThat(listCopiedSegmentsAfter(10_400)).containsExactly("copied");
-    assertThat(listCopiedSegmentsAfter(10_400, 400, 400)).containsExactly("copied");
-  }
-
-  @Test
-  void oneLargeBatchAfterTheRetriesOfAnOutageMovesNoReplica() {
-    assertThat(listCopiedSegmentsAfter(1400, 10_400)).containsExactly("copied");
-  }
-
-  @Test
-  void oneLargeBatchThatIsReportedInTwoIntervalsMovesNoReplica() {
-    assertThat(listCopiedSegmentsAfter(5400, 5400, 400)).containsExactly("copied");
-    assertThat(listCopiedSegmentsAfter(9600, 9600, 400)).containsExactly("copied");
-    assertThat(listCopiedSegmentsAfter(7400, 3400, 400)).containsExactly("copied");
-    assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 5400, 5400, 400))
-        .containsExactly("copied");
-  }
-
-  @Test
-  void aSurgeOfHalfABatchPerIntervalGetsTheReplicaInItsThirdInterval() {
-    assertThat(listCopiedSegmentsAfter(5400, 5400, 5400)).containsExactly("uncopied");
-  }
-
-  @Test
-  void aLastingSurgeGetsTheReplicaInItsSecondInterval() {
-    assertThat(listCopiedSegmentsAfter(10_400, 10_400)).containsExactly("uncopied");
-  }
-
-  @Test
-  void twoLargeBatchesSecondsApartMoveNoReplica() {
-    assertThat(listCopiedSegmentsAfter(10_400, 400, 400, 400, 10_400)).containsExactly("copied");
-    assertThat(listCopiedSegmentsAfter(10_400, 400, 10_400, 400, 400)).containsExactly("copied");
-  }
-
-  /** A known issue: these counts equal the start of a lasting surge. */
-  @Test
-  void expectedFailureLargeBatchesInConsecutiveSecondsMoveNoReplica() {
-    List<String> segments = listCopiedSegmentsAfter(10_400, 10_400, 400);
-    assertThatThrownBy(() -> assertThat(segments).containsExactly("copied"))
-        .isInstanceOf(AssertionError.class);
+  void aSurgeTakesTheReplicaOfAColderSegmentWithinASecond() {
+    assertThat(listCopiedSegmentsAfter(1000, 400)).containsExactly("copied");
+    assertThat(listCopiedSegmentsAfter(10_400)).containsExactly("uncopied");
   }
 
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */

@@ -78,9 +78,14 @@ final class PlannerFixture {
   }
 
   void runSeconds(int seconds) {
+    var idleLoad =
+        new LoadReport(
+            List.of(),
+            Map.of(),
+            new CacheSample(KeySample.EMPTY, KeySample.EMPTY, marginalHitRate));
     for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
       List<Long> suspects = planner.listSuspects().stream().map(Member::incarnation).toList();
-      LoadReport load = tick % TICKS_PER_SECOND == 0 ? createLoad() : LoadReport.EMPTY;
+      LoadReport load = tick % TICKS_PER_SECOND == 0 ? createLoad() : idleLoad;
       for (Member member : reportingMembers) {
         planner.recordReport(
             new MemberStatus(
@@ -92,7 +97,7 @@ final class PlannerFixture {
                 confirmsSuspects ? suspects : List.of()),
             load);
         planner.recordLoadingSegments(member, loadingSegments);
-        load = LoadReport.EMPTY;
+        load = idleLoad;
       }
       nowNanos += 1_000_000_000 / TICKS_PER_SECOND;
       announcedRates.addAll(planner.runTick(nowNanos));

@@ -33,7 +33,6 @@ final class RateEstimatorTest {
   @Test
   void followsTheStartAndTheEndOfACampaign() {
     assertThat(getRate()).isBetween(0.09f, 0.11f);
-    runSecond(900);
     assertThat(runSecond(900)).extracting(SegmentRate::segment).containsExactly("vip");
     assertThat(getRate()).isGreaterThan(100);
 
@@ -41,12 +40,6 @@ final class RateEstimatorTest {
       runSecond(0);
     }
     assertThat(getRate()).isLessThan(2);
-  }
-
-  @Test
-  void countsLittleOfOneLargeBatch() {
-    runSecond(10_000);
-    assertThat(getRate()).isLessThan(30);
   }
 
   @Test
