@@ -28,7 +28,7 @@ class BudgetTest {
     Map<String, Queue<Reservation>> held = Map.of("a", new ArrayDeque<>(), "b", new ArrayDeque<>());
     for (int round = 0; round < 1000; round++) {
       // The first client offers ten times as many requests.
-      for (String client : "aaaaaaaaaab".split("")) {
+      for (String client : "aaaaaaaaaab".split("", 0)) {
         Optional.ofNullable(budget.tryReserveBytes(client, 10)).ifPresent(held.get(client)::add);
       }
       Optional.ofNullable(held.get(round % 2 == 0 ? "a" : "b").poll())
