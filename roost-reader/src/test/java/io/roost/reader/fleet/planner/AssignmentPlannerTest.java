@@ -79,6 +79,7 @@ final class AssignmentPlannerTest {
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
   private static List<String> listCopiedSegmentsAfter(int... probeCounts) {
     var fleet = new PlannerFixture(3, 5 * MIB);
+    fleet.marginalHitRate = 1e-4f;
     fleet.addSegment("copied", MIB, 800);
     fleet.runSeconds(10);
     fleet.addSegment("uncopied", MIB, 400);
