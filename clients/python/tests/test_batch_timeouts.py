@@ -34,4 +34,8 @@ def test_a_large_batch_that_timed_out_gets_longer_on_a_responsive_reader(
             endpoint = step.arguments["url"].rsplit("/", 1)[1]
             requests.append(f"{endpoint} {step.arguments['timeout'].read:.0f}")
 
+    assert isinstance(step, Attempt)
     assert requests == expected_requests
+    assert step.arguments["headers"].get("Roost-Timeout-Ms") == (
+        "5000" if id_count == 100 else None
+    )

@@ -12,7 +12,7 @@ from ._call import Call, parse_value
 from ._exchange import LARGE_BATCH_TIMEOUT_FACTOR, Exchange, Operation
 from ._native.dispatcher import Answers, Dispatcher, Outcome, Split, Waiter
 from ._native.frames import MAX_BATCH_SIZE, Refusal
-from ._native.query import Query
+from ._native.query import Expression, Query
 from ._native.settings import NativeSettings
 from ._queries import create_query
 from ._retries import Retries
@@ -119,12 +119,14 @@ class Check:
             message = f"readers disagree on the objects of the versions {replies[0].numbers}"
             raise RoostError("corrupt_data", message)
         newest = {
-            name: max(SavedVersion(reply.numbers[name], reply.tags[name]) for reply in replies)
+            name: [max(SavedVersion(reply.numbers[name], reply.tags[name]) for reply in replies)]
             for name in replies[0].numbers
         }
-        step.exact_query = Query(self._expression, self._settings.last_seen, list(newest.values()))
+        step.exact_query = Query(
+            Expression(self._expression), self._settings.last_seen, newest, is_exact=True
+        )
         for key, (_, reply) in list(step.answers.items()):
-            if any((reply.numbers[name], reply.tags[name]) != newest[name] for name in newest):
+            if any([(reply.numbers[name], reply.tags[name])] != newest[name] for name in newest):
                 del step.answers[key]
         return False
 

@@ -1,6 +1,7 @@
 """Server selection, retries and response validation, which both clients share. No network I/O."""
 
 import errno
+import math
 import random
 import time
 from collections.abc import Callable, Generator, Sequence
@@ -309,6 +310,14 @@ class Exchange(Generic[T]):
 
     def _create_attempt(self, url: str, content: Upload | None) -> Attempt:
         headers = self._servers.headers | self._store.headers
+        # A large batch may get a longer attempt, so the reader's default fits it better.
+        if (
+            self._call.service == "reader"
+            and self._call.uses_check_timeout
+            and not self._call.is_large_batch
+            and self._timeout.read
+        ):
+            headers["Roost-Timeout-Ms"] = str(min(math.ceil(self._timeout.read * 1000), 2**31 - 1))
         if isinstance(content, Upload):
             headers["Content-Length"] = str(content.length)
         arguments = {

@@ -48,9 +48,10 @@ class LastSeenVersions:
         self._imported: dict[str, list[SavedVersion]] = {}
         self._received: dict[str, list[SavedVersion]] = {}
         """From responses, ascending. A client that only publishes keeps the highest few."""
+        self._minimums: dict[str, list[SavedVersion]] = {}
+        """Both of the above. A change replaces the list, so a read takes no lock."""
         self.revision = 0
-        """Rises with every change."""
-        self._revisions: dict[str, int] = {}
+        """Rises after every change of `_minimums`."""
 
     def record_versions(
         self, versions: Mapping[str, int], version_tags: Mapping[str, str] | None = None
@@ -63,7 +64,7 @@ class LastSeenVersions:
         with self._lock.get_value():
             for name, version in saved.items():
                 self._imported[name] = _remove_implied([*self._imported.get(name, ()), version])
-                self._record_change(name)
+                self._update_minimums(name)
 
     def record_response(
         self, versions: Mapping[str, int], version_tags: Mapping[str, str], accepted: SavedVersions
@@ -72,7 +73,6 @@ class LastSeenVersions:
         saved = _combine_tags(versions, version_tags)
         with self._lock.get_value():
             for name, version in saved.items():
-                previous = self._imported.get(name), self._received.get(name)
                 proven = [old for old in accepted.get(name, ()) if old.number <= version.number]
                 received = _remove_proven(self._received.get(name, ()), proven)
                 if imported := _remove_proven(self._imported.pop(name, ()), proven):
@@ -81,35 +81,29 @@ class LastSeenVersions:
                 if proven or not received or version.number >= received[-1].number:
                     received = _remove_implied([*received, version])
                 self._received[name] = received[-_MAX_RESPONSE_VERSION_COUNT:]
-                if previous != (self._imported.get(name), self._received[name]):
-                    self._record_change(name)
+                self._update_minimums(name)
 
-    def _record_change(self, name: str) -> None:
-        # `has_changed` takes no lock, so the segment's revision must be visible first.
-        self._revisions[name] = self.revision + 1
-        self.revision += 1
-
-    def has_changed(self, names: Iterable[str], revision: int) -> bool:
-        """Return whether the versions of any of `names` have changed since `revision`."""
-        return any(self._revisions.get(name, 0) > revision for name in names)
+    def _update_minimums(self, name: str) -> None:
+        minimums = _remove_implied([*self._imported.get(name, ()), *self._received.get(name, ())])
+        if minimums != self._minimums.get(name):
+            self._minimums[name] = minimums
+            self.revision += 1
 
     def get_versions(self, expression: str) -> dict[str, int]:
         """Return the highest last-seen version of each of the expression's segments."""
-        saved = self._select_versions(match["name"] for match in _OPERAND.finditer(expression))
+        saved = self.select_versions(match["name"] for match in _OPERAND.finditer(expression))
         return {name: versions[-1].number for name, versions in saved.items()}
 
     def get_minimums(self, expression: str) -> SavedVersions:
         """Return the last-seen versions of the expression's unpinned segments."""
-        matches = _OPERAND.finditer(expression)
-        return self._select_versions(match["name"] for match in matches if _is_unpinned(match))
+        return self.select_versions(list_unpinned_names(expression))
 
-    def _select_versions(self, names: Iterable[str]) -> SavedVersions:
-        with self._lock.get_value():
-            return {
-                name: _remove_implied(versions)
-                for name in names
-                if (versions := [*self._imported.get(name, ()), *self._received.get(name, ())])
-            }
+    def select_versions(self, names: Iterable[str]) -> SavedVersions:
+        return {name: versions for name in names if (versions := self._minimums.get(name))}
+
+
+def list_unpinned_names(expression: str) -> list[str]:
+    return [match["name"] for match in _OPERAND.finditer(expression) if _is_unpinned(match)]
 
 
 def check_segment_name(segment: str) -> str:

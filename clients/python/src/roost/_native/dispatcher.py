@@ -79,7 +79,7 @@ class Dispatcher:
         if len(queue) != 1:
             return self._send_merged_checks()
         query, id, waiter = queue.popleft()
-        route = self.router.get_route(query)
+        route = self.router.get_route(query.expression)
         endpoint = route[id >> route.shift]
         request = endpoint, query, time.monotonic() + self._settings.check_timeout, [waiter], None
         self._send_request(request, _SINGLE_FLAGS, self._check_context, id.to_bytes(4, "little"))
@@ -90,7 +90,7 @@ class Dispatcher:
         queue, get_route = self.queued_checks, self.router.get_route
         while queue:
             query, id, waiter = queue.popleft()
-            route = get_route(query)
+            route = get_route(query.expression)
             key = route[id >> route.shift], query
             if group := groups.get(key):
                 group[0].append(id)
@@ -111,7 +111,7 @@ class Dispatcher:
                 endpoint.send_frames()
 
     def split_batch(self, query: Query, ids: "array[int]") -> Split:
-        route = self.router.get_route(query)
+        route = self.router.get_route(query.expression)
         shift = route.shift
         if shift == 32 or not ids:
             return Split({route[0]: ids}, ())
@@ -125,7 +125,7 @@ class Dispatcher:
 
     def send_batch(self, query: Query, ids: "array[int]", timeout: float, waiter: Waiter) -> None:
         """Send `ids` to the reader of the first."""
-        route = self.router.get_route(query)
+        route = self.router.get_route(query.expression)
         endpoint = route[ids[0] >> route.shift if ids else 0]
         request = endpoint, query, time.monotonic() + timeout, [waiter], len(ids)
         self._send_request(request, 0, self._encode_context(timeout), ids.tobytes())
@@ -174,8 +174,8 @@ class Dispatcher:
         endpoint, query, deadline, waiters, batch_size = request
         versions = query.versions
         if not (versions.encoding and payload.startswith(versions.encoding)):
-            self.router.layouts.update(query.record_versions(payload))
-            versions, query.route = query.versions, None
+            self.router.record_layouts(query.expression, query.record_versions(payload))
+            versions = query.versions
         members = payload[len(versions.encoding) :]
         id_count = len(waiters) if batch_size is None else batch_size
         valid_values = b"\0\1\2" if len(waiters) > 1 else b"\0\1"

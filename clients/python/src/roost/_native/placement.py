@@ -5,7 +5,7 @@ hint: a reader forwards what it does not hold.
 """
 
 from collections import Counter
-from functools import reduce
+from functools import lru_cache, reduce
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -85,8 +85,8 @@ class Topology:
         replica_count = min(replica_count, len(self.members))
         if is_by_range:
             return Operand(replica_count, self._slot_shift, None)
-        name_hash = reduce(lambda hash, byte: (31 * hash + byte) & 0xFFFFFFFF, name.encode(), 0)
-        return Operand(replica_count, min(max(32 - density + self._size_shift, 16), 32), name_hash)
+        shift = min(max(32 - density + self._size_shift, 16), 32)
+        return Operand(replica_count, shift, _hash_name(name))
 
     def find_slot(self, operand: Operand, id: int) -> int:
         if operand.name_hash is not None:
@@ -153,6 +153,12 @@ def _index_zones(members: list[Member]) -> list[int]:
     sizes = Counter(member.zone for member in members)
     zones = sorted(zone for zone, size in sizes.items() if 3 * size >= max(sizes.values()))
     return [zones.index(member.zone) if member.zone in zones else 0 for member in members]
+
+
+@lru_cache(1 << 16)
+def _hash_name(name: str) -> int:
+    """Java's `String.hashCode`."""
+    return reduce(lambda hash, byte: (31 * hash + byte) & 0xFFFFFFFF, name.encode(), 0)
 
 
 def _hash_text(text: str) -> int:

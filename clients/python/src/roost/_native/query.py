@@ -2,10 +2,15 @@
 
 import re
 import struct
-from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
-from .._versions import LastSeenVersions, SavedVersion, SavedVersions, require_versions
+from .._versions import (
+    LastSeenVersions,
+    SavedVersion,
+    SavedVersions,
+    list_unpinned_names,
+    require_versions,
+)
 from . import frames
 
 if TYPE_CHECKING:
@@ -14,7 +19,8 @@ if TYPE_CHECKING:
 _KNOWN_SYNTAX = re.compile(r"[A-Za-z0-9._:@>=~() \t\r\n-]*")
 _NAME = re.compile(r"([^\s()@]+)[^\s()]*")
 _KEYWORDS = ("AND", "XOR", "OR", "EXCLUDING")
-_VERSION = struct.Struct("<QbQ")
+_VERSION_LENGTH = 17
+_NO_MINIMUM = [SavedVersion(0)]
 _TAGS_BIT = 0x8000
 _MAX_CACHED_OPERAND_COUNT = 100_000
 
@@ -25,60 +31,78 @@ class ReplyVersions(NamedTuple):
     tags: dict[str, str]
 
 
-class Query:
-    """The part of a CONTAINS request before its ids, and the decoder of its replies' versions."""
+class Expression:
+    """What the queries of one expression share while its versions change."""
 
-    def __init__(
-        self, expression: str, last_seen: LastSeenVersions, exact: Sequence[SavedVersion] = ()
-    ) -> None:
-        """Require the last-seen versions, or else the `exact` version of each segment."""
-        self.expression = expression
-        self._last_seen = last_seen
-        self.revision = last_seen.revision
-        self._minimums: SavedVersions = {} if exact else last_seen.get_minimums(expression)
-        tokens = _NAME.findall(expression)
+    def __init__(self, text: str) -> None:
+        self.text = text
+        self.has_known_syntax = bool(_KNOWN_SYNTAX.fullmatch(text))
+        tokens = _NAME.findall(text)
         self.names = list(dict.fromkeys(name for name in tokens if name.upper() not in _KEYWORDS))
-        self.flags = frames.TAG_FLAGS | (frames.EXACT_VERSIONS_FLAG if exact else 0)
-        self.encoding = self._encode_query(exact)
-        """Empty if only HTTP can send the query, or report what is wrong with it."""
-        self.versions = ReplyVersions(b"", {}, {})
+        self.unpinned_names = list_unpinned_names(text) if "@" in text else self.names
+        self.layouts: tuple[int, ...] = ()
         """Of the last reply."""
         self.route: Route | None = None
         self.route_generation = 0
 
-    def _encode_query(self, exact: Sequence[SavedVersion]) -> bytes:
-        if not _KNOWN_SYNTAX.fullmatch(self.expression):
-            return b""
+
+class Query:
+    """The part of a CONTAINS request before its ids, and the decoder of its replies' versions."""
+
+    def __init__(
+        self,
+        expression: Expression,
+        last_seen: LastSeenVersions,
+        minimums: SavedVersions,
+        is_exact: bool = False,
+    ) -> None:
+        """With `is_exact`, `minimums` has the one version to read of each segment."""
+        self.expression = expression
+        self.minimums = minimums
+        self.revision = -1
+        """Of the last-seen versions, when they were last found to equal `minimums`."""
+        self.flags = frames.TAG_FLAGS | (frames.EXACT_VERSIONS_FLAG if is_exact else 0)
+        self.encoding = self._encode_query() if expression.has_known_syntax else b""
+        """Empty if only HTTP can send the query, or report what is wrong with it."""
+        self.versions = ReplyVersions(b"", {}, {})
+        """Of the last reply."""
+        self._last_seen = last_seen
+
+    def _encode_query(self) -> bytes:
         # The frame holds one version of each segment, so the text seldom changes.
-        versions = exact or [self._minimums.get(name, [SavedVersion(0)])[-1] for name in self.names]
-        others = {name: saved[:-1] for name, saved in self._minimums.items()}
-        text = require_versions(self.expression, others).encode()
-        values = [version.number for version in versions]
-        values += (int(version.tag or "0", 16) for version in versions)
+        others = {name: saved[:-1] for name, saved in self.minimums.items() if len(saved) > 1}
+        text = self.expression.text
+        source = (require_versions(text, others) if others else text).encode()
+        versions = [self.minimums.get(name, _NO_MINIMUM)[-1] for name in self.expression.names]
+        values = [number for number, _ in versions] + [int(tag or "0", 16) for _, tag in versions]
+        layout = f"<H{len(source)}sH{len(values)}Q"
         try:
-            return struct.pack(
-                f"<H{len(text)}sH{len(values)}Q", len(text), text, len(values), *values
-            )
+            return struct.pack(layout, len(source), source, len(values), *values)
         except struct.error:
             return b""
 
-    def record_versions(self, payload: bytes) -> dict[str, int]:
+    def record_versions(self, payload: bytes) -> tuple[int, ...]:
         """Make the versions at the start of a reply last-seen versions, and return the layouts."""
-        encoding = payload[: 2 + _VERSION.size * len(self.names)]
-        if int.from_bytes(encoding[:2], "little") != _TAGS_BIT + len(self.names):
-            raise ValueError(f"expected the tagged versions of {len(self.names)} segments")
-        versions = ReplyVersions(encoding, {}, {})
-        layouts = {}
-        rows = _VERSION.iter_unpack(encoding[2:])
-        for name, (number, layouts[name], tag) in zip(self.names, rows, strict=True):
-            versions.numbers[name] = number
-            versions.tags[name] = f"{tag:016x}"
-        self._last_seen.record_response(versions.numbers, versions.tags, self._minimums)
-        self.versions = versions
-        return layouts
+        names = self.expression.names
+        count, *fields = struct.unpack_from("<H" + "Qb8s" * len(names), payload)
+        if count != _TAGS_BIT + len(names):
+            raise ValueError(f"expected the tagged versions of {len(names)} segments")
+        numbers = dict(zip(names, fields[::3], strict=True))
+        tags = {name: tag[::-1].hex() for name, tag in zip(names, fields[2::3], strict=True)}
+        # A version that was the only minimum is a last-seen version already, or has been replaced.
+        new_numbers = {
+            name: number
+            for name, number in numbers.items()
+            if self.minimums.get(name) != [(number, tags[name])]
+        }
+        if new_numbers:
+            new_tags = {name: tags[name] for name in new_numbers}
+            self._last_seen.record_response(new_numbers, new_tags, self.minimums)
+        self.versions = ReplyVersions(payload[: 2 + _VERSION_LENGTH * len(names)], numbers, tags)
+        return tuple(fields[1::3])
 
     def record_tombstones(self, numbers: dict[str, int]) -> None:
-        self._last_seen.record_response(numbers, dict.fromkeys(numbers, "f" * 16), self._minimums)
+        self._last_seen.record_response(numbers, dict.fromkeys(numbers, "f" * 16), self.minimums)
 
 
 class QueryCache:
@@ -89,18 +113,23 @@ class QueryCache:
         self._queries: dict[str, Query] = {}
         self._operand_count = 0
 
-    def get_query(self, expression: str) -> Query:
+    def get_query(self, text: str) -> Query:
         """Return a query that requires all versions which were seen before this call."""
-        query = self._queries.get(expression)
+        query = self._queries.get(text)
         revision = self._last_seen.revision
         if query is not None and query.revision == revision:
             return query
-        if query is not None and not self._last_seen.has_changed(query.names, query.revision):
-            query.revision = revision
-            return query
-        created = Query(expression, self._last_seen)
-        self._operand_count += 0 if query else len(created.names) + 1
+        expression = query.expression if query else self._parse_expression(text)
+        minimums = self._last_seen.select_versions(expression.unpinned_names)
+        if query is None or query.minimums != minimums:
+            query = Query(expression, self._last_seen, minimums)
+        query.revision = revision
+        self._queries[text] = query
+        return query
+
+    def _parse_expression(self, text: str) -> Expression:
+        expression = Expression(text)
+        self._operand_count += len(expression.names) + 1
         if self._operand_count > _MAX_CACHED_OPERAND_COUNT:
             self._queries, self._operand_count = {}, 0
-        self._queries[expression] = created
-        return created
+        return expression

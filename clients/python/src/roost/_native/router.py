@@ -11,7 +11,7 @@ import httpx
 from .endpoint import Endpoint
 from .handshake import Target
 from .placement import Assignment, Member, Operand
-from .query import Query
+from .query import Expression
 from .settings import NativeSettings
 
 # As in the readers, so that all callers agree on the member that replaces the replicas.
@@ -46,7 +46,7 @@ class Router:
         self, settings: NativeSettings, create_endpoint: Callable[[Target], Endpoint]
     ) -> None:
         self.assignment: Assignment | None = None
-        self.layouts: dict[str, int] = {}
+        self._layouts: dict[str, int] = {}
         self._settings = settings
         self._create_endpoint = create_endpoint
         self._seeds: dict[str, Endpoint | None] = {}
@@ -96,20 +96,25 @@ class Router:
         self._entry_count = 0
         self._generation += 1
 
-    def get_route(self, query: Query) -> Route:
-        if query.route is None or query.route_generation != self._generation:
-            operands = self._locate_segments(query.names)
+    def record_layouts(self, expression: Expression, layouts: tuple[int, ...]) -> None:
+        if layouts != expression.layouts:
+            self._layouts.update(zip(expression.names, layouts, strict=True))
+            expression.layouts, expression.route = layouts, None
+
+    def get_route(self, expression: Expression) -> Route:
+        if expression.route is None or expression.route_generation != self._generation:
+            operands = self._locate_segments(expression.names)
             if operands not in self._routes:
                 self._routes[operands] = Route(self, operands)
-            query.route, query.route_generation = self._routes[operands], self._generation
-        return query.route
+            expression.route, expression.route_generation = self._routes[operands], self._generation
+        return expression.route
 
     def _locate_segments(self, names: Iterable[str]) -> Operands:
         """Omit the segments that every member holds."""
         if (assignment := self.assignment) is None:
             return ()
         counts = Counter(
-            assignment.locate_segment(name, self.layouts.get(name, 0)) for name in names
+            assignment.locate_segment(name, self._layouts.get(name, 0)) for name in names
         )
         member_count = len(assignment.topology.members)
         return tuple(item for item in counts.items() if item[0].replica_count < member_count)
