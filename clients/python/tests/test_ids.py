@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter
-from typing import Any
+from typing import Any, cast
 
 import numpy
 import pandas
@@ -19,7 +19,7 @@ from mock_servers import PUBLISHED, MockServers
         numpy.array([-1], numpy.int32),
         numpy.array([2**32]),
         numpy.array([1.0]),
-        numpy.ma.array([11, 22], mask=[False, True]),
+        cast(Any, numpy.ma).array([11, 22], mask=[False, True]),
         [1, True],
         "",
         b"11",
