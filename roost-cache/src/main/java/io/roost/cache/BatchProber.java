@@ -31,7 +31,7 @@ public final class BatchProber {
   private static final int MAX_SAMPLE_INTERVAL = 256;
 
   /** The records of a smaller table stay in the CPU's caches anyway. */
-  private static final int MIN_COPIED_ENTRY_COUNT = 64;
+  private static final int MIN_CACHED_ENTRY_COUNT = 64;
 
   private final CacheController controller;
   private final LongAdder hitCount;
@@ -57,23 +57,19 @@ public final class BatchProber {
     }
     PageTable table = cached.table;
     int start = 0;
+    int missCount = 0;
     for (int next = 0; next + MIN_RUN_LENGTH <= count; ) {
       int runEnd = findRunEnd(ids, next, count);
       if (runEnd - next >= MIN_RUN_LENGTH && probeRun(table, ids, next, runEnd, results)) {
-        probeScatteredIds(cached, ids, start, next, results);
+        missCount += probeScatteredIds(cached, ids, start, next, results);
         start = runEnd;
       }
       next = Math.max(runEnd, next + MIN_RUN_LENGTH);
     }
-    probeScatteredIds(cached, ids, start, count, results);
-    if (cached.successor != null) {
-      for (int i = 0; i < count; i++) {
-        results[i] = results[i] == NOT_CACHED ? probeSingly(cached, ids[i]) : results[i];
-      }
-    }
-    int answeredCount = countHits(results, count);
+    missCount += probeScatteredIds(cached, ids, start, count, results);
+    hitCount.add(count - missCount);
     if (isBatch) {
-      cached.newBatchProbeCount += answeredCount;
+      cached.newBatchProbeCount += count - missCount;
     }
   }
 
@@ -94,13 +90,15 @@ public final class BatchProber {
       }
     }
     boolean isValid = controller.store.probeAll(locations, firstKeys, ids, 0, count, results);
+    int missCount = 0;
     for (int i = 0; i < count; i++) {
       if (!isValid || results[i] == NOT_CACHED) {
         CachedVersion cached = controller.index.findVersion(versions[i]);
         results[i] = cached == null ? NOT_CACHED : probeSingly(cached, ids[i]);
+        missCount += results[i] == NOT_CACHED ? 1 : 0;
       }
     }
-    var _ = countHits(results, count);
+    hitCount.add(count - missCount);
   }
 
   /** Returns the end of the ids from {@code start} that share a chunk, or less if they are few. */
@@ -131,26 +129,36 @@ public final class BatchProber {
     return true;
   }
 
-  private void probeScatteredIds(
+  /** Returns the number of misses. */
+  private int probeScatteredIds(
       CachedVersion cached, int[] ids, int start, int end, byte[] results) {
     if (start == end) {
-      return;
+      return 0;
     }
     PageTable table = cached.table;
-    int interval = countProbes(cached, ids, start, end);
-    if (interval > 1 && table.getEntryCount() >= MIN_COPIED_ENTRY_COUNT) {
-      table.locateIdsFromCopy(ids, start, end, firstKeys, locations, controller.clock.getTick());
-      if (controller.store.probeAll(locations, firstKeys, ids, start, end, results)) {
-        return;
+    boolean isBusy = countProbes(cached, ids, start, end) > 1;
+    boolean isValid = false;
+    if (isBusy && table.getEntryCount() >= MIN_CACHED_ENTRY_COUNT) {
+      table.locateIdsThroughCache(
+          ids, start, end, firstKeys, locations, controller.clock.getTick());
+      isValid = controller.store.probeAll(locations, firstKeys, ids, start, end, results);
+      if (!isValid) {
+        table.discardLocationCache();
       }
-      table.discardLocationCopy();
     }
-    table.locateIds(ids, start, end, firstKeys, locations);
-    if (!controller.store.probeAll(locations, firstKeys, ids, start, end, results)) {
-      for (int i = start; i < end; i++) {
+    if (!isValid) {
+      table.locateIds(ids, start, end, firstKeys, locations);
+      isValid = controller.store.probeAll(locations, firstKeys, ids, start, end, results);
+    }
+    boolean hasSuccessor = cached.successor != null;
+    int missCount = 0;
+    for (int i = start; i < end; i++) {
+      if (!isValid || (results[i] == NOT_CACHED && hasSuccessor)) {
         results[i] = probeSingly(cached, ids[i]);
       }
+      missCount += results[i] >> 1;
     }
+    return missCount;
   }
 
   /** Counts one in every few ids that many times, and returns that interval. */
@@ -182,14 +190,5 @@ public final class BatchProber {
     CachedPage page = table.findPage(id >>> 16);
     byte result = page == null ? NOT_CACHED : controller.store.probe(page, id);
     return result == NOT_CACHED ? controller.derivedPages.probe(cached, id) : result;
-  }
-
-  private int countHits(byte[] results, int count) {
-    int answeredCount = count;
-    for (int i = 0; i < count; i++) {
-      answeredCount -= results[i] >> 1;
-    }
-    hitCount.add(answeredCount);
-    return answeredCount;
   }
 }

@@ -2,7 +2,6 @@ package io.roost.cache.index;
 
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
-import io.roost.cache.memory.PageStore;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -34,11 +33,6 @@ public final class PageTable {
   private static final int ENTRY_HEAP_BYTES = FIELD_COUNT * Integer.BYTES + 12;
   private static final int PAGE_HEAP_BYTES = 80;
 
-  private static final int MAX_COPY_AGE_TICKS = 100;
-
-  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-  private record LocationCopy(long[] locations, int tick) {}
-
   private final CachedVersion version;
   private final char[] lastKeys;
   private final int[] entryFirstKeys;
@@ -50,9 +44,7 @@ public final class PageTable {
 
   private final KeySearch search;
 
-  /** Any thread fills it. Its elements are read and written whole, as on every 64-bit JVM. */
-  private volatile @Nullable LocationCopy locationCopy;
-
+  private volatile @Nullable LocationCache locationCache;
   private int recordCount;
 
   /** Creates the table that omits every page. */
@@ -135,34 +127,23 @@ public final class PageTable {
     }
   }
 
-  /**
-   * As {@link #locateIds}, from a dense copy of the locations that a busy table keeps. A copied
-   * location may be outdated, which {@link PageStore#probeAll} detects, or belong to an evicted
-   * page whose bytes are still intact. The copy expires long before a generation can recur.
-   */
-  public void locateIdsFromCopy(
+  /** As {@link #locateIds}, through a {@link LocationCache}. The table must have pages. */
+  public void locateIdsThroughCache(
       int[] ids, int start, int end, int[] firstKeys, long[] locations, int tick) {
-    LocationCopy copy = locationCopy;
-    if (copy == null || tick - copy.tick > MAX_COPY_AGE_TICKS) {
-      copy = new LocationCopy(new long[pages.length], tick);
-      locationCopy = copy;
+    LocationCache cache = locationCache;
+    if (cache == null || cache.isExpired(tick)) {
+      cache = new LocationCache(this, tick);
+      locationCache = cache;
     }
-    long[] copiedLocations = copy.locations;
-    for (int i = start; i < end; i++) {
-      int entry = findEntry(ids[i] >>> 16);
-      firstKeys[i] = getFirstKey(entry);
-      locations[i] = copiedLocations[entry];
-      if (locations[i] == CachedPage.NO_LOCATION) {
-        locations[i] = getLocation(pages[entry]);
-        if (locations[i] != CachedPage.NO_LOCATION) {
-          copiedLocations[entry] = locations[i];
-        }
-      }
-    }
+    cache.locateIds(ids, start, end, firstKeys, locations);
   }
 
-  public void discardLocationCopy() {
-    locationCopy = null;
+  public void discardLocationCache() {
+    locationCache = null;
+  }
+
+  long getLocation(int entry) {
+    return getLocation(pages[entry]);
   }
 
   private static long getLocation(@Nullable CachedPage page) {
@@ -328,7 +309,9 @@ public final class PageTable {
   }
 
   int getHeapBytes() {
-    return lastKeys.length * (ENTRY_HEAP_BYTES + (locationCopy == null ? 0 : Long.BYTES))
+    LocationCache cache = locationCache;
+    return lastKeys.length * ENTRY_HEAP_BYTES
+        + (cache == null ? 0 : cache.getHeapBytes())
         + (recordCount + (emptyPage == null ? 0 : 1)) * PAGE_HEAP_BYTES;
   }
 
