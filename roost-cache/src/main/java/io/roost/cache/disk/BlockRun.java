@@ -18,9 +18,6 @@ record BlockRun(
     int rank) {
   static final long DIRECTORY_POSITION = 1L << Integer.SIZE;
 
-  /** This object and its array element. */
-  static final int HEAP_BYTES = 52;
-
   static long getFirstPosition(int key) {
     return (long) key << Character.SIZE;
   }

@@ -27,6 +27,9 @@ final class BlockStore {
   /** The space that is left to other users of the file system. */
   private static final long MIN_FREE_BYTES = 64 << 20;
 
+  /** Leaves time for a sweep before the first eviction. */
+  private static final double SCARCE_SHARE = 0.85;
+
   private record Damage(SegmentVersion version, BlockRun run) {}
 
   final BlockFiles files;
@@ -56,6 +59,11 @@ final class BlockStore {
 
   int getCapacityBlocks() {
     return capacityBlocks;
+  }
+
+  /** Returns whether eviction is near. */
+  boolean isSpaceScarce() {
+    return index.blocks.getUsedCount() > SCARCE_SHARE * capacityBlocks;
   }
 
   /** Opens the files if necessary, and returns whether that has loaded another index. */

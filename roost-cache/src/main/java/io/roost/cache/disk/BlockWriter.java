@@ -129,7 +129,10 @@ final class BlockWriter {
               range.firstBlock(),
               range.blockCount(),
               0);
-      store.index.addRun(share.id, share.rankRun(run));
+      BlockTable table = store.index.blocks;
+      share
+          .rankRun(run, table, store.isSpaceScarce())
+          .forEach(part -> store.index.addRun(share.id, part));
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,13 @@ final class DiskIndex {
   /** The objects whose runs differ from those in the {@link IndexLog}. */
   final Set<ObjectId> changedObjects = new HashSet<>();
 
-  /** New entries get this {@link StoredObject#sweepNumber}. */
+  /** New entries get this {@link DiskObject#sweepNumber}. */
   byte sweepNumber;
 
-  private final AtomicReferenceArray<@Nullable StoredObject> buckets;
+  /** No run has a lower rank. Whoever visits all runs may raise it. */
+  int lowestRank;
+
+  private final AtomicReferenceArray<@Nullable DiskObject> buckets;
   private final long maxHeapBytes;
   private long heapBytes;
   private volatile int objectCount;
@@ -52,8 +54,8 @@ final class DiskIndex {
     return (double) heapBytes / (double) maxHeapBytes;
   }
 
-  @Nullable StoredObject findObject(ObjectId id) {
-    StoredObject object = buckets.get(getBucket(id.segmentHash()));
+  @Nullable DiskObject findObject(ObjectId id) {
+    DiskObject object = buckets.get(getBucket(id.segmentHash()));
     while (object != null
         && (object.objectHash != id.objectHash() || object.segmentHash != id.segmentHash())) {
       object = object.next;
@@ -62,12 +64,12 @@ final class DiskIndex {
   }
 
   List<BlockRun> getRuns(ObjectId id) {
-    StoredObject object = findObject(id);
+    DiskObject object = findObject(id);
     return object == null ? List.of() : object.getRuns();
   }
 
-  List<StoredObject> listVersions(long segmentHash) {
-    List<StoredObject> versions = new ArrayList<>();
+  List<DiskObject> listVersions(long segmentHash) {
+    List<DiskObject> versions = new ArrayList<>();
     for (var object = buckets.get(getBucket(segmentHash)); object != null; object = object.next) {
       if (object.segmentHash == segmentHash) {
         versions.add(object);
@@ -77,7 +79,7 @@ final class DiskIndex {
   }
 
   /** {@code action} may change or remove the object that it is given. */
-  void forEachObject(Consumer<StoredObject> action) {
+  void forEachObject(Consumer<DiskObject> action) {
     for (int bucket = 0; bucket < buckets.length(); bucket++) {
       for (var object = buckets.get(bucket); object != null; object = object.next) {
         action.accept(object);
@@ -124,20 +126,25 @@ final class DiskIndex {
     changedObjects.add(id);
   }
 
-  /** Replaces each run with a copy that differs at most in its rank. */
-  void rankRuns(StoredObject object, UnaryOperator<BlockRun> ranker) {
-    List<BlockRun> runs = object.getRuns().stream().map(ranker).toList();
-    if (!runs.equals(object.getRuns())) {
-      publishRuns(object.getId(), runs);
+  /** Gives the object's runs the ranks that they have in {@code share}. */
+  void rankRuns(ObjectId id, VersionShare share, boolean isSpaceScarce) {
+    List<BlockRun> runs = getRuns(id);
+    List<BlockRun> ranked = new ArrayList<>();
+    runs.forEach(run -> ranked.addAll(share.rankRun(run, blocks, isSpaceScarce)));
+    if (ranked.size() > runs.size()) {
+      replaceRuns(id, runs, ranked);
+    } else if (!ranked.equals(runs)) {
+      publishRuns(id, ranked);
     }
   }
 
   private void publishRuns(ObjectId id, List<BlockRun> runs) {
     int bucket = getBucket(id.segmentHash());
-    StoredObject old = findObject(id);
-    StoredObject replacement = old == null ? buckets.get(bucket) : old.next;
+    DiskObject old = findObject(id);
+    DiskObject replacement = old == null ? buckets.get(bucket) : old.next;
     if (!runs.isEmpty()) {
-      var object = new StoredObject(id, runs);
+      var object = new DiskObject(id, runs);
+      runs.forEach(run -> lowestRank = Math.min(lowestRank, run.rank()));
       object.next = replacement;
       object.sweepNumber = old == null ? sweepNumber : old.sweepNumber;
       object.isRetiring = old != null && old.isRetiring;
@@ -148,7 +155,7 @@ final class DiskIndex {
     heapBytes -= old == null ? 0 : old.getHeapBytes();
     int previousCount = objectCount;
     objectCount = previousCount + (runs.isEmpty() ? 0 : 1) - (old == null ? 0 : 1);
-    StoredObject previous = old == null ? null : buckets.get(bucket);
+    DiskObject previous = old == null ? null : buckets.get(bucket);
     while (previous != null && !Objects.equals(previous.next, old)) {
       previous = previous.next;
     }

@@ -32,7 +32,7 @@ public record DiskSettings(
 
   /** At least twice what the records of a full index take. */
   long getMaxLogBytes() {
-    return Math.min(limitBytes / 32, limitBytes / 256 + 2 * indexBytes);
+    return Math.min(limitBytes / 32, limitBytes / 256 + 3 * indexBytes);
   }
 
   int getMaxBlockCount() {

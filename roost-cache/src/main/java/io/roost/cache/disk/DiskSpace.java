@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /** Frees blocks and index entries by rank. Confined to the filler's thread. */
@@ -16,9 +17,6 @@ final class DiskSpace {
   private final BlockStore store;
   private final DiskIndex index;
 
-  /** No run has a lower rank. */
-  private int lowestRank;
-
   DiskSpace(BlockStore store) {
     this.store = store;
     index = store.index;
@@ -31,15 +29,13 @@ final class DiskSpace {
 
   /** Evicts runs that rank well below {@code rank}, and returns whether the new blocks fit. */
   boolean freeBlocks(int blockCount, int rank) {
-    while (lowestRank <= rank - EVICTION_MARGIN) {
+    while (index.lowestRank <= rank - EVICTION_MARGIN) {
       if (hasSpace(blockCount, 0)) {
         return true;
       }
-      evictRuns(blockCount, lowestRank);
+      evictRuns(blockCount, index.lowestRank);
     }
-    boolean fits = hasSpace(blockCount, RESERVED_SHARE);
-    lowestRank = fits ? Math.min(lowestRank, rank) : lowestRank;
-    return fits;
+    return hasSpace(blockCount, RESERVED_SHARE);
   }
 
   private boolean hasSpace(int blockCount, double freeShare) {
@@ -48,15 +44,16 @@ final class DiskSpace {
   }
 
   private void evictRuns(int blockCount, int maxRank) {
-    lowestRank = Integer.MAX_VALUE;
+    var keptRanks = new IntSummaryStatistics();
     index.forEachObject(object -> {
       for (BlockRun run : object.getRuns()) {
         if (run.rank() <= maxRank && !hasSpace(blockCount, EVICTED_SHARE)) {
           index.replaceRuns(object.getId(), List.of(run), List.of());
         } else {
-          lowestRank = Math.min(lowestRank, run.rank());
+          keptRanks.accept(run.rank());
         }
       }
     });
+    index.lowestRank = keptRanks.getMin();
   }
 }

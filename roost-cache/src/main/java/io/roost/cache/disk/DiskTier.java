@@ -111,7 +111,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
 
   @Override
   public boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey) {
-    StoredObject object = findObject(version, probeReads);
+    DiskObject object = findObject(version, probeReads);
     return object != null
         && object.holdsKeys(
             Math.max(firstKey, version.object().firstKey()),
@@ -120,7 +120,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
 
   @Override
   public @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck) {
-    StoredObject object = findObject(version, probeReads);
+    DiskObject object = findObject(version, probeReads);
     if (object == null) {
       return null;
     }
@@ -134,10 +134,10 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     readBytes.add((long) blockCount * DiskBlock.LENGTH);
     int probedCount = object.probedBlockCount + blockCount;
     var opening = new DirectoryRequest(version, CachedVersion.isReadWhole(version), Priority.CHECK);
-    boolean isWorthOpening = probedCount > BlockWriter.countBlocks(opening.getLength());
-    object.probedBlockCount = (char) (isWorthOpening ? 0 : probedCount);
+    boolean hasPaid = probedCount > BlockWriter.countBlocks(opening.getLength());
+    object.probedBlockCount = (char) (hasPaid ? 0 : probedCount);
     probeReads.submitReads(probe.parts, isCheck);
-    return new Lookup(probe.result, isWorthOpening);
+    return new Lookup(probe.result, hasPaid && RangeRead.isHeldBy(object, opening));
   }
 
   /** Returns a source that prefers the disk to {@code fallback}. */
@@ -193,11 +193,11 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
   }
 
   private boolean holdsBytes(RangeRequest request) {
-    StoredObject object = findObject(request.version(), rangeReads);
+    DiskObject object = findObject(request.version(), rangeReads);
     return object != null && RangeRead.isHeldBy(object, request);
   }
 
-  private @Nullable StoredObject findObject(SegmentVersion version, ReadPool<?> pool) {
+  private @Nullable DiskObject findObject(SegmentVersion version, ReadPool<?> pool) {
     return pool.isBypassed() ? null : store.index.findObject(ObjectId.of(version));
   }
 

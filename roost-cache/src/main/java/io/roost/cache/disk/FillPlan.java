@@ -1,7 +1,6 @@
 package io.roost.cache.disk;
 
 import io.roost.cache.disk.FillQueue.Candidate;
-import io.roost.cache.index.CachedVersion;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
@@ -28,6 +27,7 @@ final class FillPlan {
   private record Retirement(ObjectId id, String segment, long deadlineNanos) {}
 
   final DiskSpace space;
+  private final BlockStore store;
   private final DiskIndex index;
   private final FillEnvironment environment;
   private final RateTable rates;
@@ -48,12 +48,17 @@ final class FillPlan {
 
   private Placement placement = Assignment.EMPTY.target();
   private boolean hasRanks;
+
+  /** At the start of the last sweep. */
+  private boolean wasSpaceScarce;
+
   private boolean isCatalogAvailable = true;
 
   FillPlan(BlockStore store, FillEnvironment environment, RateTable rates, LongSupplier nanoClock) {
     this.environment = environment;
     this.rates = rates;
     this.nanoClock = nanoClock;
+    this.store = store;
     index = store.index;
     space = new DiskSpace(store);
     schedule = new SweepSchedule(nanoClock.getAsLong());
@@ -67,17 +72,16 @@ final class FillPlan {
   }
 
   FillQueue getQueue(VersionShare share) {
-    return CachedVersion.isReadWhole(share.version) ? smallObjects : largeObjects;
+    return share.isSmall() ? smallObjects : largeObjects;
   }
 
-  /** Returns the best queue that may start a read. Standby copies wait for all replicas. */
+  /** Returns the best queue that may start a read. What ranks below all replicas waits for them. */
   @Nullable FillQueue selectQueue() {
     int bestRank = Math.max(smallObjects.getBestRank(), largeObjects.getBestRank());
+    int minRank = bestRank >= VersionShare.MIN_REPLICA_RANK ? VersionShare.MIN_REPLICA_RANK : 1;
     return queues.stream()
-        .filter(queue ->
-            queue.canStartRead() && VersionShare.haveSameRole(queue.getBestRank(), bestRank))
+        .filter(queue -> queue.canStartRead() && queue.getBestRank() >= minRank)
         .max(Comparator.comparingInt(FillQueue::getBestRank))
-        .filter(queue -> queue.getBestRank() > 0)
         .orElse(null);
   }
 
@@ -107,13 +111,15 @@ final class FillPlan {
       return false;
     }
     followPlacement(target);
-    if (queues.stream().anyMatch(FillQueue::needsSweep)) {
+    if (queues.stream().anyMatch(FillQueue::needsSweep)
+        || (store.isSpaceScarce() && !wasSpaceScarce)) {
       schedule.requestSweep();
     }
     long startNanos = nanoClock.getAsLong();
     if (sweptSegment == null && schedule.tryStartSweep(startNanos)) {
       sweptSegment = "";
       queues.forEach(FillQueue::startSweep);
+      wasSpaceScarce = store.isSpaceScarce();
       index.sweepNumber++;
       rates.decayRates();
     }
@@ -184,8 +190,8 @@ final class FillPlan {
   }
 
   /** Returns the segment's other objects on disk that a change set could start from. */
-  List<StoredObject> listBases(VersionShare share) {
-    List<StoredObject> objects = index.listVersions(share.id.segmentHash());
+  List<DiskObject> listBases(VersionShare share) {
+    List<DiskObject> objects = index.listVersions(share.id.segmentHash());
     objects.removeIf(object -> object.isRetiring || object.objectHash == share.id.objectHash());
     return objects;
   }
@@ -209,22 +215,23 @@ final class FillPlan {
   }
 
   private void considerShare(VersionShare share, boolean isNewVersion) {
-    StoredObject stored = index.findObject(share.id);
+    DiskObject stored = index.findObject(share.id);
     Role role = share.findIncompleteRole(stored);
-    for (StoredObject object : index.listVersions(share.id.segmentHash())) {
+    for (DiskObject object : index.listVersions(share.id.segmentHash())) {
       object.sweepNumber = index.sweepNumber;
-      index.rankRuns(object, share::rankRun);
+      index.rankRuns(object.getId(), share, store.isSpaceScarce());
     }
-    if (role == Role.NONE || CachedVersion.isReadWhole(share.version)) {
+    if (role == Role.NONE || share.isSmall()) {
       retireBases(share);
     }
     if (role != Role.NONE) {
       getQueue(share)
-          .addCandidate(new Candidate(share.getRank(role), share.version.segment(), isNewVersion));
+          .addCandidate(
+              new Candidate(share.getLoadRank(role), share.version.segment(), isNewVersion));
     }
   }
 
-  private void retireObject(StoredObject object, String segment) {
+  private void retireObject(DiskObject object, String segment) {
     if (!object.isRetiring) {
       object.isRetiring = true;
       retirements.add(

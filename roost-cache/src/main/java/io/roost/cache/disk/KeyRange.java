@@ -33,7 +33,7 @@ record KeyRange(int firstKey, int lastKey, List<PageEntry> pages) {
   }
 
   /** Returns the chunk keys that {@code object} holds completely. */
-  static BitSet listHeldKeys(@Nullable StoredObject object) {
+  static BitSet listHeldKeys(@Nullable DiskObject object) {
     var keys = new BitSet();
     long firstPosition = 0;
     long endPosition = 0;

@@ -30,7 +30,7 @@ final class Probe {
   private final AtomicInteger endedPartCount = new AtomicInteger();
 
   /** Plans the reads. Without any, the result is complete. */
-  Probe(BlockStore store, SegmentVersion version, StoredObject object, int[] sortedIds) {
+  Probe(BlockStore store, SegmentVersion version, DiskObject object, int[] sortedIds) {
     this.store = store;
     this.version = version;
     ids = sortedIds;

@@ -29,7 +29,7 @@ final class RangeRead extends ReadPool.Read {
     this.destination = destination;
   }
 
-  static boolean isHeldBy(StoredObject object, RangeRequest request) {
+  static boolean isHeldBy(DiskObject object, RangeRequest request) {
     var descriptor = request.version().object();
     return switch (request) {
       case PageRequest pages ->

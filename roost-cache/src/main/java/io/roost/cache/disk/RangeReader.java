@@ -101,7 +101,7 @@ final class RangeReader {
       long readAheadPosition,
       BlockVisitor visitor)
       throws IOException {
-    StoredObject object = store.index.findObject(ObjectId.of(version));
+    DiskObject object = store.index.findObject(ObjectId.of(version));
     for (long position = firstPosition; position <= lastPosition; ) {
       BlockRun run = object == null ? null : object.findRun(position);
       if (run == null) {

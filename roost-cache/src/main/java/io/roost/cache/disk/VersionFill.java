@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
-import io.roost.cache.index.CachedVersion;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
@@ -69,8 +68,8 @@ final class VersionFill {
 
   void startFirstReads() {
     var object = share.version.object();
-    StoredObject stored = filler.store.index.findObject(share.id);
-    boolean isSmall = CachedVersion.isReadWhole(share.version);
+    DiskObject stored = filler.store.index.findObject(share.id);
+    boolean isSmall = share.isSmall();
     boolean hasBase = stored == null && !isSmall && !filler.plan.listBases(share).isEmpty();
     boolean isWhole =
         isSmall

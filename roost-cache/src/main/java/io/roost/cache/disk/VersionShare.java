@@ -6,16 +6,33 @@ import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
 import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** This reader's roles in one version, and what they are worth on disk. */
 final class VersionShare {
-  /** Ranks within a role. Two of them are a factor of 2 in hits per byte. */
-  private static final int ROLE_RANK_COUNT = 128;
+  /** Two ranks are a factor of 2 in hits per byte. Data without a role has the lower half. */
+  private static final int HALF_RANK_COUNT = 128;
 
-  /** The rank within a role of one hit per second and byte. */
+  /** The rank within a half of one hit per second and byte. */
   private static final int RANK_OF_ONE = 96;
+
+  /** A standby copy is read only after a failure, and counts as this many times fewer hits. */
+  private static final int STANDBY_DISCOUNT = 16;
+
+  /**
+   * Added to a replica's hits per second and byte, because a campaign may start on any segment. It
+   * exceeds the value of any standby copy without checks.
+   */
+  private static final double PRIOR_REPLICA_VALUE = 1.0 / (4 << 20);
+
+  /** Every replica has at least this rank. */
+  static final int MIN_REPLICA_RANK = HALF_RANK_COUNT + convertToRank(PRIOR_REPLICA_VALUE);
+
+  /** A shorter run frees too little to be worth more entries in the index. */
+  private static final int MIN_SPLIT_BLOCKS = 4;
 
   /** Added to every rate, so that segments without checks are ranked too, smallest first. */
   private static final double PRIOR_PROBE_RATE = 0.01;
@@ -24,57 +41,82 @@ final class VersionShare {
   final ObjectId id;
   private final ObjectDescriptor object;
   private final SegmentRoles roles;
-  private final int valueRank;
+  private final double hitsPerByte;
 
   VersionShare(SegmentVersion version, LocalAssignment assignment, RateTable rates) {
     this.version = version;
     id = ObjectId.of(version);
     object = version.object();
     roles = assignment.getRoles(version.segment(), version.chooseLayout());
-    double hitsPerByte =
+    hitsPerByte =
         (rates.getRate(id.segmentHash()) + PRIOR_PROBE_RATE)
             / roles
                 .getTarget()
                 .estimateCopyCount(object.length(), object.lastKey() - object.firstKey() + 1)
             / Math.max(DiskBlock.LENGTH, object.length());
-    valueRank =
-        Math.clamp(
-            RANK_OF_ONE + Math.getExponent(hitsPerByte * hitsPerByte), 0, ROLE_RANK_COUNT - 1);
   }
 
-  /**
-   * Returns the order of loading and eviction. Every replica outranks every standby copy, which is
-   * read only after a failure. What this reader no longer has a role in ranks last.
-   */
+  /** Returns the order of eviction. */
   int getRank(Role role) {
     return switch (role) {
-      case REPLICA -> 3 * ROLE_RANK_COUNT + valueRank;
-      case STANDBY -> 2 * ROLE_RANK_COUNT + valueRank;
-      case NONE -> valueRank;
+      case REPLICA -> HALF_RANK_COUNT + convertToRank(hitsPerByte + PRIOR_REPLICA_VALUE);
+      case STANDBY -> HALF_RANK_COUNT + convertToRank(hitsPerByte / STANDBY_DISCOUNT);
+      case NONE -> convertToRank(hitsPerByte);
     };
   }
 
-  static boolean haveSameRole(int rank, int otherRank) {
-    return rank / ROLE_RANK_COUNT == otherRank / ROLE_RANK_COUNT;
+  /**
+   * Returns the order of loading. A small object may have replicas for several id ranges, and all
+   * but that of the first range load it late, so that they find it on that reader's disk.
+   */
+  int getLoadRank(Role role) {
+    return role == Role.REPLICA && isSmall() && getRole(0, object.firstKey()) != Role.REPLICA
+        ? Math.max(MIN_REPLICA_RANK, getRank(Role.STANDBY))
+        : getRank(role);
   }
 
-  BlockRun rankRun(BlockRun run) {
-    return run.withRank(
-        getRank(
-            run.holdsIds() && !CachedVersion.isReadWhole(version)
-                ? getRole(BlockRun.getKey(run.firstPosition()), BlockRun.getKey(run.lastPosition()))
-                : getStrongestRole()));
+  /** Returns whether the object is read and written whole. */
+  boolean isSmall() {
+    return CachedVersion.isReadWhole(version);
   }
 
-  Role getStrongestRole() {
+  /**
+   * Ranks a run. If space is scarce, a small object's run is split by role, so that eviction frees
+   * the ids that other readers answer, although this reader can then no longer restore its pages.
+   */
+  List<BlockRun> rankRun(BlockRun run, BlockTable table, boolean isSpaceScarce) {
+    int firstKey = Math.max(BlockRun.getKey(run.firstPosition()), object.firstKey());
+    int lastKey = Math.min(BlockRun.getKey(run.lastPosition()), object.lastKey());
+    if (!run.holdsIds()) {
+      return List.of(run.withRank(getRank(isSmall() ? getWeakestRole() : getStrongestRole())));
+    } else if (!isSmall() || !isSpaceScarce || run.blockCount() < MIN_SPLIT_BLOCKS) {
+      return List.of(run.withRank(getRank(getRole(firstKey, lastKey))));
+    }
+    List<BlockRun> parts = new ArrayList<>();
+    long position = run.firstPosition();
+    Role role = getRole(firstKey, firstKey);
+    for (int key = firstKey; key <= lastKey; key = roles.getLastKey(key) + 1) {
+      Role nextRole = roles.getRole(key, key);
+      if (nextRole != role) {
+        long end = BlockRun.getFirstPosition(key);
+        parts.add(table.clipRun(run, position, end - 1).withRank(getRank(role)));
+        position = end;
+        role = nextRole;
+      }
+    }
+    parts.add(table.clipRun(run, position, Long.MAX_VALUE).withRank(getRank(role)));
+    return parts;
+  }
+
+  private Role getStrongestRole() {
     return getRole(object.firstKey(), object.lastKey());
   }
 
   /** Returns the strongest role that lacks bytes on disk, or {@code NONE}. */
-  Role findIncompleteRole(@Nullable StoredObject stored) {
+  Role findIncompleteRole(@Nullable DiskObject stored) {
     if (object.cardinality() == 0) {
       return Role.NONE;
-    } else if (stored == null || !stored.holdsDirectory(object)) {
+    } else if (stored == null || (!isSmall() && !stored.holdsDirectory(object))) {
       return getStrongestRole();
     }
     Role incomplete = Role.NONE;
@@ -96,6 +138,19 @@ final class VersionShare {
       }
     }
     return keys;
+  }
+
+  private Role getWeakestRole() {
+    Role weakest = Role.REPLICA;
+    for (int key = object.firstKey(); key <= object.lastKey(); key = roles.getLastKey(key) + 1) {
+      Role role = roles.getRole(key, key);
+      weakest = role.compareTo(weakest) > 0 ? role : weakest;
+    }
+    return weakest;
+  }
+
+  private static int convertToRank(double value) {
+    return Math.clamp(RANK_OF_ONE + (long) Math.getExponent(value * value), 0, HALF_RANK_COUNT - 1);
   }
 
   private int getPartitionEnd(int key) {

@@ -31,9 +31,9 @@ public interface LocalDisk {
    *
    * @param answers never fails, and has {@link PageStore#NOT_CACHED} for what the disk did not
    *     answer
-   * @param isWorthOpening whether the version's probes have read as many bytes as reading its
-   *     directory takes, since this was last true. Opening it then at most doubles the disk's
-   *     reads.
+   * @param isWorthOpening whether the directory is on disk, and the version's probes have read as
+   *     many bytes as reading its directory takes, since this was last true. Opening it then at
+   *     most doubles the disk's reads.
    */
   record Lookup(CompletableFuture<byte[]> answers, boolean isWorthOpening) {}
 

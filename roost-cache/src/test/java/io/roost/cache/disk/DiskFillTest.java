@@ -8,6 +8,7 @@ import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.PartitionScheme;
 import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,7 +92,7 @@ final class DiskFillTest {
   }
 
   @Test
-  void standbyCopiesNeverDisplaceReplicas() {
+  void standbyCopiesWithoutChecksRankBelowAllReplicas() {
     List<SegmentVersion> versions =
         IntStream.range(0, 20).mapToObj(i -> disk.publishSegment("segment-" + i, 256)).toList();
     disk.assignment = DiskFixture.createAssignment(2);
@@ -106,6 +107,44 @@ final class DiskFillTest {
         .allMatch(version -> disk.countMisses(version) == 0);
     assertThat(disk.countMisses(standbyCopies.getLast())).isZero();
     assertThat(standbyCopies).anyMatch(version -> !disk.hasObject(version));
+  }
+
+  @Test
+  void aHotStandbyCopyDisplacesAReplicaWithoutChecks() {
+    List<SegmentVersion> versions =
+        IntStream.range(0, 20).mapToObj(i -> disk.publishSegment("segment-" + i, 256)).toList();
+    disk.assignment = DiskFixture.createAssignment(2);
+    disk.startTier(MIB);
+    SegmentVersion standbyCopy =
+        versions.stream()
+            .filter(version -> listRequests(version, Role.REPLICA).isEmpty())
+            .findAny()
+            .orElseThrow();
+    disk.setRate(standbyCopy.segment(), 100);
+    disk.runNextSweep();
+
+    assertThat(disk.countMisses(standbyCopy)).isZero();
+  }
+
+  @Test
+  void aFullDiskKeepsOnlyItsOwnIdsOfSmallObjectsThatSpanManyReaders() {
+    var ids = RoaringBitmap.bitmapOf(IntStream.range(0, 60_000).map(i -> i * 1100).toArray());
+    List<SegmentVersion> versions =
+        IntStream.range(0, 40).mapToObj(i -> disk.publishIds("tenant-" + i, ids)).toList();
+    disk.assignment =
+        DiskFixture.createAssignment(9, new PartitionScheme(0, 16 + 6, 18).withLocalSpan(1024));
+    var roles = disk.assignment.getRoles("tenant-0", versions.getFirst().chooseLayout());
+    int[] ownIds =
+        ids.stream().filter(id -> roles.getRole(id >>> 16, id >>> 16) == Role.REPLICA).toArray();
+    disk.startTier(2 * MIB);
+    // Each read reserves its whole object, so a disk this small fills in several rounds.
+    IntStream.range(0, 20).forEach(_ -> disk.runNextSweep());
+
+    assertThat(ownIds).isNotEmpty();
+    assertThat(versions).allMatch(version -> disk.countUnansweredIds(version, ownIds) == 0);
+    disk.storeReadCount.set(0);
+    IntStream.range(0, 3).forEach(_ -> disk.runNextSweep());
+    assertThat(disk.storeReadCount).hasValue(0);
   }
 
   @Test

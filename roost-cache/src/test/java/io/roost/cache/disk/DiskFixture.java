@@ -21,7 +21,10 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.ChangeIndex;
 import io.roost.storage.metadata.ChangeRecord;
@@ -88,11 +91,17 @@ final class DiskFixture implements PageSource, AutoCloseable {
 
   /** Returns the first reader's view of a fleet with partitions of 1 MiB. */
   static LocalAssignment createAssignment(int readerCount) {
+    return createAssignment(readerCount, PartitionScheme.create(32 * MIB, 1 << 16));
+  }
+
+  static LocalAssignment createAssignment(int readerCount, PartitionScheme scheme) {
     List<Member> members =
         IntStream.rangeClosed(1, readerCount)
             .mapToObj(index -> new Member("reader-" + index, new HostPort("127.0.0.1", index)))
             .toList();
-    return new LocalAssignment(Assignment.createDefault(members, 32 * MIB), members.getFirst());
+    return new LocalAssignment(
+        Assignment.of(0, new Placement(Topology.EMPTY.withMembers(members, scheme), Map.of())),
+        members.getFirst());
   }
 
   /** Starts a tier on the directory, after stopping the previous one, and lets it fill. */
