@@ -162,7 +162,8 @@ public final class FillServer {
     }
   }
 
-  private boolean isCached(RangeRequest part) {
+  /** The disk's fill asks for pages that memory already has. */
+  boolean isCached(RangeRequest part) {
     List<PageEntry> pages = findPages(part);
     return pages != null
         && pages.stream().allMatch(page -> cache.hasPage(part.version(), page.firstKey()));

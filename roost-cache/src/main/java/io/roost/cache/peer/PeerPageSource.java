@@ -72,6 +72,7 @@ public final class PeerPageSource implements PageSource {
     List<Transfer> transfers = planTransfers(request, true);
     SharedStoreReads.Read read =
         transfers.stream().anyMatch(Transfer::hasPeer)
+                || (request instanceof PageRequest && server.isCached(request))
             ? null
             : server.reads.addReadIfDisjoint(request);
     if (read != null) {

@@ -81,6 +81,16 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void theFirstReplicaFillsItsDiskFromItsOwnMemory() {
+    var fleet = new FillFleet(1, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    Reader reader = fleet.readers.getFirst();
+    reader.cacheReplicatedPages();
+
+    fleet.assertResult(SCAN, reader.source.readRange(SCAN));
+    assertThat(fleet.storeBytes).isZero();
+  }
+
+  @Test
   void aJoiningReaderReadsNothingFromTheStore() {
     var fleet = new FillFleet(2, THREE_BY_RANGE, RETAINED_BYTES, 1);
     Reader former = fleet.readers.getFirst();
