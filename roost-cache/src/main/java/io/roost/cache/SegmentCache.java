@@ -10,7 +10,6 @@ import io.roost.cache.load.ReadCost;
 import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.EvictionQueue;
-import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LocalAssignment;
@@ -142,24 +141,13 @@ public final class SegmentCache {
    * Answers many probes that missed, with one store read for nearby pages.
    *
    * @param sortedIds in unsigned order
-   * @param maxReadCount limits the reads in flight, of which a long one counts as several
    */
-  public CompletableFuture<boolean[]> loadAll(
-      SegmentVersion version, int[] sortedIds, int maxReadCount) {
+  public CompletableFuture<boolean[]> loadAll(SegmentVersion version, int[] sortedIds) {
     missCount.add(sortedIds.length);
     return controller.diskLoader.loadAll(
         version,
         sortedIds,
         ids -> submit(result -> controller.batchLoader.startLoad(version, ids, result)));
-  }
-
-  public CompletableFuture<Boolean> load(SegmentVersion version, int id, RequestContext context) {
-    return load(version, id);
-  }
-
-  public CompletableFuture<boolean[]> loadAll(
-      SegmentVersion version, int[] sortedIds, RequestContext context) {
-    return loadAll(version, sortedIds, 128);
   }
 
   /** Estimates what a {@link #load} of {@code id} would cost now. Takes no lock. */

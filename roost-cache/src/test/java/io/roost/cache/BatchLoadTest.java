@@ -49,7 +49,7 @@ class BatchLoadTest {
                 .toArray();
         boolean[] expected = new boolean[ids.length];
         IntStream.range(0, ids.length).forEach(i -> expected[i] = members.contains(ids[i]));
-        assertThat(loadAll(version, ids, 1 << random.nextInt(8)).resultNow())
+        assertThat(loadAll(version, ids).resultNow())
             .as("seed %d, round %d", seed, round)
             .isEqualTo(expected);
         fixture.runMaintenance();
@@ -60,14 +60,14 @@ class BatchLoadTest {
   @Test
   void readsAdjacentPagesTogether() {
     SegmentVersion version = addLargeObject();
-    assertThat(loadAll(version, listMultiples(400_000), 128).resultNow()).containsOnly(true);
+    assertThat(loadAll(version, listMultiples(400_000)).resultNow()).containsOnly(true);
     assertThat(fixture.readBytes / fixture.readCount).isGreaterThan(128 << 10);
   }
 
   @Test
   void readsOnlyThePagesOfDistantIds() {
     SegmentVersion version = addLargeObject();
-    assertThat(loadAll(version, listMultiples(200_000_000), 128).resultNow()).containsOnly(true);
+    assertThat(loadAll(version, listMultiples(200_000_000)).resultNow()).containsOnly(true);
     assertThat(fixture.readBytes - fixture.cache.getStatistics().prefetchedBytes())
         .isLessThan(version.object().length() / 2);
   }
@@ -88,8 +88,8 @@ class BatchLoadTest {
     Queue<Runnable> reads = new ArrayDeque<>();
     fixture.readExecutor = reads::add;
     List<CompletableFuture<boolean[]>> large =
-        versions.stream().map(version -> loadAll(version, listMultiples(400_000), 0)).toList();
-    var small = loadAll(versions.getLast(), new int[] {2_000_000_000}, 0);
+        versions.stream().map(version -> loadAll(version, listMultiples(400_000))).toList();
+    var small = loadAll(versions.getLast(), new int[] {2_000_000_000});
     while (!small.isDone()) {
       reads.remove().run();
       fixture.runTasks();
@@ -111,7 +111,7 @@ class BatchLoadTest {
     for (int batch = 0; batch < batchCount; batch++) {
       for (SegmentVersion version : versions) {
         int[] ids = random.ints(idCount, 0, 4_000_000).sorted().map(i -> i * 1000).toArray();
-        results.add(fixture.cache.loadAll(version, ids, 0));
+        results.add(fixture.cache.loadAll(version, ids));
       }
     }
     fixture.runTasks();
@@ -123,12 +123,12 @@ class BatchLoadTest {
   void failsOnACorruptPageOrAStoreFailure() {
     SegmentVersion version = addLargeObject();
     fixture.readError = ErrorCode.STORE_UNAVAILABLE;
-    assertThat(getErrorCode(loadAll(version, listMultiples(400_000), 8)))
+    assertThat(getErrorCode(loadAll(version, listMultiples(400_000))))
         .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
 
     fixture.readError = null;
     fixture.objects.get(version.getObjectKey())[version.object().length() / 2] ^= 1;
-    assertThat(getErrorCode(loadAll(version, listMultiples(400_000), 8)))
+    assertThat(getErrorCode(loadAll(version, listMultiples(400_000))))
         .isEqualTo(ErrorCode.CORRUPT_DATA);
   }
 
@@ -144,7 +144,7 @@ class BatchLoadTest {
     fixture.readExecutor = delayedReads::add;
     var check = fixture.cache.load(version, 1000);
     List<WeakReference<?>> cancelled = startAndCancelRequests(version);
-    var batch = loadAll(version, new int[] {1000, 1001}, 1);
+    var batch = loadAll(version, new int[] {1000, 1001});
     fixture.runMaintenance();
     System.gc();
 
@@ -172,7 +172,7 @@ class BatchLoadTest {
   /** Returns references to the ids of a batch and to the future of a check. */
   private List<WeakReference<?>> startAndCancelRequests(SegmentVersion version) {
     int[] ids = {1000, 2000};
-    var batch = fixture.cache.loadAll(version, ids, 1);
+    var batch = fixture.cache.loadAll(version, ids);
     var check = fixture.cache.load(version, 1000);
     fixture.runTasks();
     batch.cancel(false);
@@ -192,9 +192,8 @@ class BatchLoadTest {
     return RoostException.from(result.exceptionNow()).getCode();
   }
 
-  private CompletableFuture<boolean[]> loadAll(
-      SegmentVersion version, int[] ids, int maxReadCount) {
-    CompletableFuture<boolean[]> result = fixture.cache.loadAll(version, ids, maxReadCount);
+  private CompletableFuture<boolean[]> loadAll(SegmentVersion version, int[] ids) {
+    CompletableFuture<boolean[]> result = fixture.cache.loadAll(version, ids);
     fixture.runTasks();
     return result;
   }

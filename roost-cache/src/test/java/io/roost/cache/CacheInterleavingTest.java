@@ -108,7 +108,7 @@ class CacheInterleavingTest {
         int[] ids = random.longs(20, 0, 1L << 32).sorted().mapToInt(id -> (int) id).toArray();
         requests.add(
             cache
-                .loadAll(version, ids, 4)
+                .loadAll(version, ids)
                 .thenAccept(members ->
                     assertThat(IntStream.range(0, ids.length))
                         .allMatch(i -> members[i] == expected.contains(ids[i]))));

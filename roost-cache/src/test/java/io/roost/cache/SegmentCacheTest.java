@@ -27,14 +27,14 @@ class SegmentCacheTest {
     var fixture = new CacheFixture(8 << 20, 1 << 20);
     SegmentVersion version = fixture.addObject("s", 1, MULTIPLES_OF_1000);
     int[] ids = IntStream.range(0, 1500).map(i -> i * 1_000_000).toArray();
-    var _ = fixture.cache.loadAll(version, ids, 4);
+    var _ = fixture.cache.loadAll(version, ids);
     fixture.runTasks();
     assertThat(fixture.cache.probe(version, ids[1000])).isEqualTo(SegmentCache.PRESENT);
 
     // Unlike SegmentCache.setMemoryLimit, this leaves the pages cached at the start of each task.
     fixture.cache.controller.store.releaseMemory(0);
     assertThat(fixture.cache.probe(version, ids[1000])).isEqualTo(SegmentCache.NOT_CACHED);
-    CompletableFuture<boolean[]> members = fixture.cache.loadAll(version, ids, 4);
+    CompletableFuture<boolean[]> members = fixture.cache.loadAll(version, ids);
     assertThat(fixture.checkId(version, ids[1000])).isTrue();
     assertThat(members.resultNow()).containsOnly(true);
 

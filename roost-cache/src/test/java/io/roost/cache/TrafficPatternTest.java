@@ -76,7 +76,7 @@ class TrafficPatternTest {
     for (int i = 0; i < 30; i++) {
       int[] ids = random.ints(10_000, 0, IDS.length).sorted().map(rank -> IDS[rank]).toArray();
       CompletableFuture<boolean[]> members =
-          fixture.cache.loadAll(fixture.copyObject("cold-" + i, 1, cold), ids, 64);
+          fixture.cache.loadAll(fixture.copyObject("cold-" + i, 1, cold), ids);
       runTick();
       assertThat(members.resultNow()).containsOnly(true);
     }
@@ -87,7 +87,7 @@ class TrafficPatternTest {
   void segmentThatBatchesKeepProbingBecomesHot() {
     for (int i = 0; i < 50; i++) {
       int[] ids = random.ints(1000, 0, IDS.length).sorted().map(rank -> IDS[rank]).toArray();
-      var _ = fixture.cache.loadAll(cold, ids, 64);
+      var _ = fixture.cache.loadAll(cold, ids);
       runTick();
     }
     assertThat(fixture.listCachedKeys(cold))

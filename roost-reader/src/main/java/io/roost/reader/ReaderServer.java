@@ -12,10 +12,9 @@ import io.roost.cache.load.StorePageSource;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
-import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.Overload;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
 import io.roost.query.memory.MemoryMonitor;
@@ -318,8 +317,7 @@ public final class ReaderServer implements AutoCloseable {
             new ArrayBlockingQueue<>(BACKGROUND_QUEUE_SIZE),
             Thread.ofPlatform().name("roost-background").daemon().factory(),
             (_, _) -> {
-              throw new RoostException(
-                  ErrorCode.OVERLOADED,
+              throw Overload.createRefusal(
                   "More than " + BACKGROUND_QUEUE_SIZE + " listing and status requests are queued");
             });
     closeActions.push(executor::shutdownNow);

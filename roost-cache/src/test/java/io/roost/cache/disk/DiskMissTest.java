@@ -7,9 +7,6 @@ import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.ReadCost;
 import io.roost.cache.memory.PageArena;
-import io.roost.protocol.Deadline;
-import io.roost.protocol.RequestClass;
-import io.roost.protocol.RequestContext;
 import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
@@ -24,8 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The memory cache above a disk. The test's thread is the cache thread. */
 @Timeout(60)
 final class DiskMissTest {
-  private static final RequestContext CONTEXT =
-      new RequestContext(Deadline.createUnlimited(0), RequestClass.CHECK, 1);
 
   @AutoClose private final DiskFixture disk;
   private final BlockingQueue<Runnable> cacheTasks = new LinkedBlockingQueue<>();
@@ -41,7 +36,7 @@ final class DiskMissTest {
     SegmentCache cache = startCache(8 * MIB);
 
     assertThat(cache.getReadCost(version, 1)).isEqualTo(ReadCost.DISK);
-    assertThat(cache.load(version, 1, CONTEXT).join()).isTrue();
+    assertThat(cache.load(version, 1).join()).isTrue();
     cache.runMaintenance();
     assertThat(runUntilDone(cache.drainLoad()))
         .singleElement()
@@ -53,7 +48,7 @@ final class DiskMissTest {
   void movesAPageThatKeepsMissingToMemory() throws InterruptedException {
     SegmentCache cache = startCache(8 * MIB);
     for (int id = 0; cache.probe(version, 1) == SegmentCache.NOT_CACHED; id++) {
-      assertThat(runUntilDone(cache.load(version, id, CONTEXT)))
+      assertThat(runUntilDone(cache.load(version, id)))
           .isEqualTo(disk.getIds(version).contains(id));
       cache.runMaintenance();
       runUntilDone(cache.drainLoad());
@@ -66,7 +61,7 @@ final class DiskMissTest {
   void readsTheStoreOnlyForTheIdsThatTheDiskLacks() throws InterruptedException {
     SegmentCache cache = startCache(3 * MIB);
     int[] ids = disk.listSampleIds(version);
-    boolean[] members = runUntilDone(cache.loadAll(version, ids, CONTEXT));
+    boolean[] members = runUntilDone(cache.loadAll(version, ids));
 
     for (int i = 0; i < ids.length; i++) {
       assertThat(members[i]).isEqualTo(disk.getIds(version).contains(ids[i]));

@@ -83,7 +83,7 @@ final class MissLoader {
     long remainingNanos =
         request.context().deadline().getRemainingNanos(resolver.getTimeSource().nanoTime());
     CompletableFuture<boolean[]> load =
-        cache.loadAll(version, ids, request.context()).orTimeout(remainingNanos, NANOSECONDS);
+        cache.loadAll(version, ids).orTimeout(remainingNanos, NANOSECONDS);
     return Cancellation.linkSource(
         load.exceptionally(failure -> {
           throw failure instanceof TimeoutException

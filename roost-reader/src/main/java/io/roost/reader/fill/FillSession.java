@@ -3,10 +3,10 @@ package io.roost.reader.fill;
 import io.netty.buffer.ByteBuf;
 import io.roost.bitmap.Page;
 import io.roost.cache.load.RangeRequest;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
+import io.roost.query.admission.Overload;
 import io.roost.reader.net.Connection;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -43,8 +43,7 @@ public final class FillSession {
   public void handleRequest(int requestId, ByteBuf payload) {
     FillRequest request = FillRequest.readFrom(payload);
     if (!fills.pendingRequests.tryAcquire()) {
-      throw new RoostException(
-          ErrorCode.OVERLOADED,
+      throw Overload.createRefusal(
           "More than " + PeerFills.MAX_PENDING_REQUESTS + " fills are pending");
     }
     pendingCount++;

@@ -1,7 +1,6 @@
 package io.roost.reader.fleet;
 
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,9 +31,7 @@ final class PeerMessageHandler {
     int reservedBytes = payload.length + MESSAGE_OVERHEAD_BYTES;
     if (!pendingBytes.tryAcquire(reservedBytes)) {
       return CompletableFuture.failedFuture(
-          new RoostException(
-              ErrorCode.OVERLOADED,
-              "pending peer messages exceed " + MAX_PENDING_BYTES + " bytes"));
+          Overload.createRefusal("pending peer messages exceed " + MAX_PENDING_BYTES + " bytes"));
     }
     // A cancelled copy still releases the reservation.
     return CompletableFuture.completedFuture(payload)

@@ -1,8 +1,7 @@
 package io.roost.reader.net;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import java.util.Map;
+import io.roost.query.admission.Overload;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -68,11 +67,8 @@ final class BacklogShedder {
       return null;
     }
     onRefusal.run();
-    return new RoostException(
-        ErrorCode.OVERLOADED,
+    return Overload.createRefusal(
         "Requests have waited over " + TARGET_ROUND_MILLIS + " ms for a saturated reader",
-        random.ints(2, MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS).max().orElseThrow(),
-        Map.of(),
-        null);
+        random.ints(2, MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS).max().orElseThrow());
   }
 }

@@ -1,7 +1,7 @@
 package io.roost.reader.net;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
@@ -66,7 +66,7 @@ final class BufferBudget {
       // The charge is too high if the connection has completed its request and awaits FlushBatch.
       if (victim.byteCount() <= remainingBytes) {
         String message = "Connection buffers exceed their budget of " + limitBytes + " bytes";
-        remainingBytes = victim.owner().evict(new RoostException(ErrorCode.OVERLOADED, message));
+        remainingBytes = victim.owner().evict(Overload.createRefusal(message));
       }
       replaceCharge(victim.owner(), remainingBytes, true);
     }

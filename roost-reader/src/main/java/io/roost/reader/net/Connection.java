@@ -12,8 +12,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -160,8 +160,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
             case SUCCESS -> onSuccess.accept(future.resultNow());
             case FAILED -> onFailure.accept(RoostException.from(future.exceptionNow()));
             case CANCELLED, RUNNING ->
-                onFailure.accept(
-                    new RoostException(ErrorCode.OVERLOADED, "The request was cancelled"));
+                onFailure.accept(Overload.createRefusal("The request was cancelled"));
           }
         };
     if (future.isDone()) {
@@ -415,9 +414,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private void refuseAfterFailedAllocation(Throwable failure) {
     resumeProcessing();
     isClosing = !channel.isActive();
-    abort(
-        new RoostException(
-            ErrorCode.OVERLOADED, "Connection buffers are full: " + failure.getMessage()));
+    abort(Overload.createRefusal("Connection buffers are full: " + failure.getMessage()));
   }
 
   private void scheduleProcessing() {

@@ -3,8 +3,8 @@ package io.roost.reader.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +121,7 @@ final class RespSession implements Session {
   public void writeDeferredReplies() {
     frontEnd.pipeline.answerChecks();
     if (isRefusingBacklog && replies.getSize() == 0 && connection.isWritable()) {
-      var refusal = new RoostException(ErrorCode.OVERLOADED, BACKLOG_MESSAGE);
+      var refusal = Overload.createRefusal(BACKLOG_MESSAGE);
       for (; refusedCommandCount > 0 && connection.isWritable(); refusedCommandCount--) {
         replies.addError(refusal);
       }

@@ -12,6 +12,7 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
+import io.roost.query.admission.Overload;
 import io.roost.query.check.BatchEvaluator;
 import io.roost.query.check.CheckResult;
 import io.roost.query.check.PartResult;
@@ -443,8 +444,7 @@ final class NativeSession implements Session {
       BiConsumer<ByteBuf, T> replyWriter) {
     if (!frontEnd.pendingReplies.tryAcquire()) {
       work.cancel(false);
-      throw new RoostException(
-          ErrorCode.OVERLOADED,
+      throw Overload.createRefusal(
           "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
     pendingWork.addRequest(requestId, work);

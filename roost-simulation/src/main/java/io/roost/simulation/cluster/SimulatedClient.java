@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedClient {
   private static final int MAX_SEED_COUNT = 24;
   private static final int MAX_ATTEMPT_COUNT = 32;
-  private static final int MAX_BATCH_READ_COUNT = 64;
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TIMEOUT_NANOS / 10;
@@ -157,9 +156,7 @@ final class SimulatedClient {
       }
     }
     missesByReplica.forEach((replica, ids) -> {
-      var _ =
-          requireNonNull(replica.cache)
-              .loadAll(version, ids.build().toArray(), MAX_BATCH_READ_COUNT);
+      var _ = requireNonNull(replica.cache).loadAll(version, ids.build().toArray());
     });
     return missCount;
   }
