@@ -30,6 +30,9 @@ public final class AdmissionController {
   /** The longest queue delay of a new request, and so the time in which an overload ends. */
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Thousands of waiting checks slow the collector, and start no more reads than hundreds. */
+  private static final long CHECK_OVERLOAD_DELAY_NANOS = MAX_DELAY_NANOS / 8;
+
   /** A request may queue here, then on a peer, and then needs time for its work. */
   private static final int DEADLINE_DIVISOR = 3;
 
@@ -140,6 +143,12 @@ public final class AdmissionController {
     return isSaturated() ? batches.heap.recordRefusal("an event loop is saturated", 0) : null;
   }
 
+  /** Returns why {@link #admit} would refuse a single check that reads the store, or null. */
+  public @Nullable RoostException findMissRefusal(RequestContext context, boolean isForwarded) {
+    AdmissionQueue queue = (isForwarded ? forwardedChecks : checks).storeReads;
+    return queue.findRefusal(context.client(), 1, getMaxDelayNanos(context.deadline()));
+  }
+
   /**
    * Admits a check or a batch that must wait, or fails with {@code overloaded}. The caller closes
    * the reservation when its last read has ended. Cancelling the future leaves the queue.
@@ -242,13 +251,13 @@ public final class AdmissionController {
         heap,
         heap.addChild(name + "_misses", heap.getLimitBytes() * 3 / 4),
         new AdmissionQueue(
-            storeReads, STORE_READS_PER_SECOND, windowSetter, nanoClock, TICK_EXECUTOR),
+            storeReads, STORE_READS_PER_SECOND, requestClass == RequestClass.CHECK ? CHECK_OVERLOAD_DELAY_NANOS : Long.MAX_VALUE, windowSetter, nanoClock, TICK_EXECUTOR),
         createQueue(
             root.addChild(name + "_disk_reads", (long) READ_BYTES * DISK_READ_COUNT),
             DISK_READS_PER_SECOND));
   }
 
   private AdmissionQueue createQueue(Budget budget, double workPerSecond) {
-    return new AdmissionQueue(budget, workPerSecond, _ -> {}, nanoClock, TICK_EXECUTOR);
+    return new AdmissionQueue(budget, workPerSecond, Long.MAX_VALUE, _ -> {}, nanoClock, TICK_EXECUTOR);
   }
 }

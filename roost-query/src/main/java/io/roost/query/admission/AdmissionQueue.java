@@ -45,6 +45,7 @@ public final class AdmissionQueue {
       CompletableFuture<Reservation> result) {}
 
   private final Budget budget;
+  private final long overloadDelayNanos;
   private final DoubleConsumer rateListener;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
@@ -62,21 +63,30 @@ public final class AdmissionQueue {
   private long measuredNanos;
   private boolean isTickScheduled;
 
+  /** Whether the queue has overflowed since it was last empty. */
+  private boolean isOverloaded;
+
+  /** The error of all requests that are refused at once until the next tick. */
+  private @Nullable RoostException sharedRefusal;
+
   /**
    * Creates a queue that is the only user of {@code budget}.
    *
    * @param workPerSecond the estimate until there has been a backlog
+   * @param overloadDelayNanos the delay limit from an overflow until the queue is empty again
    * @param rateListener receives each later estimate, and may change the budget's limit
    * @param tickExecutor runs each task after a delay of a few milliseconds
    */
   AdmissionQueue(
       Budget budget,
       double workPerSecond,
+      long overloadDelayNanos,
       DoubleConsumer rateListener,
       LongSupplier nanoClock,
       Executor tickExecutor) {
     this.budget = budget;
     this.workPerSecond = workPerSecond;
+    this.overloadDelayNanos = overloadDelayNanos;
     this.rateListener = rateListener;
     this.nanoClock = nanoClock;
     this.tickExecutor = tickExecutor;
@@ -90,21 +100,15 @@ public final class AdmissionQueue {
   public CompletableFuture<Reservation> requestAdmission(Object client, QueueRequest request) {
     Waiter waiter;
     synchronized (this) {
-      Flow flow = flowsByClient.get(client);
-      long tag = Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + request.work();
+      long tag = getTag(client, request.work());
       boolean isFirst = waiters.isEmpty() || tag < waiters.first().tag;
       Reservation reservation = isFirst ? tryAdmit(client, request, tag) : null;
       if (reservation != null) {
         return CompletableFuture.completedFuture(reservation);
       }
-      long precedingWork =
-          isFirst ? 0 : Math.min(waitingWork, (tag - virtualTime) * flowsByClient.size());
-      double delayNanos = (double) precedingWork / workPerSecond * 1e9;
-      if (delayNanos > request.maxDelayNanos()) {
-        // The queue lasts that long, so a retry before then adds nothing to the goodput.
-        int delayMillis = (int) (request.maxDelayNanos() / 1_000_000);
-        return CompletableFuture.failedFuture(
-            budget.recordRefusal("its queue delay exceeds " + delayMillis + " ms", delayMillis));
+      RoostException refusal = isFirst ? null : findRefusal(tag, request.maxDelayNanos());
+      if (refusal != null) {
+        return CompletableFuture.failedFuture(refusal);
       }
       waiter =
           new Waiter(
@@ -118,6 +122,33 @@ public final class AdmissionQueue {
     }
     Cancellation.onCancel(waiter.result, () -> removeWaiter(waiter));
     return waiter.result;
+  }
+
+  /** Returns why a request would be refused at once, or null. A refusal allocates nothing. */
+  synchronized @Nullable RoostException findRefusal(Object client, long work, long maxDelayNanos) {
+    return waiters.isEmpty() ? null : findRefusal(getTag(client, work), maxDelayNanos);
+  }
+
+  private @Nullable RoostException findRefusal(long tag, long maxDelayNanos) {
+    long precedingWork = Math.min(waitingWork, (tag - virtualTime) * flowsByClient.size());
+    long delayNanos = (long) ((double) precedingWork / workPerSecond * 1e9);
+    if (delayNanos <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {
+      return null;
+    }
+    // One caller's short deadline is no overload.
+    isOverloaded |= delayNanos > 2 * (double) overloadDelayNanos;
+    if (sharedRefusal == null) {
+      // The queue lasts that long, so an earlier retry adds nothing to the goodput.
+      int delayMillis = (int) (Math.min(delayNanos, maxDelayNanos) / 1_000_000);
+      sharedRefusal = budget.createRefusal("its queue delay is " + delayMillis + " ms", delayMillis);
+    }
+    budget.countRefusal();
+    return sharedRefusal;
+  }
+
+  private long getTag(Object client, long work) {
+    Flow flow = flowsByClient.get(client);
+    return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + work;
   }
 
   /** The blocking form of {@link #requestAdmission}. Interruption leaves the queue. */
@@ -168,6 +199,7 @@ public final class AdmissionQueue {
   private void addWaiter(Waiter waiter) {
     if (waiters.isEmpty()) {
       measuredNanos = waiter.arrivalNanos;
+      isOverloaded = false;
     }
     Flow flow = flowsByClient.computeIfAbsent(waiter.client, _ -> new Flow());
     flow.lastTag = waiter.tag;
@@ -207,6 +239,7 @@ public final class AdmissionQueue {
         completions.add(() -> waiter.result.completeExceptionally(refusal));
       }
       isTickScheduled = false;
+      sharedRefusal = null;
       scheduleTick();
     }
     dispatchWaiters();

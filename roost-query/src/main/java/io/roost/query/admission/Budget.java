@@ -138,7 +138,15 @@ public final class Budget {
   }
 
   RoostException recordRefusal(String reason, int retryAfterMillis) {
+    countRefusal();
+    return createRefusal(reason, retryAfterMillis);
+  }
+
+  void countRefusal() {
     refusedCount.increment();
+  }
+
+  RoostException createRefusal(String reason, int retryAfterMillis) {
     String usage = getUsedBytes() + " of " + limitBytes + " bytes in use";
     return Overload.createRefusal(
         "The budget " + name + " has " + usage + ": " + reason, retryAfterMillis);

@@ -1,12 +1,27 @@
 package io.roost.query.admission;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /** Passes cancellation from a future to the work behind it, which dependent stages do not do. */
 public final class Cancellation {
+  private static final CancellationException CANCELLED = new CancellationException();
+
   private Cancellation() {}
+
+  /**
+   * As {@code future.cancel(true)}, but without the stack trace that costs as much heap and time as
+   * the request. Clients cancel thousands at once when a reader is overloaded.
+   */
+  public static void cancel(Future<?> future) {
+    if (future.getClass() == CompletableFuture.class) {
+      ((CompletableFuture<?>) future).completeExceptionally(CANCELLED);
+    } else {
+      future.cancel(true);
+    }
+  }
 
   /** Runs {@code action} if {@code future} is cancelled. */
   public static void onCancel(CompletableFuture<?> future, Runnable action) {
@@ -22,7 +37,7 @@ public final class Cancellation {
   /** Returns {@code dependent}, whose cancellation now cancels {@code source}. */
   public static <T> CompletableFuture<T> linkSource(
       CompletableFuture<T> dependent, Future<?> source) {
-    onCancel(dependent, () -> source.cancel(true));
+    onCancel(dependent, () -> cancel(source));
     return dependent;
   }
 
@@ -35,8 +50,8 @@ public final class Cancellation {
     onCancel(
         result,
         () -> {
-          source.cancel(true);
-          var _ = started.thenAccept(stage -> stage.cancel(true));
+          cancel(source);
+          var _ = started.thenAccept(Cancellation::cancel);
         });
     return result;
   }

@@ -86,9 +86,15 @@ public final class BatchEvaluator {
       lastVersions = versions;
       return null;
     }
+    RequestContext missContext = batchContext != null ? batchContext : context.get();
+    RoostException refusal =
+        idCount > 1 ? null : engine.findMissRefusal(missContext, versions, ids[0], mayForward);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     return engine.finishCheck(
         engine.createRequest(
-            batchContext != null ? batchContext : context.get(),
+            missContext,
             prepared,
             versions,
             Arrays.copyOf(ids, idCount),

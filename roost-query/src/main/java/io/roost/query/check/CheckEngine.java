@@ -1,5 +1,6 @@
 package io.roost.query.check;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.cache.SegmentCache;
@@ -123,7 +124,16 @@ public final class CheckEngine {
       ResolvedVersions versions,
       int id,
       boolean mayForward) {
-    return checkResolved(context, prepared, versions, new int[] {id}, mayForward);
+    RoostException refusal = findMissRefusal(context, versions, id, mayForward);
+    return refusal != null
+        ? CompletableFuture.failedFuture(refusal)
+        : checkResolved(context, prepared, versions, new int[] {id}, mayForward);
+  }
+
+  @Nullable RoostException findMissRefusal(
+      RequestContext context, ResolvedVersions versions, int id, boolean mayForward) {
+    PeerRouter router = mayForward ? peers : PeerRouter.LOCAL;
+    return misses.findMissRefusal(context, router, versions, id, !mayForward);
   }
 
   /** Checks one id against every segment of the expression, without short-circuiting. */

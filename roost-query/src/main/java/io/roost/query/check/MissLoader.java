@@ -1,5 +1,7 @@
 package io.roost.query.check;
 
+import java.util.Set;
+import io.roost.query.version.ResolvedVersions;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.roost.bitmap.PageDirectory;
@@ -37,6 +39,26 @@ final class MissLoader {
   /** Returns why a batch must be refused before it is probed, or null. */
   @Nullable RoostException findBatchRefusal() {
     return admission.findBatchRefusal();
+  }
+
+  /**
+   * Returns why an undecided single check must be refused, or null if it needs {@link #admitLoads}.
+   * This costs about as much as a hit, so that a flood of misses leaves the CPU to admitted ones.
+   */
+  @Nullable RoostException findMissRefusal(
+      RequestContext context, PeerRouter router, ResolvedVersions versions, int id, boolean isForwarded) {
+    RoostException refusal = admission.findMissRefusal(context, isForwarded);
+    boolean readsStore = false;
+    for (int i = 0; refusal != null && i < versions.getSegmentCount(); i++) {
+      SegmentVersion version = versions.getVersion(i);
+      ReadCost cost = cache.getReadCost(version, id);
+      if (cost == ReadCost.DISK
+          || (cost == ReadCost.STORE && router.routeSegment(version, Set.of()).findPeer(id) != null)) {
+        return null;
+      }
+      readsStore |= cost == ReadCost.STORE;
+    }
+    return readsStore ? refusal : null;
   }
 
   /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */

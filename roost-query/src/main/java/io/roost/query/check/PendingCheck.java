@@ -46,7 +46,7 @@ final class PendingCheck<T> {
   private static final int MAX_PART_CELL_COUNT = 1 << 19;
 
   private static final int BASE_BYTES = 700;
-  private static final int REQUEST_BYTES = 400;
+  private static final int REQUEST_BYTES = 1000;
 
   /** A row of a lookup, with its id and its answer. */
   private static final int ROUTED_CELL_BYTES = 8;
@@ -94,7 +94,7 @@ final class PendingCheck<T> {
   CompletableFuture<T> start() {
     runSerially(this::requestAdmission);
     Cancellation.onCancel(
-        result, () -> runSerially(() -> pendingReplies.forEach(reply -> reply.cancel(false))));
+        result, () -> runSerially(() -> pendingReplies.forEach(Cancellation::cancel)));
     return result;
   }
 

@@ -20,7 +20,7 @@ class AdmissionQueueTest {
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600);
   private final AdmissionQueue queue =
-      new AdmissionQueue(budget, 1e5, _ -> {}, () -> nowNanos, ticks::add);
+      new AdmissionQueue(budget, 1e5, Long.MAX_VALUE, _ -> {}, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first").resultNow();
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.reader.wire;
 
+import io.roost.query.admission.Cancellation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -31,11 +32,11 @@ final class PendingWork {
   void cancelRequest(int requestId) {
     Future<?> work = workByRequestId.get(requestId);
     if (work != null) {
-      work.cancel(false);
+      Cancellation.cancel(work);
     }
   }
 
   void cancelAllRequests() {
-    workByRequestId.values().forEach(work -> work.cancel(false));
+    workByRequestId.values().forEach(Cancellation::cancel);
   }
 }
