@@ -138,11 +138,6 @@ public final class AdmissionController {
                 all.addChild("scan_windows", limits.scanWindowBytes()), SCAN_BYTES_PER_SECOND));
   }
 
-  /** Returns why a batch must be refused before it is probed, or null. */
-  public @Nullable RoostException findBatchRefusal() {
-    return isSaturated() ? batches.heap.recordRefusal("an event loop is saturated", 0) : null;
-  }
-
   /** Returns why {@link #admit} would refuse a single check that reads the store, or null. */
   public @Nullable RoostException findMissRefusal(RequestContext context, boolean isForwarded) {
     AdmissionQueue queue = (isForwarded ? forwardedChecks : checks).storeReads;
@@ -160,10 +155,9 @@ public final class AdmissionController {
             : (price.isForwarded() ? forwardedBatches : batches);
     boolean readsStore = price.storeReadCount() > 0;
     Budget budget = readsStore ? share.missHeap : share.heap;
-    if (readsStore
-        && isSaturated()
-        && share.storeReads.getBudget().getUsedBytes() >= SATURATED_READ_COUNT * READ_BYTES) {
-      return CompletableFuture.failedFuture(budget.recordRefusal("an event loop is saturated", 0));
+    if (context.requestClass() == RequestClass.CHECK) {
+      int readCount = isSaturated() ? SATURATED_READ_COUNT : CHECK_READ_COUNT;
+      share.storeReads.getBudget().setLimitBytes((long) READ_BYTES * readCount);
     }
     // The widest batch must fit beside small ones, but not beside another of its size.
     Reservation heap =
@@ -225,11 +219,11 @@ public final class AdmissionController {
   }
 
   /**
-   * Reports that an event loop's queue delay has made it refuse cache hits. Batches are then
-   * refused and scans are slowed for a while, because each costs as much as hundreds of hits.
+   * Reports that an event loop has fallen behind. Fewer misses then run and scans are slowed for a
+   * moment, because each costs as much as hundreds of hits.
    */
   public void reportSaturation() {
-    saturationEndNanos = nanoClock.getAsLong() + MAX_DELAY_NANOS / 2;
+    saturationEndNanos = nanoClock.getAsLong() + CHECK_OVERLOAD_DELAY_NANOS;
   }
 
   public boolean isSaturated() {
@@ -239,25 +233,33 @@ public final class AdmissionController {
   private Share createShare(String name, RequestClass requestClass) {
     Budget heap = checkHeap.addChild(name, checkHeap.getLimitBytes() * 9 / 16);
     Budget storeReads = root.addChild(name + "_store_reads", 0);
+    boolean isCheck = requestClass == RequestClass.CHECK;
     DoubleConsumer windowSetter =
         readsPerSecond -> {
-          double readCount =
-              requestClass == RequestClass.BATCH ? readsPerSecond * BATCH_WINDOW_SECONDS : 0;
-          storeReads.setLimitBytes(
-              READ_BYTES * (long) Math.clamp(readCount, CHECK_READ_COUNT, MAX_BATCH_READ_COUNT));
+          if (!isCheck) {
+            double readCount = readsPerSecond * BATCH_WINDOW_SECONDS;
+            storeReads.setLimitBytes(
+                READ_BYTES * (long) Math.clamp(readCount, CHECK_READ_COUNT, MAX_BATCH_READ_COUNT));
+          }
         };
     windowSetter.accept(STORE_READS_PER_SECOND);
     return new Share(
         heap,
         heap.addChild(name + "_misses", heap.getLimitBytes() * 3 / 4),
         new AdmissionQueue(
-            storeReads, STORE_READS_PER_SECOND, requestClass == RequestClass.CHECK ? CHECK_OVERLOAD_DELAY_NANOS : Long.MAX_VALUE, windowSetter, nanoClock, TICK_EXECUTOR),
+            storeReads,
+            STORE_READS_PER_SECOND,
+            isCheck ? CHECK_OVERLOAD_DELAY_NANOS : Long.MAX_VALUE,
+            windowSetter,
+            nanoClock,
+            TICK_EXECUTOR),
         createQueue(
             root.addChild(name + "_disk_reads", (long) READ_BYTES * DISK_READ_COUNT),
             DISK_READS_PER_SECOND));
   }
 
   private AdmissionQueue createQueue(Budget budget, double workPerSecond) {
-    return new AdmissionQueue(budget, workPerSecond, Long.MAX_VALUE, _ -> {}, nanoClock, TICK_EXECUTOR);
+    return new AdmissionQueue(
+        budget, workPerSecond, Long.MAX_VALUE, _ -> {}, nanoClock, TICK_EXECUTOR);
   }
 }

@@ -132,7 +132,8 @@ public final class AdmissionQueue {
   private @Nullable RoostException findRefusal(long tag, long maxDelayNanos) {
     long precedingWork = Math.min(waitingWork, (tag - virtualTime) * flowsByClient.size());
     long delayNanos = (long) ((double) precedingWork / workPerSecond * 1e9);
-    if (delayNanos <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {
+    if (delayNanos
+        <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {
       return null;
     }
     // One caller's short deadline is no overload.
@@ -140,7 +141,8 @@ public final class AdmissionQueue {
     if (sharedRefusal == null) {
       // The queue lasts that long, so an earlier retry adds nothing to the goodput.
       int delayMillis = (int) (Math.min(delayNanos, maxDelayNanos) / 1_000_000);
-      sharedRefusal = budget.createRefusal("its queue delay is " + delayMillis + " ms", delayMillis);
+      sharedRefusal =
+          budget.createRefusal("its queue delay is " + delayMillis + " ms", delayMillis);
     }
     budget.countRefusal();
     return sharedRefusal;

@@ -7,6 +7,7 @@ import java.util.function.Function;
 
 /** Passes cancellation from a future to the work behind it, which dependent stages do not do. */
 public final class Cancellation {
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Marks a state, and is never logged.
   private static final CancellationException CANCELLED = new CancellationException();
 
   private Cancellation() {}

@@ -50,7 +50,7 @@ public final class BatchEvaluator {
    * Checks the first {@code idCount} of {@code ids}. No argument is retained, and a cached single
    * check allocates nothing.
    *
-   * @param context is called at most once, and only for a batch or a check that must wait
+   * @param context is called at most once, and only for a check that must wait
    * @param mayForward false for a request that was forwarded, which this reader answers alone
    * @return null if the local cache decided every id; {@link #getMembers} and {@link #getVersions}
    *     then hold the answer until the next call. Otherwise, the future answer or refusal.
@@ -63,30 +63,21 @@ public final class BatchEvaluator {
       int idCount,
       boolean mayForward) {
     int segmentCount = prepared.getExpression().getSegmentCount();
-    RequestContext batchContext = idCount > 1 ? context.get() : null;
     ResolvedVersions versions;
     try {
-      RoostException refusal = batchContext == null ? null : engine.misses.findBatchRefusal();
-      if (refusal != null) {
-        return CompletableFuture.failedFuture(refusal);
-      }
       versions = engine.resolver.tryResolve(prepared, requested);
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
     if (versions == null || idCount * segmentCount > MAX_SLICE_CELL_COUNT) {
       return engine.check(
-          batchContext != null ? batchContext : context.get(),
-          prepared,
-          requested,
-          Arrays.copyOf(ids, idCount),
-          mayForward);
+          context.get(), prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
     }
     if (evaluateIds(prepared.getPlan(), versions, ids, idCount)) {
       lastVersions = versions;
       return null;
     }
-    RequestContext missContext = batchContext != null ? batchContext : context.get();
+    RequestContext missContext = context.get();
     RoostException refusal =
         idCount > 1 ? null : engine.findMissRefusal(missContext, versions, ids[0], mayForward);
     if (refusal != null) {
@@ -94,12 +85,7 @@ public final class BatchEvaluator {
     }
     return engine.finishCheck(
         engine.createRequest(
-            missContext,
-            prepared,
-            versions,
-            Arrays.copyOf(ids, idCount),
-            cells.copy(),
-            mayForward),
+            missContext, prepared, versions, Arrays.copyOf(ids, idCount), cells.copy(), mayForward),
         CheckRequest::toResult);
   }
 
@@ -113,10 +99,6 @@ public final class BatchEvaluator {
     int segmentCount = prepared.getExpression().getSegmentCount();
     int wordCount = OperandCells.getLength(segmentCount, ids.length);
     Arguments.checkRange("the number of cell words", cellWords.length, wordCount, wordCount);
-    RoostException refusal = ids.length > 1 ? engine.misses.findBatchRefusal() : null;
-    if (refusal != null) {
-      return CompletableFuture.failedFuture(refusal);
-    }
     var partCells = new OperandCells(segmentCount, ids.length, cellWords);
     ResolvedVersions versions = tryResolve(prepared, requested);
     if (versions == null || ids.length * segmentCount > MAX_SLICE_CELL_COUNT) {

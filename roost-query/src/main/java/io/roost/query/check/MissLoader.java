@@ -1,7 +1,5 @@
 package io.roost.query.check;
 
-import java.util.Set;
-import io.roost.query.version.ResolvedVersions;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.roost.bitmap.PageDirectory;
@@ -17,9 +15,11 @@ import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
 import io.roost.query.admission.Overload;
 import io.roost.query.admission.Price;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -36,24 +36,24 @@ final class MissLoader {
     this.admission = admission;
   }
 
-  /** Returns why a batch must be refused before it is probed, or null. */
-  @Nullable RoostException findBatchRefusal() {
-    return admission.findBatchRefusal();
-  }
-
   /**
    * Returns why an undecided single check must be refused, or null if it needs {@link #admitLoads}.
    * This costs about as much as a hit, so that a flood of misses leaves the CPU to admitted ones.
    */
   @Nullable RoostException findMissRefusal(
-      RequestContext context, PeerRouter router, ResolvedVersions versions, int id, boolean isForwarded) {
+      RequestContext context,
+      PeerRouter router,
+      ResolvedVersions versions,
+      int id,
+      boolean isForwarded) {
     RoostException refusal = admission.findMissRefusal(context, isForwarded);
     boolean readsStore = false;
     for (int i = 0; refusal != null && i < versions.getSegmentCount(); i++) {
       SegmentVersion version = versions.getVersion(i);
       ReadCost cost = cache.getReadCost(version, id);
       if (cost == ReadCost.DISK
-          || (cost == ReadCost.STORE && router.routeSegment(version, Set.of()).findPeer(id) != null)) {
+          || (cost == ReadCost.STORE
+              && router.routeSegment(version, Set.of()).findPeer(id) != null)) {
         return null;
       }
       readsStore |= cost == ReadCost.STORE;

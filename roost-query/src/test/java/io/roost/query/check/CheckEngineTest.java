@@ -422,26 +422,47 @@ class CheckEngineTest {
   }
 
   @Test
-  void refusesABatchBeforeProbingItWhileAnEventLoopIsSaturated() {
-    checkIds("a", 1, 2);
-    long hitCount = cache.getStatistics().hitCount();
+  void startsFewerMissesWhileAnEventLoopIsSaturated() {
+    storeAvailability = new CompletableFuture<>();
     admission.reportSaturation();
-    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1, 2));
-    assertThat(cache.getStatistics().hitCount()).isEqualTo(hitCount);
-    assertThat(checkIds("a", 1)).containsExactly(true);
+    for (int i = 0; i < 1000; i++) {
+      var _ = engine.check(context, engine.prepare("a"), 1);
+    }
+    assertThat(cache.getStatistics().missCount()).isBetween(1L, 64L);
   }
 
   @Test
-  void admitsFewMissesForOneSecondAfterSaturation() {
+  void refusesALargeBatchBeforeProbingItWhileTheBatchThreadsAreBusy() {
+    fixture.publishIds("c", 1);
+    fixture.publishIds("d", 1);
+    fixture.resolver.pollCatalog();
+    checkIds("a", 1, 2);
+    long hitCount = cache.getStatistics().hitCount();
+    var admissions =
+        Stream.generate(() -> admission.admit(batchContext, new Price(0, 40_000, 0, 0, false)))
+            .limit(6000)
+            .toList();
+    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a AND b AND c AND d", new int[10_000]));
+    assertThat(cache.getStatistics().hitCount()).isEqualTo(hitCount);
+    assertThat(checkIds("a", 1, 2)).containsExactly(true, true);
+    admissions.forEach(pending -> {
+      var _ = pending.thenAccept(Budget.Reservation::close);
+    });
+  }
+
+  @Test
+  void refusesALocalMissThatCannotStartBeforeItsDeadline() {
     storeAvailability = new CompletableFuture<>();
-    admission.reportSaturation();
-    assertThat(engine.check(context, engine.prepare("a"), 1)).isNotDone();
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 1500; i++) {
       var _ = engine.check(context, engine.prepare("a"), 1);
     }
-    assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a", 1));
-    fixture.advanceMillis(1000);
-    assertThat(engine.check(context, engine.prepare("a"), 1)).isNotDone();
+    var expiring = context.withDeadline(new Deadline(fixture.nanoTime() + 1));
+    ResolvedVersions versions = evaluator.tryResolve(engine.prepare("a"), RequestedVersions.NONE);
+
+    assertThat(engine.findMissRefusal(expiring, versions, 1, true)).hasMessageContaining("delay");
+    assertThat(engine.findMissRefusal(context, versions, 1, true)).isNull();
+    assignOwner("a", createFailingPeer(ErrorCode.INTERNAL));
+    assertThat(engine.findMissRefusal(expiring, versions, 1, true)).isNull();
   }
 
   @Test

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * After a read, {@link FlushBatch} may delay that until the end of the event loop's round. Only
  * {@link #execute} may be called off the event loop.
  */
-public final class Connection extends ChannelInboundHandlerAdapter implements BufferBudget.Owner {
+public final class Connection extends ChannelInboundHandlerAdapter
+    implements BufferBudget.Owner, BacklogShedder.Pausable {
   /** Decoding pauses while more than this many reply bytes are unsent. */
   static final int MAX_UNSENT_BYTES = 32 << 10;
 
@@ -67,6 +68,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
   private boolean isClosing;
   private boolean hasWritten;
   private boolean isReceivingLargeRequest;
+  private boolean isPaused;
 
   /**
    * Creates a connection. A non-null {@code refusal} is the reply to its first request, unless that
@@ -314,12 +316,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     boolean isRequestInProgress =
         (input != null && input.isReadable(LARGE_REQUEST_BYTES))
             || (session != null && session.isSkippingRequest());
-    RoostException overload =
-        refusal != null
-                || isRequestInProgress
-                || (session != null && session.carriesControlMessages())
-            ? null
-            : shared.shedder().checkRead(received.readableBytes());
+    boolean isExempt = refusal != null || (session != null && session.carriesControlMessages());
+    int byteCount =
+        isExempt ? 0 : received.readableBytes() + (input == null ? 0 : input.readableBytes());
+    RoostException overload = shared.shedder().checkRead(byteCount, !isRequestInProgress);
     if (input == null) {
       input = received;
     } else {
@@ -333,11 +333,19 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
       refusal = overload;
     }
     decodeInput();
+    int decodedBytes = byteCount - (input == null ? 0 : input.readableBytes());
+    isPaused = isPaused || shared.shedder().tryPause(decodedBytes, this);
     if (input == null && !hasWritten && !hasLargeOutput() && !hasLargeSession()) {
       shared.flushBatch().addConnection(this);
     } else {
       finishEvent();
     }
+  }
+
+  @Override
+  public void endPause() {
+    isPaused = false;
+    resumeProcessing();
   }
 
   private boolean hasLargeOutput() {
@@ -480,9 +488,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Bu
     }
     updateStallTimer();
     boolean hasBacklog =
-        input != null
-            && !isRefusingBacklog()
-            && (wasOutputFull || (session != null && session.isBlocked()));
+        isPaused
+            || (input != null
+                && !isRefusingBacklog()
+                && (wasOutputFull || (session != null && session.isBlocked())));
     if (channel.config().isAutoRead() == hasBacklog) {
       channel.config().setAutoRead(!hasBacklog);
     }

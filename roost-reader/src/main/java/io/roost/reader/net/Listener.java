@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ public final class Listener implements AutoCloseable {
   /**
    * Starts serving, with one result of {@code sessionFactories} for each event loop.
    *
-   * @param onSaturation runs on an event loop whenever it sheds a connection's backlog
+   * @param onSaturation runs on an event loop whenever it falls behind its connections
    */
   public void startAccepting(Supplier<Session.Factory> sessionFactories, Runnable onSaturation) {
     for (EventExecutor eventLoop : eventLoops) {
@@ -106,7 +107,13 @@ public final class Listener implements AutoCloseable {
           eventLoop,
           new EventLoopState(
               budget,
-              new BacklogShedder(eventLoop, System::nanoTime, onSaturation),
+              // A scheduled task that a task submits runs only after the next round.
+              new BacklogShedder(
+                  task -> {
+                    var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+                  },
+                  System::nanoTime,
+                  onSaturation),
               new FlushBatch(eventLoop),
               new FailureLog(),
               sessionFactories.get(),
