@@ -343,6 +343,7 @@ paths:
         - {$ref: "#/components/parameters/expect_rows"}
         - {$ref: "#/components/parameters/allow_empty"}
         - {$ref: "#/components/parameters/allow_removals"}
+        - {$ref: "#/components/parameters/as_of"}
         - {$ref: "#/components/parameters/override_policy"}
         - {$ref: "#/components/parameters/dry_run"}
         - {$ref: "#/components/parameters/source"}
@@ -390,6 +391,7 @@ paths:
         - {$ref: "#/components/parameters/expect_rows"}
         - {$ref: "#/components/parameters/allow_empty"}
         - {$ref: "#/components/parameters/allow_removals"}
+        - {$ref: "#/components/parameters/as_of"}
         - {$ref: "#/components/parameters/dry_run"}
       requestBody:
         required: true
@@ -406,6 +408,56 @@ paths:
                   description: An expression whose version constraints the store must meet. It may differ when a load id is repeated.
       responses:
         "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/segments/{name}/events:
+    post:
+      tags: [writer]
+      operationId: publishEvents
+      summary: Apply dated additions and removals to a segment with event time
+      servers:
+        - url: http://127.0.0.1:7399
+      security:
+        - publishToken: []
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/override_policy"}
+        - {$ref: "#/components/parameters/source"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [events]
+              properties:
+                events:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [id, action, as_of]
+                    properties:
+                      id: {$ref: "#/components/schemas/Id"}
+                      action: {enum: [add, remove]}
+                      as_of: {type: string, format: date-time}
+      responses:
+        "200":
+          description: The acknowledged version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [segment, version, version_tag, cardinality, superseded_count]
+                properties:
+                  segment: {type: string}
+                  version: {$ref: "#/components/schemas/Version"}
+                  version_tag: {$ref: "#/components/schemas/VersionTag"}
+                  cardinality: {$ref: "#/components/schemas/Count"}
+                  superseded_count: {type: integer, minimum: 0}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/rollback:
     post:
@@ -570,6 +622,10 @@ paths:
           in: query
           description: How long replaced versions are kept at least. 0 restores the default.
           schema: {type: integer, minimum: 0, maximum: 315360000}
+        - name: event_time
+          in: query
+          description: Whether loads are ordered by their as_of, which each of them then needs.
+          schema: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/Policy"}
         default: {$ref: "#/components/responses/Error"}
@@ -670,6 +726,11 @@ components:
       in: query
       description: Let a replacement drop ids although the segment has had an addition since the last load with this option.
       schema: {type: boolean, default: false}
+    as_of:
+      name: as_of
+      in: query
+      description: The event time, which a segment with that policy needs. It takes the place of start_version.
+      schema: {type: string, format: date-time}
     load_id:
       name: load_id
       in: query
@@ -807,12 +868,13 @@ components:
     Policy:
       type: object
       additionalProperties: false
-      required: [segment, max_removed_share, retention_seconds, revision]
+      required: [segment, max_removed_share, retention_seconds, revision, event_time]
       properties:
         segment: {type: string}
         max_removed_share: {type: number}
         retention_seconds: {type: integer}
         revision: {type: integer, format: int64, minimum: 0}
+        event_time: {type: boolean}
     Part:
       type: object
       additionalProperties: false

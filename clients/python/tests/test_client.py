@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import numpy
@@ -33,6 +34,23 @@ def test_queries_read_the_clients_own_publishes(client: roost.Client) -> None:
     assert client.get_segment("1") == roost.SegmentVersion("1", 1, 1)
     with pytest.raises(roost.SegmentNotFoundError):
         client.contains("a EXCLUDING misspelt", 7)
+
+
+def test_events_and_exports_are_ordered_by_their_times(client: roost.Client) -> None:
+    now = datetime.now(timezone(timedelta(hours=2)))
+    earlier = now - timedelta(hours=1)
+    client.publish_ids("timed", [], roost.LoadOptions(allow_empty=True))
+    assert client.update_policy("timed", event_time=True).event_time
+
+    events = [roost.Event(1, "add", now), roost.Event(2, "remove", now)]
+    result = client.publish_events("timed", [*events, roost.Event(1, "remove", earlier)])
+    assert (result.version, result.superseded_count) == (2, 1)
+    assert client.contains("timed", 1)
+    client.publish_ids("timed", [2, 3], roost.LoadOptions(as_of=earlier))
+    client.remove_ids("timed", [1], roost.LoadOptions(as_of=earlier))
+    assert client.contains_each("timed", [1, 2, 3]).value == [True, False, True]
+    with pytest.raises(roost.RoostError, match="with an offset"):
+        client.publish_events("timed", [roost.Event(1, "remove", now.replace(tzinfo=None))])
 
 
 def test_routed_checks_are_exact_and_follow_the_clients_publishes(client: roost.Client) -> None:

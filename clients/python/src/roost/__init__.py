@@ -10,8 +10,9 @@ from .errors import (
     SegmentNotFoundError,
     VersionExpiredError,
 )
-from .options import LoadOptions
+from .options import Event, LoadOptions
 from .results import (
+    EventResult,
     Explanation,
     HistoryEntry,
     Page,
@@ -26,6 +27,8 @@ __all__ = [
     "AsyncClient",
     "Client",
     "ConflictError",
+    "Event",
+    "EventResult",
     "Explanation",
     "GuardRefusedError",
     "HistoryEntry",

@@ -87,6 +87,7 @@ class Client(BaseClient[_Connections]):
     publish_file = _bind_load(_segments.publish_file)
     add_ids = _bind_load(_segments.add_ids)
     remove_ids = _bind_load(_segments.remove_ids)
+    publish_events = _bind_call(_segments.publish_events)
     freeze_query = _bind_load(_segments.freeze_query)
     roll_back_segment = _bind_load(_segments.roll_back_segment)
     delete_segment = _bind_load(_segments.delete_segment)

@@ -178,7 +178,7 @@ class Loader:
         return found.version
 
 
-def _map_published(result: SegmentVersion | None) -> tuple[dict[str, int], dict[str, str]]:
+def map_published(result: SegmentVersion | None) -> tuple[dict[str, int], dict[str, str]]:
     return map_version(result.segment, result.version, result.version_tag) if result else ({}, {})
 
 
@@ -190,7 +190,7 @@ def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None
         "DELETE",
         f"/v1/segments/{segment}/loads/{element}",
         lambda body: None if body["cancelled"] is True else parse_value(SegmentVersion, body),
-        get_result_versions=_map_published,
+        get_result_versions=map_published,
     )
 
 
@@ -241,6 +241,7 @@ def _bind_row_count(options: LoadOptions, row_count: int) -> LoadOptions:
 def _create_call(load: Load, options: LoadOptions) -> Call[SegmentVersion]:
     parameters = asdict(options) | load.parameters
     del parameters["may_have_published"]
+    parameters["as_of"] = options.as_of and options.as_of.isoformat()
     return Call(
         "writer",
         load.method,
@@ -248,5 +249,5 @@ def _create_call(load: Load, options: LoadOptions) -> Call[SegmentVersion]:
         partial(parse_value, SegmentVersion),
         parameters,
         json=load.json,
-        get_result_versions=_map_published,
+        get_result_versions=map_published,
     )

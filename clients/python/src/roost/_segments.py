@@ -8,12 +8,12 @@ from pathlib import Path
 from typing import Any, Literal, SupportsIndex
 
 from ._call import Call, parse_value
-from ._ids import IdInput
-from ._load import Load, create_cancel_call
+from ._ids import IdInput, check_id
+from ._load import Load, create_cancel_call, map_published
 from ._policy import PolicyChange
 from ._versions import check_segment_name, map_version
-from .options import LoadOptions
-from .results import HistoryEntry, Policy, SegmentVersion
+from .options import Event, LoadOptions
+from .results import EventResult, HistoryEntry, Policy, SegmentVersion
 
 _DEFAULT = LoadOptions()
 
@@ -62,6 +62,25 @@ def publish_file(
     return replace(call, content=Path(path))
 
 
+def publish_events(
+    segment: str, events: Iterable[Event], *, source: str = "python", override_policy: bool = False
+) -> Call[EventResult]:
+    """Apply up to 10,000 events to a segment with event time. Repeat it after any failure."""
+    rows = [
+        {"id": check_id(id), "action": action, "as_of": as_of.isoformat()}
+        for id, action, as_of in events
+    ]
+    return Call(
+        "writer",
+        "POST",
+        _format_path(segment, "/events"),
+        partial(parse_value, EventResult),
+        {"source": source, "override_policy": override_policy},
+        json={"events": rows},
+        get_result_versions=map_published,
+    )
+
+
 def freeze_query(segment: str, expression: str, options: LoadOptions = _DEFAULT) -> Load:
     """Publish the expression's result on the current versions as `segment`."""
     return replace(_create_load("POST", segment, "/freeze", options), json={"q": expression})
@@ -108,10 +127,15 @@ def update_policy(
     *,
     max_removed_share: float | None = None,
     retention_seconds: int | None = None,
+    event_time: bool | None = None,
     revision: int | None = None,
 ) -> PolicyChange:
     """Change the given parts of the policy at `revision`, by default the current one."""
-    values = {"max_removed_share": max_removed_share, "retention_seconds": retention_seconds}
+    values = {
+        "max_removed_share": max_removed_share,
+        "retention_seconds": retention_seconds,
+        "event_time": event_time,
+    }
     return PolicyChange(get_policy(segment), values, revision)
 
 

@@ -1,6 +1,8 @@
-"""The options of a load."""
+"""The options and the events of a load."""
 
 from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal, NamedTuple, SupportsIndex
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -19,5 +21,15 @@ class LoadOptions:
     allow_removals: bool | None = None
     """Lets a replacement or a freeze drop ids from a segment that has had additions."""
     override_policy: bool | None = None
+    as_of: datetime | None = None
+    """The event time, with a time zone, for a segment whose policy has `event_time`."""
     may_have_published: bool = False
     """Set in `OutcomeUnknownError.options`: most errors then leave the load unsettled."""
+
+
+class Event(NamedTuple):
+    """The addition or removal of an id at a time, which has a time zone."""
+
+    id: SupportsIndex
+    action: Literal["add", "remove"]
+    as_of: datetime

@@ -68,6 +68,14 @@ class SegmentVersion:
 
 
 @dataclass(frozen=True)
+class EventResult(SegmentVersion):
+    """The version that took a batch of events."""
+
+    superseded_count: int = 0
+    """The number of those events that a greater time had already overruled."""
+
+
+@dataclass(frozen=True)
 class HistoryEntry:
     """The record of one version. `published_at` is in ISO 8601."""
 
@@ -91,3 +99,4 @@ class Policy:
     retention_seconds: int
     revision: int = field(default=0, compare=False)
     """Rises with every change."""
+    event_time: bool = False

@@ -31,6 +31,26 @@ class PublishCommandTest {
   }
 
   @Test
+  void ordersLoadsByEventTime() throws IOException {
+    Path ids = writeFile("ids.txt", "1\n2\n");
+    runCommand(0, "publish a --allow-empty", writeFile("empty.txt", ""));
+    runCommand(4, "publish a --as-of 2020-01-02T00:00:00Z", ids);
+    runCommand(0, "policy a --event-time");
+    runCommand(4, "publish a", ids);
+    assertThat(runCommand(2, "publish a --as-of 2020-01-02", ids)).contains("RFC 3339");
+
+    runCommand(0, "publish a --as-of 2020-01-02T00:00:00Z --add", ids);
+    assertThat(runCommand(0, "publish a --as-of 2020-01-01T00:00:00Z --remove", ids))
+        .contains("a\t3\t2");
+    assertThat(runCommand(0, "publish a --as-of 2020-01-01T00:00:00Z", writeFile("old.txt", "3")))
+        .contains("a\t4\t3");
+    assertThat(runCommand(0, "history a")).contains("roost.as_of=2020-01-01T00:00:00Z");
+
+    runCommand(0, "policy a --no-event-time");
+    runCommand(0, "publish a --add", ids);
+  }
+
+  @Test
   void reportsEachOutcomeByItsExitCode() throws IOException {
     Path ids = writeFile("ids.csv", "id\n2\n1\n2\n");
     for (int attempt = 0; attempt < 2; attempt++) {

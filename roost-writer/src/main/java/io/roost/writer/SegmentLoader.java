@@ -3,6 +3,8 @@ package io.roost.writer;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
@@ -10,11 +12,13 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.SetDiff;
+import io.roost.storage.publish.TimedReplacement;
 import io.roost.writer.input.InputIds;
 import io.roost.writer.input.ReadListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,11 +34,18 @@ public final class SegmentLoader {
   static final String QUERY_NOTE = "query";
   static final String SOURCE_VERSIONS_NOTE = "source_versions";
 
+  /** The version that took a request's events, and those that nothing superseded. */
+  public record EventResult(VersionRecord record, Events applied) {}
+
   private record UpdateInput(IdUpdate update, long rowCount) {}
 
   /** See {@link Load#publishIds(IdSet, Map, Map)} for the notes. */
   private record Content(
-      IdSet ids, long rowCount, Map<String, String> derivation, Map<String, String> details) {}
+      IdSet ids, long rowCount, Map<String, String> derivation, Map<String, String> details) {
+    TimedReplacement withTime(Instant asOf) {
+      return new TimedReplacement(ids, asOf, derivation, details);
+    }
+  }
 
   private final Publisher publisher;
   private final LongConsumer progress;
@@ -64,11 +75,16 @@ public final class SegmentLoader {
    * names no base never conflicts, and may share its version with concurrent ones.
    */
   public VersionRecord publishSegment(LoadRequest request) {
+    if (request.asOf() != null && isReplacement(request.change())) {
+      return publishTimedReplacement(request, request.asOf());
+    }
     if (!(request.change() instanceof SegmentChange.Update change)
         || request.options().baseVersion() != null) {
       return publishOnBase(request);
     }
-    return change.removed() == null ? publishQueued(request) : publishRemoval(request);
+    return change.removed() == null || request.asOf() != null
+        ? publishQueued(request)
+        : publishRemoval(request);
   }
 
   /**
@@ -94,12 +110,32 @@ public final class SegmentLoader {
     }
   }
 
+  private static boolean isReplacement(SegmentChange change) {
+    return change instanceof SegmentChange.Replace || change instanceof SegmentChange.Query;
+  }
+
+  private VersionRecord publishTimedReplacement(LoadRequest request, Instant asOf) {
+    String segment = request.segment();
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      Content content = readContent(request.change(), observeRead(reservation));
+      checkRowCount(request, content.rowCount());
+      TimedReplacement replacement = content.withTime(asOf);
+      SegmentVersion base = publisher.searchHistory(segment, replacement);
+      return queues.runLoad(
+          segment,
+          () -> {
+            reservation.reserveRewrite(base);
+            return publisher.publishReplacement(segment, replacement, request.options());
+          });
+    }
+  }
+
   private VersionRecord publishOnBase(LoadRequest request) {
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Load load = publisher.beginLoad(request.segment(), request.options());
       if (request.change() instanceof SegmentChange.Update change) {
         load.checkUpdateBase();
-        UpdateInput input = readUpdate(change, observeRead(reservation));
+        UpdateInput input = readUpdate(change, null, observeRead(reservation));
         checkRowCount(request, input.rowCount());
         reservation.reserveRewrite(load.getBaseData());
         return load.publishUpdate(input.update());
@@ -126,15 +162,30 @@ public final class SegmentLoader {
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       LoadOptions options =
-          change.removed() == null
+          change.removed() == null || request.asOf() != null
               ? request.options()
               : publisher.startLoad(request.segment(), request.options());
       PendingUpdate update = publisher.beginUpdate(request.segment(), options);
-      UpdateInput input = readUpdate(change, observeRead(reservation));
+      UpdateInput input = readUpdate(change, request.asOf(), observeRead(reservation));
       checkRowCount(request, input.rowCount());
-      update.setChange(input.update());
-      return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
+      return queueUpdate(update, input.update(), reservation);
     }
+  }
+
+  /** Queues {@code events} with the segment's other updates. {@code options} have no load id. */
+  public EventResult publishEvents(String segment, Events events, LoadOptions options) {
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      PendingUpdate update = publisher.beginUpdate(segment, options);
+      progress.accept(events.size());
+      VersionRecord record = queueUpdate(update, IdUpdate.of(events), reservation);
+      return new EventResult(record, update.getAppliedEvents());
+    }
+  }
+
+  private VersionRecord queueUpdate(
+      PendingUpdate update, IdUpdate change, MemoryBudget.Reservation reservation) {
+    publisher.setChange(update, change);
+    return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
   }
 
   /** Queues a rollback with the segment's updates. */
@@ -169,13 +220,23 @@ public final class SegmentLoader {
       if (request.change() instanceof SegmentChange.Update change) {
         return previewUpdate(request, change, isQueued, reservation);
       }
-      Load load = publisher.beginLoad(request.segment(), request.options().withDryRun());
+      LoadOptions started = publisher.startLoad(request.segment(), request.options().withDryRun());
+      Instant asOf = request.asOf();
+      Load load =
+          publisher.beginLoad(
+              request.segment(), asOf == null ? started : started.withStartVersion(null));
       if (request.change() instanceof SegmentChange.Repeat(VersionRecord original)) {
         load.checkNotUndone();
         return previewRepeat(request, original, original.getCardinality());
       }
       Content content = readContent(request.change(), observeRead(reservation));
       load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
+      if (asOf != null) {
+        TimedReplacement replacement = content.withTime(asOf);
+        return load.isRepeated()
+            ? previewRepeat(request, load.previewRepeat(replacement), content.rowCount())
+            : previewIds(request, load, load.applyReplacement(replacement), content.rowCount());
+      }
       return load.isRepeated()
           ? previewRepeat(
               request, load.previewRepeat(content.ids(), content.derivation()), content.rowCount())
@@ -190,17 +251,17 @@ public final class SegmentLoader {
       ReadListener reservation) {
     LoadOptions options = request.options().withDryRun();
     LoadOptions started = publisher.startLoad(request.segment(), options);
-    boolean isAddition = change.removed() == null;
+    boolean neverConflicts = change.removed() == null || request.asOf() != null;
     PendingUpdate pending =
-        options.baseVersion() == null && (isAddition || isQueued)
-            ? publisher.beginUpdate(request.segment(), isAddition ? options : started)
+        options.baseVersion() == null && (neverConflicts || isQueued)
+            ? publisher.beginUpdate(request.segment(), neverConflicts ? options : started)
             : null;
     // A pending update is built on the current version, whichever version it started at.
     Load load =
         publisher.beginLoad(
             request.segment(), pending == null ? started : started.withStartVersion(null));
     load.checkUpdateBase();
-    UpdateInput input = readUpdate(change, observeRead(reservation));
+    UpdateInput input = readUpdate(change, request.asOf(), observeRead(reservation));
     if (load.isRepeated()) {
       return previewRepeat(request, load.previewRepeat(input.update()), input.rowCount());
     }
@@ -209,7 +270,8 @@ public final class SegmentLoader {
       publisher.checkUpdate(pending);
     }
     load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
-    return previewIds(request, load, load.applyUpdate(input.update()), input.rowCount());
+    IdUpdate update = pending == null ? input.update() : pending.getEffectiveChange();
+    return previewIds(request, load, load.applyUpdate(update), input.rowCount());
   }
 
   /** A repeat changes nothing. */
@@ -252,7 +314,8 @@ public final class SegmentLoader {
     return queues.runLoad(segment, () -> publisher.publishAfterUpdates(segment, started, publish));
   }
 
-  private static UpdateInput readUpdate(SegmentChange.Update change, ReadListener listener) {
+  private static UpdateInput readUpdate(
+      SegmentChange.Update change, @Nullable Instant asOf, ReadListener listener) {
     var rowCount = new AtomicLong();
     Function<IdSource, IdSet> reader =
         source -> {
@@ -260,10 +323,10 @@ public final class SegmentLoader {
           rowCount.addAndGet(input.rowCount());
           return IdUpdate.encodeIds(input.ids()); // Frees one builder before the next is filled.
         };
+    IdSet added = change.added() == null ? null : reader.apply(change.added());
+    IdSet removed = change.removed() == null ? null : reader.apply(change.removed());
     IdUpdate update =
-        IdUpdate.of(
-            change.added() == null ? null : reader.apply(change.added()),
-            change.removed() == null ? null : reader.apply(change.removed()));
+        asOf == null ? IdUpdate.of(added, removed) : IdUpdate.of(added, removed, asOf);
     return new UpdateInput(update, rowCount.get());
   }
 

@@ -34,6 +34,12 @@ final class PolicyCommand extends AdminCommand {
   @Nullable Duration retention;
 
   @Option(
+      names = "--event-time",
+      negatable = true,
+      description = "Order the segment's loads by their --as-of, which each of them then needs.")
+  @Nullable Boolean usesEventTime;
+
+  @Option(
       names = "--revision",
       paramLabel = "N",
       description = "The policy revision to replace. Default: the current one.")
@@ -44,12 +50,15 @@ final class PolicyCommand extends AdminCommand {
     checkNoRunningRestore(store);
     try (Publisher publisher = new Publisher(store)) {
       RevisedPolicy result = publisher.readPolicy(segment);
-      if (maxRemovedShare != null || retention != null || revision != null) {
+      if (maxRemovedShare != null
+          || retention != null
+          || usesEventTime != null
+          || revision != null) {
         result =
             publisher.updatePolicy(
                 segment,
                 Objects.requireNonNullElse(revision, result.revision()),
-                policy -> policy.withChanges(maxRemovedShare, retention));
+                policy -> policy.withChanges(maxRemovedShare, retention, usesEventTime));
       }
       Map<String, Object> fields = result.getFields(segment);
       printRow(List.copyOf(fields.keySet()), fields.values().toArray());

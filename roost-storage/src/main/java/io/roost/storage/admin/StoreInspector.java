@@ -15,6 +15,7 @@ import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.ClockLog;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -82,6 +83,7 @@ public final class StoreInspector {
     public Map<String, Object> getFields() {
       Map<String, String> notes = new TreeMap<>(record.notes());
       notes.remove(CombinedLoads.NOTE);
+      notes.remove(EventTimeState.NOTE);
       notes.remove(HistoryLinks.NOTE);
       notes.remove(SendTime.NOTE);
       notes.remove(SendTime.STORE_TIME_NOTE);

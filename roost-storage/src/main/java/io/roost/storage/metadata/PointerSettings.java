@@ -27,6 +27,8 @@ public record PointerSettings(
     Map<String, Long> extensions) {
   public static final String PREFIX = "settings/";
 
+  private static final String EVENT_TIME_SETTING = "event_time";
+
   public PointerSettings {
     extensions = Collections.unmodifiableMap(new TreeMap<>(extensions));
   }
@@ -108,8 +110,12 @@ public record PointerSettings(
     gaps.write(encoder);
     encoder.writeVarint(revisedPolicy.revision());
     aborts.write(encoder);
-    encoder.writeVarint(extensions.size());
-    extensions.forEach((name, value) -> {
+    Map<String, Long> namedSettings = new TreeMap<>(extensions);
+    if (policy().usesEventTime()) {
+      namedSettings.put(EVENT_TIME_SETTING, 1L);
+    }
+    encoder.writeVarint(namedSettings.size());
+    namedSettings.forEach((name, value) -> {
       encoder.writeString(name);
       encoder.writeVarint(value);
     });
@@ -127,12 +133,15 @@ public record PointerSettings(
     if (decoder.getFormatVersion() < Format.VERSION_WITH_POLICY_REVISION) {
       return createInitial(segment, policy, AbortFilter.EMPTY).withPosition(revision, epoch, gaps);
     }
-    var revisedPolicy = new RevisedPolicy(policy, decoder.readVarint());
+    long policyRevision = decoder.readVarint();
     AbortFilter aborts = AbortFilter.read(decoder);
     Map<String, Long> extensions = new TreeMap<>();
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       extensions.put(decoder.readString(), decoder.readVarint());
     }
+    boolean usesEventTime = extensions.remove(EVENT_TIME_SETTING, 1L);
+    var revisedPolicy =
+        new RevisedPolicy(policy.withChanges(null, null, usesEventTime), policyRevision);
     return new PointerSettings(segment, revision, epoch, revisedPolicy, gaps, aborts, extensions);
   }
 }

@@ -22,6 +22,7 @@ public record RevisedPolicy(SegmentPolicy policy, long revision) {
     fields.put("max_removed_share", policy.maxRemovedShare());
     fields.put("retention_seconds", policy.retention().toSeconds());
     fields.put("revision", revision);
+    fields.put("event_time", policy.usesEventTime());
     return fields;
   }
 }

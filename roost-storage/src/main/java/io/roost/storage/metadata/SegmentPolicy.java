@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxRemovedShare the largest share of the base version's ids that one version may remove: 0
  *     makes the segment grow-only and 1 allows anything
  * @param retention how long a replaced version is kept, if longer than the collector's setting
+ * @param usesEventTime whether every load but a deletion needs a time, by which it is ordered
  */
-public record SegmentPolicy(double maxRemovedShare, Duration retention) {
+public record SegmentPolicy(double maxRemovedShare, Duration retention, boolean usesEventTime) {
   private static final Duration MAX_RETENTION = Duration.ofDays(3650);
 
   /** The policy of a segment that was never given one. */
@@ -32,12 +33,21 @@ public record SegmentPolicy(double maxRemovedShare, Duration retention) {
     retention = Duration.ofMillis(retention.toMillis());
   }
 
+  /** Creates a policy without event time. */
+  public SegmentPolicy(double maxRemovedShare, Duration retention) {
+    this(maxRemovedShare, retention, false);
+  }
+
   /** Replaces the values that are not null. An invalid one fails with {@code invalid_argument}. */
-  public SegmentPolicy withChanges(@Nullable Double newShare, @Nullable Duration newRetention) {
+  public SegmentPolicy withChanges(
+      @Nullable Double newShare,
+      @Nullable Duration newRetention,
+      @Nullable Boolean newUsesEventTime) {
     try {
       return new SegmentPolicy(
           newShare == null ? maxRemovedShare : newShare,
-          newRetention == null ? retention : newRetention);
+          newRetention == null ? retention : newRetention,
+          newUsesEventTime == null ? usesEventTime : newUsesEventTime);
     } catch (IllegalArgumentException invalid) {
       throw Arguments.createError(String.valueOf(invalid.getMessage()));
     }

@@ -6,10 +6,12 @@ import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.IdSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids that an update's requests named, whether or not their membership changed. They are stored
@@ -18,8 +20,10 @@ import java.util.stream.IntStream;
  *
  * @param added empty if the list was not kept
  * @param removed the same; they are removed after the others are added
+ * @param stamps those of the added and then the removed ids, or none for an update without event
+ *     times. Superseded {@link Events} are not listed.
  */
-public record UpdateIds(Optional<int[]> added, Optional<int[]> removed) {
+public record UpdateIds(Optional<int[]> added, Optional<int[]> removed, Optional<long[]> stamps) {
   /** A longer list of added or removed ids is not kept. */
   public static final int MAX_ID_COUNT = 1 << 20;
 
@@ -30,18 +34,35 @@ public record UpdateIds(Optional<int[]> added, Optional<int[]> removed) {
         + HexFormat.of().toHexDigits(nonce);
   }
 
-  public static byte[] encodeIds(String key, IdSet added, IdSet removed) {
+  public static byte[] encodeIds(String key, IdSet added, IdSet removed, @Nullable Events events) {
     var encoder = new RecordEncoder(Format.UPDATE_IDS);
     encoder.writeString(key);
     writeList(encoder, added);
     writeList(encoder, removed);
+    if (events != null) {
+      long minStamp = events.streamStamps().min().orElse(0);
+      encoder.writeVarint(minStamp);
+      concatIds(listIds(added), listIds(removed))
+          .forEach(id -> encoder.writeVarint(events.getStamp(id) - minStamp));
+    }
     return encoder.finish();
+  }
+
+  /** Returns the events of an update that has event times. */
+  public Events getEvents() {
+    return Events.of(
+        concatIds(added.orElseThrow(), removed.orElseThrow()).toArray(), stamps.orElseThrow());
+  }
+
+  private static IntStream concatIds(int[] first, int[] second) {
+    return IntStream.concat(Arrays.stream(first), Arrays.stream(second));
   }
 
   /** Returns the ids of the update that {@code record} describes. */
   public static UpdateIds readIds(MetadataReader metadata, VersionRecord record) {
+    // Release b4ced8b wrote neither links nor ids.
     if (!record.notes().containsKey(HistoryLinks.NOTE)) {
-      return new UpdateIds(Optional.empty(), Optional.empty()); // Release b4ced8b wrote neither.
+      return new UpdateIds(Optional.empty(), Optional.empty(), Optional.empty());
     }
     String key = getKey(record.segment(), record.version(), requireNonNull(record.data()).nonce());
     return metadata
@@ -56,7 +77,15 @@ public record UpdateIds(Optional<int[]> added, Optional<int[]> removed) {
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
-          return new UpdateIds(readList(decoder), readList(decoder));
+          Optional<int[]> added = readList(decoder);
+          Optional<int[]> removed = readList(decoder);
+          if (!decoder.hasRemaining()) {
+            return new UpdateIds(added, removed, Optional.empty());
+          }
+          long minStamp = decoder.readVarint();
+          long[] stamps = new long[added.orElseThrow().length + removed.orElseThrow().length];
+          Arrays.setAll(stamps, _ -> minStamp + decoder.readVarint());
+          return new UpdateIds(added, removed, Optional.of(stamps));
         });
   }
 

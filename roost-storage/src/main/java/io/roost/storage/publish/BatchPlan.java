@@ -3,10 +3,13 @@ package io.roost.storage.publish;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +40,15 @@ final class BatchPlan {
   private final BitSet addedIds = new BitSet();
   private long cardinality;
 
+  /** By id, the greatest stamp of the accepted events. */
+  private final Map<Integer, Long> stamps = new HashMap<>();
+
+  private final Instant now;
+
   /** Applies the guards. {@link PendingUpdate#refreshAbort} must have run for {@code pointer}. */
-  BatchPlan(Pointer pointer, SegmentObject base, List<PendingUpdate> updates) {
+  BatchPlan(Pointer pointer, SegmentObject base, List<PendingUpdate> updates, Instant now) {
     this.pointer = pointer;
+    this.now = now;
     this.cardinality = base.getCardinality();
     this.namedIds =
         updates.stream()
@@ -64,6 +73,20 @@ final class BatchPlan {
     return List.copyOf(accepted.values());
   }
 
+  /** Returns one update with the effect of all accepted ones. */
+  IdUpdate sumAccepted() {
+    if (pointer.policy().usesEventTime()) {
+      int[] ids = stamps.keySet().stream().mapToInt(id -> id).toArray();
+      return IdUpdate.of(Events.of(ids, Arrays.stream(ids).mapToLong(this::getStamp).toArray()));
+    }
+    var fold = new UpdateFold();
+    accepted
+        .values()
+        .forEach(
+            update -> fold.appendUpdate(update.getChange().added(), update.getChange().removed()));
+    return fold.buildUpdate();
+  }
+
   Map<PendingUpdate, Refusal> getRefusals() {
     return refusals;
   }
@@ -78,11 +101,15 @@ final class BatchPlan {
       refusals.put(update, new Refusal(abort, abort.createError()));
       return;
     }
-    IdUpdate change = update.getChange();
+    Events events =
+        update.hasEvents()
+            ? update.getEvents().getRemaining().dropSuperseded(this::getStamp)
+            : null;
+    IdUpdate change = events == null ? update.getChange() : IdUpdate.of(events);
     int[] added = streamIds(change.added()).map(this::findIndex).toArray();
     int[] removed = streamIds(change.removed()).map(this::findIndex).toArray();
     for (int index : removed) {
-      if (addedIds.get(index)) {
+      if (events == null && addedIds.get(index)) {
         conflictingIds.put(update, namedIds[index]);
         return;
       }
@@ -95,6 +122,7 @@ final class BatchPlan {
     long resultCount = cardinality + addedCount - removedCount;
     try {
       var guards = new PublishGuards(pointer, update.options);
+      guards.checkEventTime(update.getChange().findMaxStamp(), now);
       guards.checkNotEmpty(resultCount, true);
       guards.checkRemovedCount(cardinality, () -> removedCount);
     } catch (RoostException error) {
@@ -106,6 +134,14 @@ final class BatchPlan {
     Arrays.stream(removed).forEach(members::clear);
     cardinality = resultCount;
     accepted.put(update.lookup.storedId(), update);
+    if (events != null) {
+      events.streamIds().forEach(id -> stamps.put(id, events.getStamp(id)));
+      update.appliedEvents = events;
+    }
+  }
+
+  private long getStamp(int id) {
+    return stamps.getOrDefault(id, 0L);
   }
 
   /** A repeated id always gets the same one of its indexes. */

@@ -11,6 +11,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,11 +43,14 @@ public final class Load {
   private final HistoryLinks links;
   private final AbortLog aborts;
   private final RebaseRules rules;
+  private final EventHistory events;
   private final LoadOptions options;
   private Consumer<SegmentVersion> beforeBaseDownload = _ -> {};
   private @Nullable SegmentObject base;
   private @Nullable Long protectedVersion;
   private long startVersion;
+
+  private @Nullable TimedReplacement replacement;
 
   /** The policy whose guards this load has passed. */
   private @Nullable SegmentPolicy passedPolicy;
@@ -62,6 +67,7 @@ public final class Load {
     this.links = publisher.links;
     this.aborts = publisher.aborts;
     this.rules = publisher.rules;
+    this.events = publisher.events;
     this.options = options;
     this.startVersion = transaction.getBaseVersion();
   }
@@ -135,6 +141,30 @@ public final class Load {
     return new UpdatedSet(readBase(), update);
   }
 
+  /**
+   * Returns the base version's ids with {@code timed} applied, for {@link #checkGuards}. It may
+   * read the history.
+   */
+  public IdSet applyReplacement(TimedReplacement timed) {
+    replacement = timed;
+    timed.searchHistory(events, getPointer());
+    return timed.computeIds(readBase(), events.getState(getPointer()));
+  }
+
+  VersionRecord publishReplacement(TimedReplacement timed) {
+    Predicate<VersionRecord> isRepeat =
+        record -> hasSameContent(record, timed.input, timed.derivation);
+    if (isRepeated()) {
+      return repeatVersion(isRepeat);
+    }
+    Map<String, String> notes = new HashMap<>(timed.details);
+    notes.putAll(timed.derivation);
+    notes.put(
+        EventTimeState.NOTE,
+        events.getState(getPointer()).withReplacement(timed.stamp).formatNote());
+    return publishVersion(applyReplacement(timed), notes, isRepeat);
+  }
+
   /** Fails if an update would start from an empty set that the caller did not name as its base. */
   public void checkUpdateBase() {
     options.checkUpdateOptions();
@@ -167,11 +197,19 @@ public final class Load {
     Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
     notes.put(VersionKind.UPDATE_NOTE, update.summary());
     notes.put(CombinedLoads.NOTE, combinedLoads);
+    if (update.events() != null) {
+      notes.put(
+          EventTimeState.NOTE,
+          events.getState(getPointer()).withEvents(update.events()).formatNote());
+    }
     return transaction.publishVersion(ids, notes, () -> guard.accept(getPointer()), _ -> true);
   }
 
   VersionRecord publishUpdate(IdUpdate update, Predicate<VersionRecord> hasSameContent) {
     checkUpdateBase();
+    if (update.events() != null) {
+      throw new IllegalArgumentException("an update with event times needs an UpdateBatch");
+    }
     IdSet ids = null;
     try {
       ids = isRepeated() ? null : applyUpdate(update);
@@ -194,19 +232,33 @@ public final class Load {
     if (abort.isPresent()) {
       throw abort.get().createError();
     }
-    applyGuards(ids);
+    applyGuards(ids, false);
   }
 
   private String describeContent(IdSet ids) {
+    if (replacement != null) {
+      return new TreeMap<>(replacement.derivation).toString();
+    }
     return findUpdatedSet(ids)
         .map(updated -> updated.getUpdate().summary())
         .orElseGet(() -> ObjectUploader.computeDescriptor(ids).toString());
   }
 
-  private void applyGuards(IdSet ids) {
+  /** A repair needs no event time. */
+  private void applyGuards(IdSet ids, boolean isRepair) {
     IdUpdate update = findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null);
     transaction.getLookup().checkReplay(update);
-    new PublishGuards(getPointer(), options).checkNotEmpty(ids.getCardinality(), update != null);
+    var guards = new PublishGuards(getPointer(), options);
+    if (replacement != null) {
+      guards.checkEventTime(replacement.stamp, events.getCurrentTime());
+      guards.checkNotEmpty(replacement.input.getCardinality(), false);
+    } else {
+      if (!isRepair) {
+        guards.checkEventTime(
+            update == null ? null : update.findMaxStamp(), events.getCurrentTime());
+      }
+      guards.checkNotEmpty(ids.getCardinality(), update != null);
+    }
     checkRemovedCount(ids, _ -> computeDiff(ids).removedCount());
     if (update == null) {
       checkAdditionsKept(ids);
@@ -251,6 +303,11 @@ public final class Load {
         record -> update.matchesLoad(record, transaction.getLookup().storedId()));
   }
 
+  /** As above, for a replacement with an event time. */
+  public VersionRecord previewRepeat(TimedReplacement timed) {
+    return previewRepeat(timed.input, timed.derivation);
+  }
+
   /** Fails with {@code conflict} if this load id has won a version that a rollback has undone. */
   public void checkNotUndone() {
     if (!isRepeated()) {
@@ -274,8 +331,9 @@ public final class Load {
       notes.put(VersionKind.ALLOW_REMOVALS_NOTE, "true");
     }
     Supplier<String> content = () -> describeContent(ids);
+    boolean isRepair = extraNotes.containsKey(VersionKind.ROLLBACK_NOTE);
     return transaction.publishVersion(
-        ids, notes, () -> runGuard(content, () -> applyGuards(ids)), hasSameContent);
+        ids, notes, () -> runGuard(content, () -> applyGuards(ids, isRepair)), hasSameContent);
   }
 
   /**
@@ -379,9 +437,11 @@ public final class Load {
       notes.put(VersionKind.REAPPLIED_NOTE, Long.toString(seenVersion));
     }
     Runnable guard =
-        () ->
-            checkRemovedCount(
-                ids, current -> SetDiff.countRemovedIds(verifier, current, ids::decodeChunk));
+        () -> {
+          new PublishGuards(getPointer(), options).checkEventTime(null, events.getCurrentTime());
+          checkRemovedCount(
+              ids, current -> SetDiff.countRemovedIds(verifier, current, ids::decodeChunk));
+        };
     return transaction.publishVersion(ids, notes, () -> runGuard(content, guard), isCopy);
   }
 

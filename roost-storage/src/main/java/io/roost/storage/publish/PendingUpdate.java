@@ -8,6 +8,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.AbortFilter;
 import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A load that adds or removes ids and names no base. It is applied to whichever version is current
  * when it commits. If it only adds, it never conflicts; a removal conflicts with a version after
- * its start that may have added one of its ids. Set its change, then publish it in an {@link
- * UpdateBatch}.
+ * its start that may have added one of its ids, unless it has an event time. Set its change, then
+ * publish it in an {@link UpdateBatch}.
  */
 public final class PendingUpdate {
   final LoadOptions options;
@@ -44,6 +45,10 @@ public final class PendingUpdate {
   private @Nullable AbortRecord abort;
 
   private @Nullable IdUpdate change;
+  private @Nullable PendingEvents events;
+
+  /** The events that the batch's latest plan applies. */
+  @Nullable Events appliedEvents;
 
   PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
     this.segment = pointer.segment();
@@ -66,6 +71,25 @@ public final class PendingUpdate {
 
   public void setChange(IdUpdate change) {
     this.change = change;
+    events = change.events() == null ? null : new PendingEvents(change.events());
+  }
+
+  /** Returns the events that nothing superseded. Call it after {@link #awaitResult}. */
+  public Events getAppliedEvents() {
+    return requireNonNull(appliedEvents, "the update has no event times, or is a repeat");
+  }
+
+  /** Returns the change, less the events that {@link Publisher#checkUpdate} found superseded. */
+  public IdUpdate getEffectiveChange() {
+    return events == null ? getChange() : IdUpdate.of(events.getRemaining().dropSuperseded(_ -> 0));
+  }
+
+  boolean hasEvents() {
+    return events != null;
+  }
+
+  PendingEvents getEvents() {
+    return requireNonNull(events, "the update has no event times");
   }
 
   /** Waits for the batch that took this update. See {@link Publisher} for the outcomes. */

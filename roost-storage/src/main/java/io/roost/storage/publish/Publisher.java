@@ -6,6 +6,7 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
 import io.roost.storage.metadata.HistoryLinks;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes segment versions to a store. Blocking and thread-safe. Share one instance in a process,
@@ -97,6 +99,31 @@ public final class Publisher implements AutoCloseable {
               + ", but beginUpdate takes none; use beginLoad");
     }
     return getSegment(segment).beginUpdate(options);
+  }
+
+  /**
+   * Sets the change of {@code update}. For late events it reads the later ones, which its batch
+   * would otherwise do while the segment's other updates wait.
+   */
+  public void setChange(PendingUpdate update, IdUpdate change) {
+    getSegment(update.getSegment()).setChange(update, change);
+  }
+
+  /**
+   * As {@link #setChange}, before {@link #publishReplacement}. Returns the current object, or null
+   * for a new or deleted segment.
+   */
+  public @Nullable SegmentVersion searchHistory(String segment, TimedReplacement replacement) {
+    return getSegment(segment).searchHistory(replacement);
+  }
+
+  /**
+   * Publishes {@code replacement} on whichever version is current, and keeps the effect of later
+   * events. It takes the updates' advisory lock.
+   */
+  public VersionRecord publishReplacement(
+      String segment, TimedReplacement replacement, LoadOptions options) {
+    return getSegment(segment).publishReplacement(options, replacement);
   }
 
   /**

@@ -80,7 +80,8 @@ final class RebaseRules {
   /**
    * Reports each of the uncommitted {@code updates} that may not be applied to {@code pointer}. A
    * removal conflicts with a version after its start that may have added one of its ids. All
-   * removals share one read of such a version.
+   * removals share one read of such a version. An update with event times drops the superseded
+   * ones.
    *
    * @param onFailure is thread-safe, and may be called several times for an update
    */
@@ -89,10 +90,16 @@ final class RebaseRules {
       List<PendingUpdate> updates,
       BiConsumer<PendingUpdate, RoostException> onFailure) {
     List<PendingUpdate> removals = new ArrayList<>();
+    List<PendingUpdate> timedUpdates = new ArrayList<>();
     for (PendingUpdate update : updates) {
       try {
         update.checkBase(pointer, this);
-        if (update.getChange().hasRemoval()) {
+        if (update.hasEvents()) {
+          if (update.getChange().hasRemoval()) {
+            update.options.checkCaller();
+          }
+          timedUpdates.add(update);
+        } else if (update.getChange().hasRemoval()) {
           checkOnlyUpdates(pointer, update.startVersion);
           checkVersionCount(pointer, update.startVersion);
           update.options.checkCaller();
@@ -101,6 +108,9 @@ final class RebaseRules {
       } catch (RoostException failure) {
         onFailure.accept(update, failure);
       }
+    }
+    if (!timedUpdates.isEmpty()) {
+      publisher.events.searchUpdates(pointer, timedUpdates, onFailure);
     }
     long checkedVersion =
         removals.stream()

@@ -2,6 +2,7 @@ package io.roost.storage.publish;
 
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectVerifier;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.catalog.Announcer;
@@ -47,6 +48,7 @@ final class SegmentPublisher {
   final TicketLock lock;
   final RebaseRules rules;
   final AbortLog aborts;
+  final EventHistory events;
   final VersionTimeline timeline;
   private final StartSelector starts;
   private final Semaphore unsharedReads = new Semaphore(MAX_UNSHARED_READ_COUNT);
@@ -84,6 +86,7 @@ final class SegmentPublisher {
     this.startPointer = Pointer.createInitial(segment);
     this.rules = new RebaseRules(this);
     this.aborts = new AbortLog(this);
+    this.events = new EventHistory(this);
   }
 
   long getNanoTime() {
@@ -214,6 +217,47 @@ final class SegmentPublisher {
           if (!isRebased) {
             throw loss;
           }
+        }
+      }
+    }
+  }
+
+  void setChange(PendingUpdate update, IdUpdate change) {
+    update.setChange(change);
+    Pointer pointer = latestPointer.get();
+    if (update.hasEvents() && pointer != null && !update.lookup.hasWon()) {
+      events.searchIfLate(pointer, update);
+    }
+  }
+
+  /** Reads the later events without the lock, so that updates continue meanwhile. */
+  @Nullable SegmentVersion searchHistory(TimedReplacement replacement) {
+    Pointer pointer = readStartPointer();
+    replacement.searchHistory(events, pointer);
+    return pointer.getData();
+  }
+
+  /** Unless {@code options} name a base, it is repeated on any newer base but a deletion's. */
+  VersionRecord publishReplacement(LoadOptions options, TimedReplacement replacement) {
+    timeline.recordArrival(segment, options.resolveOrigin(getNanoTime()).arrivalNanos());
+    for (int lossCount = 0; ; lossCount++) {
+      rules.checkLossCount(lossCount);
+      try (TicketLock.Lease lease = lock.acquireLease()) {
+        VerifiedPointer observed = readPointer();
+        LoadLookup lookup = lookUpLoad(observed.getPointer(), options.loadId());
+        Long startVersion = options.startVersion();
+        if (startVersion != null && !lookup.hasWon()) {
+          RebaseRules.checkVersionExists(observed.getPointer(), "start_version", startVersion);
+          rules.checkNoDeletion(observed.getPointer(), startVersion);
+        }
+        VersionRecord record =
+            new Load(this, observed, options.withStartVersion(null), lookup)
+                .publishReplacement(replacement);
+        lease.recordResult(record);
+        return record;
+      } catch (AttemptLostException loss) {
+        if (options.baseVersion() != null) {
+          throw loss;
         }
       }
     }

@@ -114,7 +114,7 @@ public final class UpdateBatch {
       base.requireVersion(
           updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow());
       List<PendingUpdate> candidates = selectCandidates(base.getPointer());
-      if (candidates.size() == 1) {
+      if (candidates.size() == 1 && !candidates.getFirst().hasEvents()) {
         publishAlone(base, candidates.getFirst());
       } else if (!candidates.isEmpty()) {
         refusals = publishPlan(base, candidates);
@@ -179,7 +179,8 @@ public final class UpdateBatch {
     SegmentObject baseIds = base.readObject();
     BatchPlan plan = createPlan(base.getPointer(), baseIds, candidates);
     List<PendingUpdate> accepted = plan.listAccepted();
-    if (accepted.size() == 1) {
+    // The record of a single load identifies it by the applied ids, which lack superseded events.
+    if (accepted.size() == 1 && !accepted.getFirst().hasEvents()) {
       // Another attempt of its load id may win instead, with other ids or further updates. So the
       // next attempt finds the conflicts, in the version that has committed.
       return publishAlone(base, accepted.getFirst()) ? plan.getRefusals() : Map.of();
@@ -192,7 +193,7 @@ public final class UpdateBatch {
               throw new AttemptLostException("an abort or a policy change concerns the batch");
             }
           };
-      VersionRecord record = publishCombined(base, accepted, guard);
+      VersionRecord record = publishCombined(base, accepted, plan.sumAccepted(), guard);
       acceptVersion(base, record);
       reportConflicts(plan, record);
     }
@@ -208,16 +209,13 @@ public final class UpdateBatch {
             .toList(),
         AbortLog.PARALLELISM,
         update -> update.refreshAbort(pointer, publisher.aborts));
-    return new BatchPlan(pointer, baseIds, candidates);
+    return new BatchPlan(pointer, baseIds, candidates, publisher.events.getCurrentTime());
   }
 
   /** The version has a generated load id, and the sources and notes of {@code accepted}. */
   private VersionRecord publishCombined(
-      LockedBase base, List<PendingUpdate> accepted, Consumer<Pointer> guard) {
+      LockedBase base, List<PendingUpdate> accepted, IdUpdate sum, Consumer<Pointer> guard) {
     publisher.loadIndex.createMarker();
-    var fold = new UpdateFold();
-    accepted.forEach(
-        update -> fold.appendUpdate(update.getChange().added(), update.getChange().removed()));
     List<LoadOptions> allOptions = accepted.stream().map(update -> update.options).toList();
     boolean hasOneMode = allOptions.stream().map(LoadOptions::notes).distinct().count() == 1;
     var options =
@@ -236,7 +234,7 @@ public final class UpdateBatch {
             null);
     return base.createLoad(options, publisher.lookUpLoad(base.getPointer(), null))
         .publishCombined(
-            fold.buildUpdate(),
+            sum,
             accepted.stream().map(PendingUpdate::formatEntry).collect(Collectors.joining()),
             guard);
   }

@@ -39,10 +39,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The writer's endpoints that publish a version. Blocking and thread-safe. */
 final class LoadEndpoints {
@@ -120,7 +117,11 @@ final class LoadEndpoints {
   }
 
   Map<String, ?> freezeQuery(SegmentRequest request) {
-    JsonNode body = parseFreezeBody(request.readSmallBody());
+    JsonNode body = request.readJsonBody(SegmentRequest.MAX_JSON_LENGTH);
+    if (body.size() != (body.path("last_seen").isString() ? 2 : 1) || !body.path("q").isString()) {
+      throw Arguments.createError(
+          "The body must be {\"q\": EXPRESSION}, with an optional \"last_seen\": EXPRESSION");
+    }
     String query = body.path("q").asString();
     String lastSeen = body.path("last_seen").asString("");
     LoadOptions options = preconditions.checkLoad(request, parseOptions(request, false), true);
@@ -138,6 +139,19 @@ final class LoadEndpoints {
           }
           return executeLoad(request, load);
         });
+  }
+
+  /** Events are idempotent and ordered by their times, so they need no precondition. */
+  Map<String, ?> publishEvents(SegmentRequest request) {
+    var body = new EventsBody(request.readJsonBody(EventsBody.MAX_LENGTH));
+    // Whether a removal empties the segment depends on the order of delivery.
+    LoadOptions options = parseOptions(request, false).withAllowEmpty(true);
+    long startNanos = System.nanoTime();
+    SegmentLoader.EventResult result =
+        loader.publishEvents(request.segment(), body.getEvents(), options);
+    Map<String, Object> fields = reportVersion(result.record(), startNanos);
+    fields.put("superseded_count", body.countSuperseded(result.applied()));
+    return fields;
   }
 
   Map<String, ?> deleteSegment(SegmentRequest request) {
@@ -197,7 +211,8 @@ final class LoadEndpoints {
             false));
   }
 
-  private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest load) {
+  private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {
+    LoadRequest load = untimed.withAsOf(request.getAsOf());
     if (!request.getFlag("dry_run")) {
       return reportPublish(() -> loader.publishQueued(load));
     }
@@ -210,7 +225,10 @@ final class LoadEndpoints {
 
   private Map<String, ?> reportPublish(Supplier<VersionRecord> load) {
     long startNanos = System.nanoTime();
-    VersionRecord record = load.get();
+    return reportVersion(load.get(), startNanos);
+  }
+
+  private Map<String, Object> reportVersion(VersionRecord record, long startNanos) {
     metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
     if (!record.equals(lastLoggedRecord.getAndSet(record))) {
       LOGGER.info(
@@ -273,23 +291,5 @@ final class LoadEndpoints {
             smallParserPermits.release(needsPermit ? 1 : 0);
           }
         };
-  }
-
-  private static JsonNode parseFreezeBody(byte[] content) {
-    try {
-      JsonNode json =
-          JsonMapper.shared()
-              .reader()
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readTree(content);
-      if (json.size() != (json.path("last_seen").isString() ? 2 : 1)
-          || !json.path("q").isString()) {
-        throw Arguments.createError(
-            "The body must be {\"q\": EXPRESSION}, with an optional \"last_seen\": EXPRESSION");
-      }
-      return json;
-    } catch (JacksonException failure) {
-      throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
-    }
   }
 }

@@ -14,9 +14,10 @@ import java.util.UUID;
  * Makes a write state what only its caller knows: whether it is new, and which versions it may
  * undo. Blocking and thread-safe.
  *
- * <p>Invariant: all copies of an accepted request have the same load id, and unless they only add,
- * the same start version, whenever and wherever they arrive. An error offers no version or
- * revision, because a delayed response would hand out one that follows the caller's decision.
+ * <p>Invariant: all copies of an accepted request without an event time have the same load id, and
+ * unless they only add, the same start version, whenever and wherever they arrive. An error offers
+ * no version or revision, because a delayed response would hand out one that follows the caller's
+ * decision.
  */
 final class Preconditions {
   private final Publisher publisher;
@@ -40,6 +41,10 @@ final class Preconditions {
         || request.getFlag("dry_run")) {
       return options;
     }
+    // The event time orders the load, and a second copy changes nothing.
+    if (request.getAsOf() != null && base == null) {
+      return options;
+    }
     // Base 0 fits every tombstone. The store keeps the start version of a load id's first attempt.
     if (options.loadId() != null && (base != null || request.isPlainAddition())) {
       return options;
@@ -61,7 +66,8 @@ final class Preconditions {
    * load id, after the body has been read.
    */
   static LoadOptions resolveLoadId(SegmentRequest request, LoadOptions options) {
-    if (options.loadId() != null || request.getFlag("dry_run")) {
+    boolean hasOnlyEventTime = options.startVersion() == null && options.baseVersion() == null;
+    if (options.loadId() != null || request.getFlag("dry_run") || hasOnlyEventTime) {
       return options;
     }
     // The digest covers the start version, which tells the two additions of add, remove, add apart.

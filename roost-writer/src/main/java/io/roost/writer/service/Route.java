@@ -15,6 +15,7 @@ record Route(
   /** Selects the limit that admits a request. For an upload, its parameters decide. */
   enum Kind {
     UPLOAD,
+    EVENTS,
     SMALL,
     OTHER
   }

@@ -66,6 +66,7 @@ final class SegmentEndpoints {
                 "skip_lines",
                 "no_totals",
                 "mode",
+                "as_of",
                 "expect_rows",
                 "allow_empty",
                 "allow_removals",
@@ -76,10 +77,14 @@ final class SegmentEndpoints {
             Route.ofLoad(
                 Route.Kind.OTHER,
                 loads::freezeQuery,
+                "as_of",
                 "expect_rows",
                 "allow_empty",
                 "allow_removals",
                 "dry_run"),
+            "POST /v1/segments/{name}/events",
+            new Route(
+                Route.Kind.EVENTS, loads::publishEvents, List.of("override_policy", "source")),
             "POST /v1/segments/{name}/rollback",
             Route.ofLoad(Route.Kind.OTHER, loads::rollBackSegment, "version"),
             "DELETE /v1/segments/{name}/loads/{load_id}",
@@ -97,7 +102,7 @@ final class SegmentEndpoints {
             new Route(
                 Route.Kind.OTHER,
                 this::updatePolicy,
-                List.of("revision", "max_removed_share", "retention_seconds")));
+                List.of("revision", "max_removed_share", "retention_seconds", "event_time")));
   }
 
   /** Returns null if no route matches. */
@@ -194,17 +199,21 @@ final class SegmentEndpoints {
 
   private Map<String, ?> updatePolicy(SegmentRequest request) {
     request.checkEmptyBody(
-        "revision, max_removed_share and retention_seconds must be query parameters, not in the body");
+        "revision, max_removed_share, retention_seconds and event_time must be query parameters, not in the body");
     Double share = parseShare(request.parameters().getOptional("max_removed_share"));
     Long seconds = request.getCount("retention_seconds");
     Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
+    Boolean usesEventTime =
+        request.parameters().getOptional("event_time") == null
+            ? null
+            : request.getFlag("event_time");
     return publisher
         .updatePolicy(
             request.segment(),
             Preconditions.getPolicyRevision(request),
             policy -> {
               request.caller().checkConnection();
-              return policy.withChanges(share, retention);
+              return policy.withChanges(share, retention, usesEventTime);
             })
         .getFields(request.segment());
   }

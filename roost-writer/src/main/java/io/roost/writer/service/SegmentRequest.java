@@ -6,10 +6,16 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
 import io.roost.server.QueryParameters;
+import io.roost.writer.EventTimes;
 import java.io.InputStream;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A request whose segment name and parameter names are valid.
@@ -29,18 +35,25 @@ record SegmentRequest(
     Caller caller,
     long arrivalNanos) {
   private static final int MAX_SMALL_ADDITION_LENGTH = 16 << 10;
-  private static final int MAX_JSON_LENGTH = 384 << 10;
+  static final int MAX_JSON_LENGTH = 384 << 10;
 
   /** Returns whether the request needs little memory while it waits. */
   boolean isSmall() {
     return switch (route.kind()) {
       case SMALL -> true;
-      case UPLOAD ->
-          isPlainAddition()
-              && !getFlag("dry_run")
-              && HttpUtil.getContentLength(head, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+      case UPLOAD -> isPlainAddition() && !getFlag("dry_run") && hasSmallBody();
+      case EVENTS -> hasSmallBody();
       case OTHER -> false;
     };
+  }
+
+  private boolean hasSmallBody() {
+    return HttpUtil.getContentLength(head, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+  }
+
+  @Nullable Instant getAsOf() {
+    String text = parameters.getOptional("as_of");
+    return text == null ? null : EventTimes.parseTime("as_of", text);
   }
 
   /** Returns whether the load is an addition that never conflicts. */
@@ -66,17 +79,28 @@ record SegmentRequest(
     return Boolean.parseBoolean(text);
   }
 
-  byte[] readSmallBody() {
-    byte[] content = SpooledBody.readBytes(body, MAX_JSON_LENGTH + 1);
-    if (content.length > MAX_JSON_LENGTH) {
-      throw Arguments.createError("The body has more than " + MAX_JSON_LENGTH + " bytes");
+  JsonNode readJsonBody(int maxLength) {
+    try {
+      return JsonMapper.shared()
+          .reader()
+          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .readTree(readBody(maxLength));
+    } catch (JacksonException failure) {
+      throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
+    }
+  }
+
+  private byte[] readBody(int maxLength) {
+    byte[] content = SpooledBody.readBytes(body, maxLength + 1);
+    if (content.length > maxLength) {
+      throw Arguments.createError("The body has more than " + maxLength + " bytes");
     }
     return content;
   }
 
   /** Fails with {@code message} unless the body is blank or an empty JSON object. */
   void checkEmptyBody(String message) {
-    String content = new String(readSmallBody(), UTF_8).strip();
+    String content = new String(readBody(MAX_JSON_LENGTH), UTF_8).strip();
     if (!content.isEmpty() && !content.equals("{}")) {
       throw Arguments.createError(message);
     }

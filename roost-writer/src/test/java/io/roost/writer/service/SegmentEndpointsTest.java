@@ -220,7 +220,7 @@ class SegmentEndpointsTest {
         .isZero();
     assertThat(sendRequest("PATCH a/policy?revision=1&retention_seconds=60", ""))
         .hasToString(
-            "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2}")
+            "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2,\"event_time\":false}")
         .isEqualTo(sendRequest("GET a/policy", ""));
 
     assertThat(sendRequest("DELETE a?start_version=1", "").path("code").asString())
@@ -295,6 +295,73 @@ class SegmentEndpointsTest {
   void refusesAnInvalidRequest(String request, String body, String code) {
     assertThat(sendRequest(request, body).path("code").asString()).isEqualTo(code);
     assertThat(backend.list(ObjectKey.PREFIX)).hasSize(1);
+  }
+
+  @Test
+  void eventsAndExportsAreOrderedByTheirTimes() {
+    createEventTimeSegment();
+    String events =
+        """
+        {"events": [
+          {"id": 4294967295, "action": "add", "as_of": "2020-01-03T01:00:00+01:00"},
+          {"id": 4294967295, "action": "remove", "as_of": "2020-01-03 00:00:00Z"},
+          {"id": 2, "action": "remove", "as_of": "2020-01-03T00:00:00.000001Z"},
+          {"id": 3, "action": "add", "as_of": "2020-01-01T00:00:00Z"}]}
+        """;
+    assertThat(sendRequest("POST e/events", events).path("superseded_count").asInt()).isOne();
+
+    String export = "PUT e?as_of=2020-01-02T00:00:00Z&allow_removals=true";
+    JsonNode preview = sendRequest(export + "&dry_run=true", "1\n2\n");
+    assertThat(preview.path("added_sample") + " " + preview.path("removed_sample"))
+        .isEqualTo("[1] [3]");
+    assertThat(sendRequest(export, "1\n2\n").path("cardinality").asInt()).isEqualTo(2);
+    assertThat(sendRequest("POST e/events", events).path("superseded_count").asInt()).isEqualTo(2);
+
+    String removal = "PUT e?mode=remove&as_of=2020-01-02T12:00:00Z";
+    String ids = "1\n4294967295\n";
+    assertThat(sendRequest(removal + "&dry_run=true", ids).path("removed").asInt()).isOne();
+    assertThat(sendRequest(removal, ids).path("cardinality").asInt()).isOne();
+    assertThat(
+            sendRequest("POST e/freeze?as_of=2020-01-02T18:00:00Z", "{\"q\": \"a\"}")
+                .path("cardinality")
+                .asInt())
+        .isEqualTo(3);
+    assertThat(sendRequest("PUT e?mode=add&load_id=x", "5").path("code").asString())
+        .isEqualTo("guard_refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id": 4294967296, "action": "add", "as_of": "2020-01-01T00:00:00Z"} | events[1].id
+          {"id": 1.5, "action": "add", "as_of": "2020-01-01T00:00:00Z"}        | events[1].id
+          {"id": 1, "action": "delete", "as_of": "2020-01-01T00:00:00Z"}       | events[1].action
+          {"id": 1, "action": "add", "as_of": "2020-01-01T00:00:00"}           | events[1].as_of
+          {"id": 1, "action": "add", "as_of": 1577836800}                      | events[1].as_of
+          {"id": 1, "action": "add", "as_of": "1960-01-01T00:00:00Z"}          | after 1970
+          {"id": 1, "action": "add", "as_of": "9000-01-01T00:00:00Z"}          | 60 s ahead
+          {"id": 1, "action": "add"}                                           | exactly the fields
+          7                                                                    | exactly the fields
+          """)
+  void anInvalidEventRefusesItsWholeRequest(String event, String expectedMessage) {
+    createEventTimeSegment();
+    String body =
+        "{\"events\": [{\"id\": 2, \"action\": \"add\", \"as_of\": \"2020-01-01T00:00:00Z\"}, %s]}"
+            .formatted(event);
+    assertThat(sendRequest("POST e/events", body).path("message").asString())
+        .contains(expectedMessage);
+    assertThat(publisher.readVersion("e")).isOne();
+  }
+
+  private void createEventTimeSegment() {
+    sendRequest("PUT e?allow_empty=true", "");
+    assertThat(
+            sendRequest("PATCH e/policy?revision=0&event_time=true", "")
+                .path("event_time")
+                .asBoolean())
+        .isTrue();
   }
 
   private boolean hasMetric(String sample) {

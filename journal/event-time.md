@@ -1,0 +1,49 @@
+# Event time
+
+## Problem
+
+Arrival order cannot order consent. An old re-subscribe that arrived after a newer unsubscribe made the person mailable. A nightly export conflicted with the stream as a replacement,
+undid re-subscribes with `--add`, and lost unsubscribes with `--allow-removals`.
+
+## Where the times are kept
+
+| Option | Cost |
+| --- | --- |
+| A time for each id, beside each version | About 10 bytes an id, so 500 MB to rewrite each second for a list of 50 million. Re-subscribed ids need one too. Not built. |
+| The same as a log-structured table with compaction | A late event costs a few reads whatever its age. It needs a new kind of object, with its own collection, backup and repair. Not built. |
+| **The times in each update's recorded ids, and the greatest so far in its record** | Nothing for an event in order. A late one reads 2 objects for each later version, and none if it precedes the latest replacement. Backups copy both already. |
+
+Updates that are at most 8 versions late share their batch's reads, one round trip under the lock. Later ones, and exports, search before they queue, and only catch up under the lock.
+No cache of events was needed. By calculation, at a version a second, a load that is 6 hours late reads for 17 s. A list without exports pays 8 minutes for an event that is a week late:
+that is the case for the second option.
+
+A replacement needs no order among the later events. It collects their ids in a bitmap, and those keep the base's membership, which is already right.
+
+## Ids without a time
+
+A list that gets the policy has ids whose times nobody knows.
+
+- **As infinitely old:** a stale re-subscribe then removes an acknowledged unsubscribe. Rejected.
+- **As a replacement at the policy's start:** it supersedes every unsubscribe that is still in a queue. Rejected.
+- **Chosen:** no removal before that version's publication counts, and every addition does. It errs toward not mailing, and the next export makes the list exact. An empty version sets no such limit, so a backfill starts from one.
+
+The same rule covers a repair's version, a deletion and a policy that was off for a while, with no code for each.
+
+## Smaller choices
+
+- A missing or future time is `guard_refused`, not `invalid_argument`, because its cause can end. The guards' abort records make it final for a load id.
+- An export that drops ids after an addition still needs `allow_removals`. Its time may be overstated, and the flag no longer endangers later events.
+- A timed update is always a combined version, even alone. A single load's record identifies it by the applied ids, which lack the superseded ones.
+- The policy is the format's first named extension, so pointers keep format 3.
+
+## Found by the property test
+
+`EventTimeTest` delivers random events and exports in random orders and batches, and compares each version with the rule. Seed 4 failed: a request reduced its events to one for each id
+before the limit above was applied. So a removal that did not count superseded an addition, but only if both came in one request. A request now keeps an addition and a removal for each id until then.
+I first blamed the test's clock.
+
+## Measured
+
+One run on three cores that other jobs shared, so only its correctness counts: two writers, a store with 20-80 ms, a list of 1.1 million ids, and 10 Python requests a second of 1,000 events on 200,000 ids.
+Events were 0.5 s late on average, and 20 s in every twentieth request. Two exports, 15 and 28 s old, landed meanwhile, and each writer was killed once.
+All 400,000 events were acknowledged in 41 s, with a median of 2.0 s and a p99 of 7.2 s, and no id was wrong. The fault test does not send events yet.

@@ -1,0 +1,291 @@
+package io.roost.storage.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.ObjectLoader;
+import io.roost.storage.StorageFixture;
+import io.roost.storage.metadata.Events;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionRecord;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times are seconds after {@code start}, which is an hour before the fixture's clock. */
+class EventTimeTest extends StorageFixture {
+  private static final LoadOptions OPTIONS = LoadOptions.DEFAULT.withAllowEmpty(true);
+  private static final LoadOptions EXPORT_OPTIONS = OPTIONS.withAllowRemovals(true);
+  private static final int[] IDS = {0, 1, 2, 3, 65_536, Integer.MAX_VALUE, Integer.MIN_VALUE, -1};
+
+  private final Instant start = Instant.ofEpochMilli(time.currentTimeMillis()).minusSeconds(3600);
+
+  private record Event(int id, boolean isAddition, int second) {}
+
+  /** An export has one event for every id, all at one time. */
+  private record Delivery(List<Event> events, boolean isExport) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyOrderAndRepetitionGivesTheSetThatTheTimesImply(boolean hasUntimedIds) {
+    for (int seed = 0; seed < 150; seed++) {
+      var random = new Random(seed);
+      String segment = "s" + seed;
+      VersionRecord untimed =
+          createSegment(segment, hasUntimedIds ? new int[] {1, -1} : new int[0]);
+      int offset = (int) Duration.between(start, untimed.publishedAt()).toSeconds();
+      List<Delivery> deliveries = generateDeliveries(random, offset);
+      List<Event> events = new ArrayList<>();
+      while (!deliveries.isEmpty()) {
+        List<Delivery> batch = takeBatch(deliveries, random);
+        deliverBatch(
+            random.nextBoolean() ? publisher : new Publisher(store, environment), segment, batch);
+        batch.forEach(delivery -> events.addAll(delivery.events()));
+
+        List<Event> counted = new ArrayList<>(events);
+        if (hasUntimedIds) {
+          counted.removeIf(event -> !event.isAddition() && event.second() <= offset);
+          counted.addAll(List.of(new Event(1, true, offset), new Event(-1, true, offset)));
+        }
+        assertThat(readIds(segment))
+            .as("seed %d, after %s", seed, batch)
+            .containsExactlyInAnyOrder(computeExpectedIds(counted));
+      }
+    }
+  }
+
+  @Test
+  void anEventInOrderReadsNoEarlierEventAndALateOneOnlyTheLaterOnes() {
+    createSegment("list");
+    IntStream.range(0, 100).forEach(i -> publishEvent(publisher, new Event(i, true, 10 * i)));
+
+    int inOrderCount = countHistoryReads(cold -> publishEvent(cold, new Event(7, false, 2000)));
+    int lateCount = countHistoryReads(cold -> publishEvent(cold, new Event(95, false, 945)));
+    assertThat(inOrderCount).isLessThan(10);
+    assertThat(lateCount - inOrderCount).isEqualTo(6);
+    assertThat(readIds("list")).contains(95).doesNotContain(7);
+  }
+
+  @Test
+  void loadsThatLoseTheirBaseTakeTheWinnersEventsIntoAccount() {
+    createSegment("list");
+    Publisher removing = createOvertakenPublisher(new Event(1, true, 20));
+    assertThat(publishEvent(removing, new Event(1, false, 10)).size()).isZero();
+    assertContent("list", 1);
+
+    publishExport(createOvertakenPublisher(new Event(2, true, 40)), EXPORT_OPTIONS, 30, 3);
+    assertContent("list", 2, 3);
+  }
+
+  @Test
+  void aRepeatedExportReturnsItsVersionUnlessItsTimeOrIdsDiffer() {
+    createSegment("list");
+    LoadOptions options = EXPORT_OPTIONS.withLoadId("export");
+    VersionRecord record = publishExport(publisher, options, 30, 3);
+    publishEvent(publisher, new Event(2, true, 40));
+
+    assertThat(publishExport(publisher, options, 30, 3)).isEqualTo(record);
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> publishExport(publisher, options, 31, 3));
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> publishExport(publisher, options, 30, 4));
+  }
+
+  @Test
+  void thePolicyDecidesWhetherALoadNeedsATime() {
+    createSegment("list", 1);
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.addIds("list", IdSet.of(2), OPTIONS));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("list", IdSet.of(2)));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.rollBackSegment("list", 1, OPTIONS));
+
+    publisher.updatePolicy("list", _ -> SegmentPolicy.DEFAULT);
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishEvent(publisher, new Event(2, true, 1)));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, EXPORT_OPTIONS, 1, 2));
+    assertContent("list", 1);
+  }
+
+  @Test
+  void anUntimedLoadInProgressIsBoundByThePolicy() {
+    publisher.publishSegment("list", IdSet.of(1));
+    var stalled =
+        new Publisher(stallFirstPut(Pointer.PREFIX, () -> enableEventTime("list")), environment);
+    assertFails(ErrorCode.GUARD_REFUSED, () -> stalled.addIds("list", IdSet.of(2), OPTIONS));
+    assertContent("list", 1);
+  }
+
+  @Test
+  void theGuardsStillApply() {
+    createSegment("list");
+    publishEvent(publisher, new Event(1, true, 3660));
+    publishEvent(publisher, new Event(2, true, 10));
+
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishEvent(publisher, new Event(3, true, 3700)));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, EXPORT_OPTIONS, 3700, 3));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, OPTIONS, 20, 3));
+    assertFails(
+        ErrorCode.GUARD_REFUSED,
+        () -> publishExport(publisher, EXPORT_OPTIONS.withAllowEmpty(false), 20));
+
+    publisher.updatePolicy("list", policy -> policy.withChanges(0.0, null, null));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishEvent(publisher, new Event(2, false, 20)));
+    assertThat(publishEvent(publisher, new Event(2, false, 5)).size()).isZero();
+    assertContent("list", 1, 2);
+  }
+
+  @Test
+  void aLostRecordFailsOnlyTheEventsThatAreOlderThanIt() {
+    createSegment("list");
+    IntStream.range(0, 20).forEach(i -> publishEvent(publisher, new Event(i, true, 10 * i)));
+    store.delete(VersionRecord.getKey("list", 5));
+
+    PendingUpdate late = beginEvents(publisher, "list", List.of(new Event(3, false, 25)));
+    PendingUpdate recent = beginEvents(publisher, "list", List.of(new Event(4, false, 55)));
+    UpdateBatch batch = publisher.createBatch(late);
+    assertThat(batch.tryAdd(recent)).isTrue();
+    batch.publishUpdates(() -> {});
+
+    assertFails(ErrorCode.INVALID_ARGUMENT, late::awaitResult);
+    assertThat(readIds("list")).contains(3).doesNotContain(4);
+  }
+
+  @Test
+  void aDeletionEndsTheEffectOfAllEarlierEvents() {
+    createSegment("list");
+    publishExport(publisher, EXPORT_OPTIONS, 30, 3);
+    publishEvent(publisher, new Event(2, false, 40));
+    publisher.deleteSegment("list", LoadOptions.DEFAULT);
+
+    assertFails(
+        ErrorCode.SEGMENT_NOT_FOUND,
+        () -> publishExport(publisher, EXPORT_OPTIONS.withStartVersion(2L), 50, 1));
+    publishExport(publisher, EXPORT_OPTIONS, 10, 2);
+    assertContent("list", 2);
+  }
+
+  private static List<Delivery> generateDeliveries(Random random, int offset) {
+    List<Delivery> deliveries = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      int second = offset + random.nextInt(-4, 12);
+      boolean isExport = random.nextInt(8) == 0;
+      IntStream ids =
+          isExport
+              ? IntStream.of(IDS)
+              : random.ints(random.nextInt(1, 4), 0, IDS.length).map(index -> IDS[index]);
+      var delivery =
+          new Delivery(
+              ids.mapToObj(id ->
+                      new Event(
+                          id, random.nextBoolean(), isExport ? second : second + random.nextInt(3)))
+                  .toList(),
+              isExport);
+      deliveries.addAll(Collections.nCopies(random.nextInt(4) == 0 ? 2 : 1, delivery));
+    }
+    Collections.shuffle(deliveries, random);
+    return deliveries;
+  }
+
+  private static List<Delivery> takeBatch(List<Delivery> deliveries, Random random) {
+    List<Delivery> batch = new ArrayList<>(List.of(deliveries.removeLast()));
+    while (!batch.getFirst().isExport()
+        && !deliveries.isEmpty()
+        && !deliveries.getLast().isExport()
+        && random.nextInt(3) == 0) {
+      batch.add(deliveries.removeLast());
+    }
+    return batch;
+  }
+
+  private void deliverBatch(Publisher target, String segment, List<Delivery> deliveries) {
+    if (deliveries.getFirst().isExport()) {
+      List<Event> events = deliveries.getFirst().events();
+      int[] ids = events.stream().filter(Event::isAddition).mapToInt(Event::id).toArray();
+      target.publishReplacement(
+          segment, createExport(events.getFirst().second(), ids), EXPORT_OPTIONS);
+      return;
+    }
+    List<PendingUpdate> updates =
+        deliveries.stream()
+            .map(delivery -> beginEvents(target, segment, delivery.events()))
+            .toList();
+    UpdateBatch batch = target.createBatch(updates.getFirst());
+    updates.stream().skip(1).forEach(update -> assertThat(batch.tryAdd(update)).isTrue());
+    batch.publishUpdates(() -> {});
+    updates.forEach(PendingUpdate::awaitResult);
+  }
+
+  private static int[] computeExpectedIds(List<Event> events) {
+    return events.stream()
+        .filter(Event::isAddition)
+        .filter(addition ->
+            events.stream()
+                .noneMatch(other ->
+                    other.id() == addition.id()
+                        && !other.isAddition()
+                        && other.second() > addition.second()))
+        .mapToInt(Event::id)
+        .distinct()
+        .toArray();
+  }
+
+  private Publisher createOvertakenPublisher(Event winner) {
+    return new Publisher(
+        stallFirstPut(Pointer.PREFIX, () -> publishEvent(publisher, winner)), environment);
+  }
+
+  private VersionRecord createSegment(String segment, int... ids) {
+    VersionRecord record = publisher.publishSegment(segment, IdSet.of(ids), OPTIONS);
+    enableEventTime(segment);
+    return record;
+  }
+
+  private void enableEventTime(String segment) {
+    publisher.updatePolicy(segment, policy -> policy.withChanges(null, null, true));
+  }
+
+  private PendingUpdate beginEvents(Publisher target, String segment, List<Event> events) {
+    PendingUpdate update = target.beginUpdate(segment, OPTIONS);
+    update.setChange(
+        IdUpdate.of(
+            Events.of(
+                events.stream().mapToInt(Event::id).toArray(),
+                events.stream()
+                    .mapToLong(event ->
+                        Events.createStamp(start.plusSeconds(event.second()), event.isAddition()))
+                    .toArray())));
+    return update;
+  }
+
+  /** Returns the applied events. */
+  private Events publishEvent(Publisher target, Event event) {
+    PendingUpdate update = beginEvents(target, "list", List.of(event));
+    target.createBatch(update).publishUpdates(() -> {});
+    update.awaitResult();
+    return update.getAppliedEvents();
+  }
+
+  private VersionRecord publishExport(
+      Publisher target, LoadOptions options, int second, int... ids) {
+    TimedReplacement export = createExport(second, ids);
+    target.searchHistory("list", export);
+    return target.publishReplacement("list", export, options);
+  }
+
+  private TimedReplacement createExport(int second, int... ids) {
+    return new TimedReplacement(IdSet.of(ids), start.plusSeconds(second), Map.of(), Map.of());
+  }
+
+  private int[] readIds(String segment) {
+    return UpdateIds.listIds(
+        new ObjectLoader(store, environment)
+            .loadObject(metadata.readPointer(segment).pointer().getData()));
+  }
+}
