@@ -150,12 +150,13 @@ public final class BatchProber {
       table.locateIds(ids, start, end, firstKeys, locations);
       isValid = controller.store.probeAll(locations, firstKeys, ids, start, end, results);
     }
-    boolean hasSuccessor = cached.successor != null;
+    if (!isValid || cached.successor != null) {
+      for (int i = start; i < end; i++) {
+        results[i] = isValid && results[i] != NOT_CACHED ? results[i] : probeSingly(cached, ids[i]);
+      }
+    }
     int missCount = 0;
     for (int i = start; i < end; i++) {
-      if (!isValid || (results[i] == NOT_CACHED && hasSuccessor)) {
-        results[i] = probeSingly(cached, ids[i]);
-      }
       missCount += results[i] >> 1;
     }
     return missCount;

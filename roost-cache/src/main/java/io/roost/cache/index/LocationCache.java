@@ -13,6 +13,9 @@ import io.roost.cache.memory.PageStore;
 final class LocationCache {
   private static final int MAX_AGE_TICKS = 100;
 
+  /** Bounds, within a factor of 2, the size for a table that omits most pages. */
+  private static final int MAX_SLOTS_PER_PAGE = 4;
+
   private final PageTable table;
   private final int creationTick;
   private final int slotShift;
@@ -26,7 +29,18 @@ final class LocationCache {
     creationTick = tick;
     int firstKey = table.getFirstKey(0);
     int lastKey = table.getLastKey(table.getEntryCount() - 1);
-    slotShift = 31 - Integer.numberOfLeadingZeros((lastKey - firstKey + 1) / table.getEntryCount());
+    int pageCount = 0;
+    int pageKeyCount = 0;
+    for (int entry = 0; entry < table.getEntryCount(); entry++) {
+      if (table.isPage(entry)) {
+        pageCount++;
+        pageKeyCount +=
+            table.getLastKey(entry) - (entry == 0 ? firstKey - 1 : table.getLastKey(entry - 1));
+      }
+    }
+    int slotKeyCount =
+        Math.max(pageKeyCount / pageCount, (lastKey - firstKey) / (MAX_SLOTS_PER_PAGE * pageCount));
+    slotShift = 31 - Integer.numberOfLeadingZeros(slotKeyCount);
     firstSlot = firstKey >>> slotShift;
     words = new long[2 * ((lastKey >>> slotShift) - firstSlot + 1)];
   }

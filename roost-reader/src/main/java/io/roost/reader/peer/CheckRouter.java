@@ -50,7 +50,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
     private final SegmentPlacement segment;
     private final ReplicaSelector selector;
     private final Set<Peer> chosenPeers;
-    private final Map<Integer, Optional<Peer>> peerByLastKey = HashMap.newHashMap(1);
+    private final Map<Integer, Optional<Peer>> peerByPartition = HashMap.newHashMap(1);
 
     Route(CheckRouter router, SegmentVersion version, Set<Peer> chosenPeers) {
       this.router = router;
@@ -68,11 +68,12 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
 
     @Override
     public @Nullable Peer findPeer(int id) {
-      Integer lastKey = getPartition(id);
-      Optional<Peer> peer = peerByLastKey.get(lastKey);
+      // The low bits of all last keys are ones, which a HashMap would put into one bin.
+      Integer hash = Integer.reverse(getPartition(id));
+      Optional<Peer> peer = peerByPartition.get(hash);
       if (peer == null) {
-        peer = Optional.ofNullable(choosePeer(lastKey << 16));
-        peerByLastKey.put(lastKey, peer);
+        peer = Optional.ofNullable(choosePeer(getPartition(id) << 16));
+        peerByPartition.put(hash, peer);
       }
       return peer.orElse(null);
     }

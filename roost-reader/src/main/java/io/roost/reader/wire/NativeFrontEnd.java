@@ -21,6 +21,7 @@ public final class NativeFrontEnd {
 
   final ReaderServices services;
   final BatchEvaluator evaluator;
+  final SingleCheckQueue singleChecks;
   final ReplyWriter replies;
   final ReplyWriter repliesWithTags;
   final RequestFrame frame = new RequestFrame();
@@ -41,6 +42,7 @@ public final class NativeFrontEnd {
   public NativeFrontEnd(ReaderServices services, BatchEvaluator evaluator) {
     this.services = services;
     this.evaluator = evaluator;
+    this.singleChecks = new SingleCheckQueue(evaluator);
     this.replies = new ReplyWriter(() -> services.fleet().getAssignment().getAssignment().epoch());
     this.repliesWithTags = replies.withTags();
   }

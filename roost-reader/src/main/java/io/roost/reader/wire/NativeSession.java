@@ -89,21 +89,50 @@ final class NativeSession implements Session {
     decodeStartNanos = System.nanoTime();
     hitCount = 0;
     skipRefusedFrame(input);
+    frontEnd.singleChecks.clear();
     while (connection.isWritable() && frame.readFrom(input)) {
       if (grant == null) {
         authenticate(frame);
-        continue;
+      } else if (frame.getType() == FrameType.CONTAINS) {
+        handleFrame(input, true);
+      } else {
+        // A CANCEL must find the checks before it.
+        int frameOffset = input.readerIndex() - frame.getLength();
+        answerQueuedChecks(input);
+        repeatFrame(input, frameOffset);
       }
-      try {
-        frame.validatePayload();
-        handleRequest(frame, input);
-      } catch (RoostException error) {
-        writeError(frame.getRequestId(), error);
+      if (frontEnd.singleChecks.isFull()) {
+        answerQueuedChecks(input);
       }
     }
+    answerQueuedChecks(input);
     if (hitCount > 0) {
       services.requestMetrics().recordLatency(Operation.CHECK, decodeStartNanos, hitCount);
     }
+  }
+
+  private void handleFrame(ByteBuf input, boolean mayQueue) {
+    RequestFrame frame = frontEnd.frame;
+    try {
+      frame.validatePayload();
+      handleRequest(frame, input, mayQueue);
+    } catch (RoostException error) {
+      writeError(frame.getRequestId(), error);
+    }
+  }
+
+  private void answerQueuedChecks(ByteBuf input) {
+    if (!frontEnd.singleChecks.isEmpty()) {
+      hitCount +=
+          frontEnd.singleChecks.answerChecks(connection, offset -> repeatFrame(input, offset));
+    }
+  }
+
+  /** Handles the frame at {@code frameOffset}, which has been read before, at once. */
+  private void repeatFrame(ByteBuf input, int frameOffset) {
+    int readerIndex = input.readerIndex();
+    var _ = frontEnd.frame.readFrom(input.readerIndex(frameOffset));
+    handleFrame(input.readerIndex(readerIndex), false);
   }
 
   @Override
@@ -167,10 +196,15 @@ final class NativeSession implements Session {
     return frontEnd.prepareExpression(input);
   }
 
-  private void handleRequest(RequestFrame frame, ByteBuf input) {
+  private void handleRequest(RequestFrame frame, ByteBuf input, boolean mayQueue) {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
-      case CONTAINS -> checkIds(frame, prepareQuery(input));
+      case CONTAINS -> {
+        PreparedExpression prepared = prepareQuery(input);
+        if (!mayQueue || !tryQueueCheck(frame, prepared, input)) {
+          checkIds(frame, prepared);
+        }
+      }
       case CONTAINS_PART -> checkPart(frame, prepareQuery(input));
       case EXPLAIN -> explainId(frame, prepareQuery(input));
       case COUNT -> countRanges(frame, prepareQuery(input));
@@ -220,6 +254,18 @@ final class NativeSession implements Session {
 
   private RequestContext readContext() {
     return frontEnd.frame.readContext(decodeStartNanos, connection.getClientNumber());
+  }
+
+  private boolean tryQueueCheck(RequestFrame frame, PreparedExpression prepared, ByteBuf input) {
+    ResolvedVersions versions =
+        frontEnd.singleChecks.acceptsCheck(frame, prepared, input)
+            ? frontEnd.evaluator.tryResolve(prepared, frontEnd.readVersions(prepared))
+            : null;
+    if (versions != null) {
+      int frameOffset = input.readerIndex() - frame.getLength();
+      frontEnd.singleChecks.addCheck(frame, frameOffset, prepared, versions, selectWriter(frame));
+    }
+    return versions != null;
   }
 
   private void checkIds(RequestFrame frame, PreparedExpression prepared) {
