@@ -3,9 +3,7 @@ package io.roost.reader.wire;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
-import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
-import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.FrameType;
@@ -13,14 +11,10 @@ import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import io.roost.query.admission.Overload;
-import io.roost.query.check.BatchEvaluator;
-import io.roost.query.check.CheckResult;
-import io.roost.query.check.PartResult;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
-import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.fill.FillSession;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
@@ -34,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,19 +38,12 @@ final class NativeSession implements Session {
   /** Larger pages would let a few result iterators fill the connection buffer budget. */
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
-  private record MergedRequest(
-      int id,
-      ReplyWriter writer,
-      RequestContext context,
-      PreparedExpression prepared,
-      boolean mayForward) {}
-
   private final NativeFrontEnd frontEnd;
   private final Connection connection;
   private final ReaderServices services;
   private final ReplyWriter replies;
   private final PendingWork pendingWork = new PendingWork();
-  private final Supplier<RequestContext> contextReader = this::readContext;
+  private final CheckHandler checks;
   private AccessToken.@Nullable Grant grant;
   private @Nullable FillSession fillSession;
   private long decodeStartNanos;
@@ -75,6 +61,7 @@ final class NativeSession implements Session {
     this.connection = connection;
     this.services = frontEnd.services;
     this.replies = frontEnd.replies;
+    this.checks = new CheckHandler(this, frontEnd, connection);
   }
 
   @Override
@@ -199,13 +186,8 @@ final class NativeSession implements Session {
   private void handleRequest(RequestFrame frame, ByteBuf input, boolean mayQueue) {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
-      case CONTAINS -> {
-        PreparedExpression prepared = prepareQuery(input);
-        if (!mayQueue || !tryQueueCheck(frame, prepared, input)) {
-          checkIds(frame, prepared);
-        }
-      }
-      case CONTAINS_PART -> checkPart(frame, prepareQuery(input));
+      case CONTAINS -> hitCount += checks.checkIds(frame, prepareQuery(input), input, mayQueue);
+      case CONTAINS_PART -> checks.checkPart(frame, prepareQuery(input));
       case EXPLAIN -> explainId(frame, prepareQuery(input));
       case COUNT -> countRanges(frame, prepareQuery(input));
       case PAGE -> readPage(frame, prepareQuery(input));
@@ -248,145 +230,12 @@ final class NativeSession implements Session {
     return fillSession;
   }
 
-  private ReplyWriter selectWriter(RequestFrame frame) {
+  ReplyWriter selectWriter(RequestFrame frame) {
     return frame.requestsTags() ? frontEnd.repliesWithTags : replies;
   }
 
-  private RequestContext readContext() {
+  RequestContext readContext() {
     return frontEnd.frame.readContext(decodeStartNanos, connection.getClientNumber());
-  }
-
-  private boolean tryQueueCheck(RequestFrame frame, PreparedExpression prepared, ByteBuf input) {
-    ResolvedVersions versions =
-        frontEnd.singleChecks.acceptsCheck(frame, prepared, input)
-            ? frontEnd.evaluator.tryResolve(prepared, frontEnd.readVersions(prepared))
-            : null;
-    if (versions != null) {
-      int frameOffset = input.readerIndex() - frame.getLength();
-      frontEnd.singleChecks.addCheck(frame, frameOffset, prepared, versions, selectWriter(frame));
-    }
-    return versions != null;
-  }
-
-  private void checkIds(RequestFrame frame, PreparedExpression prepared) {
-    int requestId = frame.getRequestId();
-    int idCount = frame.getIdCount();
-    ReplyWriter writer = selectWriter(frame);
-    RequestedVersions requested = frontEnd.readVersions(prepared);
-    frame.readIds(frontEnd.ids);
-    if (frame.hasMergedChecks()
-        && idCount * prepared.getExpression().getSegmentCount()
-            <= BatchEvaluator.MAX_SLICE_CELL_COUNT) {
-      checkMergedIds(frame, prepared, requested);
-      return;
-    }
-    BatchEvaluator evaluator = frontEnd.evaluator;
-    CompletableFuture<CheckResult> pending =
-        evaluator.check(
-            contextReader, prepared, requested, frontEnd.ids, idCount, frame.isForwardingAllowed());
-    if (pending == null) {
-      hitCount++;
-      writer.writeContains(
-          connection.getOutput(),
-          requestId,
-          evaluator.getVersions(),
-          evaluator.getMembers(),
-          idCount);
-      return;
-    }
-    if (frame.requestsAcknowledgement() && !pending.isDone()) {
-      replies.writeAcknowledgement(connection.getOutput(), frame);
-    }
-    replyToCheck(requestId, writer, pending);
-  }
-
-  /** The checks share only the wait for their versions. */
-  private void checkMergedIds(
-      RequestFrame frame, PreparedExpression prepared, RequestedVersions requested) {
-    RequestContext sent = readContext();
-    var context = new RequestContext(sent.deadline(), RequestClass.CHECK, sent.client());
-    var request =
-        new MergedRequest(
-            frame.getRequestId(),
-            selectWriter(frame),
-            context,
-            prepared,
-            frame.isForwardingAllowed());
-    ResolvedVersions versions = frontEnd.evaluator.tryResolve(prepared, requested);
-    if (versions != null) {
-      hitCount += answerMergedIds(request, versions, frontEnd.ids, frame.getIdCount());
-      return;
-    }
-    int[] ids = frame.copyIds();
-    CompletableFuture<ResolvedVersions> resolution =
-        services
-            .checks()
-            .resolveVersions(context, prepared, requested, ids.length, request.mayForward);
-    if (frame.requestsAcknowledgement() && !resolution.isDone()) {
-      replies.writeAcknowledgement(connection.getOutput(), frame);
-    }
-    replyLater(
-        request.id,
-        Operation.CHECK,
-        resolution,
-        (_, resolved) -> answerMergedIds(request, resolved, ids, ids.length));
-  }
-
-  /** Starts a single check for each id that the cache leaves undecided, and counts the others. */
-  private int answerMergedIds(
-      MergedRequest request, ResolvedVersions versions, int[] ids, int idCount) {
-    byte[] results = frontEnd.results;
-    frontEnd.evaluator.checkEach(request.prepared, versions, ids, 0, idCount, results);
-    request.writer.writeContains(connection.getOutput(), request.id, versions, results, idCount);
-    int decidedCount = 0;
-    for (int index = 0; index < idCount; index++) {
-      if (results[index] != Expression.UNKNOWN) {
-        decidedCount++;
-        continue;
-      }
-      int requestId = request.id + 1 + index;
-      try {
-        replyToCheck(
-            requestId,
-            request.writer,
-            services
-                .checks()
-                .checkResolved(
-                    request.context, request.prepared, versions, ids[index], request.mayForward));
-      } catch (RoostException refusal) {
-        writeError(requestId, refusal);
-      }
-    }
-    return decidedCount;
-  }
-
-  private void replyToCheck(
-      int requestId, ReplyWriter writer, CompletableFuture<CheckResult> pending) {
-    replyLater(
-        requestId,
-        Operation.CHECK,
-        pending,
-        (output, result) ->
-            writer.writeContains(
-                output, requestId, result.versions(), result.members(), result.idCount()));
-  }
-
-  private void checkPart(RequestFrame frame, PreparedExpression prepared) {
-    int requestId = frame.getRequestId();
-    ReplyWriter writer = selectWriter(frame);
-    RequestedVersions requested = frontEnd.readVersions(prepared);
-    CompletableFuture<PartResult> pending =
-        frontEnd.evaluator.checkPart(
-            readContext(), prepared, requested, frame.copyIds(), frame.copyCells());
-    if (frame.requestsAcknowledgement() && !pending.isDone()) {
-      replies.writeAcknowledgement(connection.getOutput(), frame);
-    }
-    replyLater(
-        requestId,
-        Operation.CHECK,
-        pending,
-        (output, result) ->
-            writer.writeCells(output, requestId, result.versions(), result.cells()));
   }
 
   private void explainId(RequestFrame frame, PreparedExpression prepared) {
@@ -483,7 +332,7 @@ final class NativeSession implements Session {
     replyLater(requestId, Operation.SCAN, work, replyWriter);
   }
 
-  private <T> void replyLater(
+  <T> void replyLater(
       int requestId,
       Operation operation,
       CompletableFuture<T> work,
@@ -529,7 +378,7 @@ final class NativeSession implements Session {
     frontEnd.pendingReplies.release(count);
   }
 
-  private void writeError(int requestId, RoostException error) {
+  void writeError(int requestId, RoostException error) {
     services.requestMetrics().recordError(error);
     replies.writeError(connection.getOutput(), requestId, error);
   }
