@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -74,6 +75,7 @@ final class DiskFiller {
   private final LongSupplier nanoClock;
   private final double nanosPerBlock;
   private final Queue<String> changedSegments = new ArrayBlockingQueue<>(4096);
+  private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
   private final Semaphore wakeUps = new Semaphore(0);
   private final Semaphore changedIdBudget = new Semaphore(ChangeChain.MAX_TOTAL_ID_COUNT);
   private final List<PendingRead> pendingReads = new ArrayList<>();
@@ -108,11 +110,12 @@ final class DiskFiller {
     saveNanos = budgetNanos;
   }
 
-  /** Thread-safe. If the queue is full, the next sweep finds the change. */
+  /** Thread-safe. */
   void offerChangedSegment(String segment) {
-    if (changedSegments.offer(segment)) {
-      wakeUps.release();
+    if (!changedSegments.offer(segment)) {
+      hasMissedChanges.set(true);
     }
+    wakeUps.release();
   }
 
   /** Thread-safe. */
@@ -165,6 +168,9 @@ final class DiskFiller {
     maintainFiles();
     for (String segment; (segment = changedSegments.poll()) != null; ) {
       plan.considerSegment(segment, true);
+    }
+    if (hasMissedChanges.getAndSet(false)) {
+      plan.requestSweep();
     }
     boolean hasMoreWork = store.isWritable() && plan.updatePlan();
     int stepCount = 0;

@@ -148,6 +148,7 @@ final class DiskIndex {
       object.next = replacement;
       object.sweepNumber = old == null ? sweepNumber : old.sweepNumber;
       object.isRetiring = old != null && old.isRetiring;
+      object.wasProbed = old != null && old.wasProbed;
       object.probedBlockCount = old == null ? 0 : old.probedBlockCount;
       heapBytes += object.getHeapBytes();
       replacement = object;

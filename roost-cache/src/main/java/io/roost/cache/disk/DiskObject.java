@@ -28,6 +28,9 @@ final class DiskObject {
    */
   char probedBlockCount;
 
+  /** Whether a probe has read it since the filler last cleared this. */
+  volatile boolean wasProbed;
+
   /** The number of the last catalog sweep that needed it. Only the filler uses this. */
   byte sweepNumber;
 

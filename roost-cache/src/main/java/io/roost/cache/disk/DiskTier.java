@@ -68,8 +68,10 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     this.threadFactory = threadFactory;
     this.nanoClock = nanoClock;
     store = new BlockStore(settings, files);
-    probeReads = new ReadPool<>(store.failures, nanoClock);
-    rangeReads = new ReadPool<>(store.failures, nanoClock);
+    probeReads =
+        new ReadPool<>(PROBE_WORKER_COUNT, ReadPool.CHECK_TIMEOUT, store.failures, nanoClock);
+    rangeReads =
+        new ReadPool<>(RANGE_WORKER_COUNT, ReadPool.BULK_TIMEOUT, store.failures, nanoClock);
     for (int i = 0; i < PROBE_WORKER_COUNT; i++) {
       threadFactory.newThread(new ProbeWorker(store, probeReads)).start();
     }
@@ -111,20 +113,22 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
 
   @Override
   public boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey) {
+    int first = Math.max(firstKey, version.object().firstKey());
+    int last = Math.min(lastKey, version.object().lastKey());
     DiskObject object = findObject(version, probeReads);
-    return object != null
-        && object.holdsKeys(
-            Math.max(firstKey, version.object().firstKey()),
-            Math.min(lastKey, version.object().lastKey()));
+    return first > last
+        || version.object().cardinality() == 0
+        || (object != null && object.holdsKeys(first, last));
   }
 
   @Override
-  public @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck) {
+  public Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck) {
     DiskObject object = findObject(version, probeReads);
-    if (object == null) {
-      return null;
-    }
     var probe = new Probe(store, version, object, sortedIds);
+    if (object == null || probe.parts.isEmpty()) {
+      return new Lookup(probe.result, false);
+    }
+    object.wasProbed = true;
     int blockCount = 0;
     for (Probe.Part part : probe.parts) {
       blockCount += part.getBlockCount();

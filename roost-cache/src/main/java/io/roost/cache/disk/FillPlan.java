@@ -95,6 +95,10 @@ final class FillPlan {
     return hasRanks;
   }
 
+  void requestSweep() {
+    schedule.requestSweep();
+  }
+
   /** Call it when another index was loaded. */
   void resetRanks() {
     hasRanks = false;
@@ -135,7 +139,7 @@ final class FillPlan {
   private void followPlacement(Placement target) {
     Placement previous = placement;
     placement = target;
-    if (!target.topology().equals(previous.topology())) {
+    if (target.topology().getId() != previous.topology().getId()) {
       schedule.requestSweep();
     } else if (target != previous) {
       Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
@@ -204,6 +208,13 @@ final class FillPlan {
     long now = nanoClock.getAsLong();
     while (!retirements.isEmpty() && now - retirements.element().deadlineNanos >= 0) {
       Retirement retirement = retirements.remove();
+      DiskObject object = index.findObject(retirement.id);
+      if (object != null && object.wasProbed) {
+        // Queries may have pinned it.
+        object.isRetiring = false;
+        retireObject(object, retirement.segment);
+        continue;
+      }
       index.removeRuns(retirement.id, _ -> true);
       // Its successor may have lacked the space.
       considerSegment(retirement.segment, false);
@@ -234,6 +245,7 @@ final class FillPlan {
   private void retireObject(DiskObject object, String segment) {
     if (!object.isRetiring) {
       object.isRetiring = true;
+      object.wasProbed = false;
       retirements.add(
           new Retirement(
               object.getId(), segment, nanoClock.getAsLong() + RETIREMENT_DELAY.toNanos()));

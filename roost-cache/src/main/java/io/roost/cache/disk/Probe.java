@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers ids of one version from the blocks that hold them. Ids in nearby blocks share a read, as
@@ -29,8 +30,8 @@ final class Probe {
   private final byte[] answers;
   private final AtomicInteger endedPartCount = new AtomicInteger();
 
-  /** Plans the reads. Without any, the result is complete. */
-  Probe(BlockStore store, SegmentVersion version, DiskObject object, int[] sortedIds) {
+  /** Plans the reads. The descriptor answers the ids outside the object, which no reader holds. */
+  Probe(BlockStore store, SegmentVersion version, @Nullable DiskObject object, int[] sortedIds) {
     this.store = store;
     this.version = version;
     ids = sortedIds;
@@ -40,12 +41,13 @@ final class Probe {
     Part part = null;
     for (int i = 0; i < ids.length; i++) {
       long position = Integer.toUnsignedLong(ids[i]);
-      if (run == null || position > run.lastPosition()) {
+      if (object != null && (run == null || position > run.lastPosition())) {
         run = object.findRun(position);
         part = null;
       }
       int key = ids[i] >>> Character.SIZE;
-      if (key < version.object().firstKey()
+      if (version.object().cardinality() == 0
+          || key < version.object().firstKey()
           || key > version.object().lastKey()
           || (run != null && run.blockCount() == 0)) {
         answers[i] = PageStore.ABSENT;

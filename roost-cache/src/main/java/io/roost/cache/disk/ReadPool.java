@@ -40,9 +40,13 @@ final class ReadPool<T extends ReadPool.Read> {
   /** A worker's reads in progress. */
   private final class Batch {
     List<T> reads = List.of();
-    boolean isOverdue;
+    long startNanos;
+    boolean isRunning;
+    boolean isStuck;
   }
 
+  private final int workerCount;
+  private final Duration stuckTimeout;
   private final FailureCounter failures;
   private final LongSupplier nanoClock;
   private final Deque<T> checkReads = new ArrayDeque<>();
@@ -52,7 +56,11 @@ final class ReadPool<T extends ReadPool.Read> {
   private boolean isClosed;
   private volatile boolean isBypassed;
 
-  ReadPool(FailureCounter failures, LongSupplier nanoClock) {
+  /** A worker counts as stuck once a batch has run for {@code stuckTimeout}. */
+  ReadPool(
+      int workerCount, Duration stuckTimeout, FailureCounter failures, LongSupplier nanoClock) {
+    this.workerCount = workerCount;
+    this.stuckTimeout = stuckTimeout;
     this.failures = failures;
     this.nanoClock = nanoClock;
   }
@@ -106,7 +114,8 @@ final class ReadPool<T extends ReadPool.Read> {
 
   private synchronized List<T> takeReads(Batch batch, int maxWeight, ToIntFunction<T> weigher) {
     batch.reads = List.of();
-    batch.isOverdue = false;
+    batch.isRunning = false;
+    batch.isStuck = false;
     isBypassed = isClosed;
     try {
       while (!isClosed && checkReads.isEmpty() && bulkReads.isEmpty()) {
@@ -125,6 +134,8 @@ final class ReadPool<T extends ReadPool.Read> {
       reads.add(queue.remove());
     }
     batch.reads = reads;
+    batch.isRunning = true;
+    batch.startNanos = nanoClock.getAsLong();
     wakeWorker();
     return reads;
   }
@@ -147,17 +158,17 @@ final class ReadPool<T extends ReadPool.Read> {
     synchronized (this) {
       long now = nanoClock.getAsLong();
       for (Batch batch : batches) {
-        if (!batch.isOverdue
-            && !batch.reads.isEmpty()
+        if (!batch.reads.isEmpty()
             && (isClosed || now - batch.reads.getFirst().deadlineNanos > 0)) {
-          batch.isOverdue = true;
           expired.addAll(batch.reads);
+          batch.reads = List.of();
         }
+        batch.isStuck = batch.isRunning && now - batch.startNanos > stuckTimeout.toNanos();
       }
       isBypassed =
-          isClosed || (!batches.isEmpty() && batches.stream().allMatch(batch -> batch.isOverdue));
+          isClosed || batches.stream().filter(batch -> batch.isStuck).count() == workerCount;
       for (Deque<T> queue : List.of(checkReads, bulkReads)) {
-        while (!queue.isEmpty() && (isBypassed || now - queue.peek().deadlineNanos > 0)) {
+        while (!queue.isEmpty() && (isClosed || now - queue.peek().deadlineNanos > 0)) {
           expired.add(queue.remove());
         }
       }
@@ -168,7 +179,8 @@ final class ReadPool<T extends ReadPool.Read> {
       isTimerScheduled = false;
       if (!checkReads.isEmpty()
           || !bulkReads.isEmpty()
-          || batches.stream().anyMatch(batch -> !batch.isOverdue && !batch.reads.isEmpty())) {
+          || batches.stream()
+              .anyMatch(batch -> batch.isRunning && !(batch.isStuck && batch.reads.isEmpty()))) {
         scheduleTimer();
       }
     }

@@ -41,7 +41,7 @@ public interface LocalDisk {
   boolean holdsKeys(SegmentVersion version, int firstKey, int lastKey);
 
   /**
-   * Returns null if the disk has nothing of the version.
+   * Returns null if there is no disk.
    *
    * @param isCheck whether the reads precede those of batches
    */

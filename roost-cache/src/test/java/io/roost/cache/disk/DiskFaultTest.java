@@ -224,7 +224,7 @@ final class DiskFaultTest {
     disk.readFault =
         () -> {
           readCount.incrementAndGet();
-          disk.advanceClock(ReadPool.CHECK_TIMEOUT.multipliedBy(2));
+          disk.advanceClock(ReadPool.BULK_TIMEOUT.multipliedBy(2));
           resumption.join();
         };
     try {

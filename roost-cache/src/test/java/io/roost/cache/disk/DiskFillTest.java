@@ -62,6 +62,15 @@ final class DiskFillTest {
   }
 
   @Test
+  void answersIdsOutsideAnObjectThatItDoesNotHold() {
+    disk.startTier(MIB);
+    SegmentVersion clustered = disk.publishIds("clustered", RoaringBitmap.bitmapOf(5 << 16));
+
+    assertThat(disk.countUnansweredIds(clustered, 0, 5 << 16, 6 << 16)).isOne();
+    assertThat(disk.countUnansweredIds(disk.publishSegment("empty", 0), 0)).isZero();
+  }
+
+  @Test
   void servesAScanReadThatSpansTwoFiles() {
     SegmentVersion version = disk.publishSegment("large", 5000);
     disk.startTier(8 * MIB);
@@ -194,6 +203,11 @@ final class DiskFillTest {
     SegmentVersion successor = disk.publishSegment("changed", 600);
     disk.followSegment("changed");
     assertThat(disk.countMisses(replaced)).isZero();
+
+    // Queries that have pinned it keep it for another period.
+    disk.advanceClock(FillPlan.RETIREMENT_DELAY);
+    disk.finishFill();
+    assertThat(disk.hasObject(replaced)).isTrue();
 
     disk.advanceClock(FillPlan.RETIREMENT_DELAY);
     disk.finishFill();

@@ -235,9 +235,6 @@ final class DiskFixture implements PageSource, AutoCloseable {
   /** Probes the disk, and asserts that each answer is right. */
   long countUnansweredIds(SegmentVersion version, int... sortedIds) {
     Lookup lookup = tier.probeIds(version, sortedIds, sortedIds.length == 1);
-    if (lookup == null) {
-      return sortedIds.length;
-    }
     byte[] answers = lookup.answers().join();
     RoaringBitmap ids = getIds(version);
     assertThat(
