@@ -46,7 +46,7 @@ public final class ValkeyComparison {
 
   private static final Duration WARM_UP = Duration.ofSeconds(1);
   private static final Duration MAX_CACHE_FILL_TIME = Duration.ofMinutes(2);
-  private static final String ROW_FORMAT = "%-9s %-22s %17s %9s %9s %7s %7s %7s\n";
+  private static final String ROW_FORMAT = "%-9s %-22s %17s %9s %9s %7s %9s %7s %7s\n";
 
   /**
    * The size of a comparison.
@@ -80,6 +80,7 @@ public final class ValkeyComparison {
       double nanosPerId,
       double idsPerSecond,
       long missCount,
+      long forwardedCount,
       long failureCount,
       double medianMicros) {}
 
@@ -200,6 +201,7 @@ public final class ValkeyComparison {
     var idCount = new LongAdder();
     var failureCount = new LongAdder();
     long startMissCount = measured.readCounter(Metric.CACHE_MISSES);
+    long startForwardedCount = measured.readCounter(Metric.FORWARDED_CHECKS);
     long startCpuMicros = measured.cpuMicros.getAsLong();
     long startNanos = System.nanoTime();
     var endNanos = startNanos + duration.toNanos();
@@ -217,6 +219,7 @@ public final class ValkeyComparison {
         cpuNanos / idCount.doubleValue(),
         idCount.doubleValue() / seconds,
         measured.readCounter(Metric.CACHE_MISSES) - startMissCount,
+        measured.readCounter(Metric.FORWARDED_CHECKS) - startForwardedCount,
         failureCount.sum(),
         pacedLatencyNanos.getIntervalHistogram().getValueAtPercentile(50) / 1e3);
   }
@@ -250,6 +253,7 @@ public final class ValkeyComparison {
                 "of Valkey",
                 "1000 id/s",
                 "Misses",
+                "Forwarded",
                 "Failed",
                 "p50 us"));
     List<Sample> valkeySamples = List.of();
@@ -276,6 +280,7 @@ public final class ValkeyComparison {
               formatDecimal(
                   computeMedian(results.stream().mapToDouble(Sample::idsPerSecond)) / 1e3, 0),
               results.stream().mapToLong(Sample::missCount).sum(),
+              results.stream().mapToLong(Sample::forwardedCount).sum(),
               results.stream().mapToLong(Sample::failureCount).sum(),
               medianMicros > 0 ? formatDecimal(medianMicros, 0) : ""));
     }
