@@ -28,9 +28,6 @@ public final class AssignmentPlanner {
 
   static final int MAX_RULE_COUNT = 2048;
 
-  /** The forwarded checks per second from which local segments are placed by range. */
-  static final int MIN_LOCAL_RATE = 50;
-
   private static final double MIN_HOT_RATE = 5;
 
   // Shares of the mean reader's probes.
@@ -74,7 +71,12 @@ public final class AssignmentPlanner {
       List<HotSegment> segments,
       Map<List<String>, Integer> forwardedCounts,
       KeyDistribution keyWeights,
-      double affordableBytes) {}
+      double affordableBytes) {
+    /** Returns the number of chunks up to the last id of any of the segments. */
+    int countKeys() {
+      return segments.stream().mapToInt(segment -> segment.object().lastKey() + 1).max().orElse(0);
+    }
+  }
 
   /** Hot segments that are checked together, the most widely shared first. */
   private record OperandGroup(List<HotSegment> segments, boolean hasColdOperand) {}
@@ -116,16 +118,15 @@ public final class AssignmentPlanner {
     Topology serving = previous.serving().topology();
     Topology target = previous.target().topology();
     Topology fitted = target;
-    int lastKey =
-        load.segments().stream().mapToInt(segment -> segment.object().lastKey()).max().orElse(-1);
+    int keyCount = load.countKeys();
     PartitionScheme scheme = target.getScheme();
-    if (lastKey >= 0
-        && Math.abs(lastKey - scheme.getKeyCount()) > scheme.getKeyCount() / 10
+    if (keyCount > 0
+        && Math.abs(keyCount - scheme.getKeyCount()) > scheme.getKeyCount() / 10
         && !scheme.hasLocalSegments()
         && previous.target().rules().values().stream().noneMatch(SegmentRule::isByRange)) {
       fitted =
           target.withMembers(
-              target.getMembers(), scheme.withRanges(lastKey + 1, PartitionScheme.MAX_RANGE_COUNT));
+              target.getMembers(), scheme.withRanges(keyCount, PartitionScheme.MAX_RANGE_COUNT));
     }
     double fleetBytes = (double) cacheBytes * target.getMemberCount();
     var planner = new AssignmentPlanner(previous.target(), fitted, load, copyShare * fleetBytes);

@@ -34,6 +34,9 @@ final class RangePlanner {
   private static final int LOCAL_RANGES_PER_MEMBER = 16;
   private static final double MAX_LOCAL_SLOT_LOAD = 0.75;
 
+  /** The forwarded checks per second from which local segments are placed by range. */
+  private static final int MIN_LOCAL_RATE = 50;
+
   /** Bounds the catalog lookups of a plan. */
   private static final int MAX_INSPECTED_GROUP_COUNT = 256;
 
@@ -70,9 +73,14 @@ final class RangePlanner {
       // A reader of release 0cd6bf2 can decode no refinement, and reports no keys.
       return withScheme(topology, scheme.withoutRefinement());
     }
-    PartitionScheme localized = chooseLocalSpan(topology, load);
-    if (!localized.equals(scheme)) {
-      return withScheme(topology, localized);
+    PartitionScheme localized = chooseLocalSpan(scheme, load);
+    // Ranges that repeat along the ids are needlessly narrow. Splits correct too wide ones.
+    if (!localized.equals(scheme) || load.countKeys() > 2 * scheme.getKeyCount()) {
+      int maxCount =
+          localized.hasLocalSegments()
+              ? LOCAL_RANGES_PER_MEMBER * topology.getMemberCount()
+              : PartitionScheme.MAX_RANGE_COUNT;
+      return withScheme(topology, localized.withRanges(Math.max(1, load.countKeys()), maxCount));
     }
     if (!probes.hasSamples() || ++elapsedSeconds % periodSeconds != 0) {
       return topology;
@@ -114,8 +122,7 @@ final class RangePlanner {
    * of the forwarded checks more operands on one reader. It is never undone, because it removes its
    * own evidence.
    */
-  private PartitionScheme chooseLocalSpan(Topology topology, FleetLoad load) {
-    PartitionScheme scheme = topology.getScheme();
+  private PartitionScheme chooseLocalSpan(PartitionScheme scheme, FleetLoad load) {
     List<Map.Entry<List<SegmentVersion>, Integer>> groups =
         load.forwardedCounts().entrySet().stream()
             .limit(MAX_INSPECTED_GROUP_COUNT)
@@ -145,9 +152,6 @@ final class RangePlanner {
       totalCount += group.getValue();
       improvedCount += movedCount > 1 ? group.getValue() : 0;
     }
-    return improvedCount < Math.max(totalCount / 4, AssignmentPlanner.MIN_LOCAL_RATE)
-        ? scheme
-        : localized.withRanges(
-            keys.getMax() + 1, LOCAL_RANGES_PER_MEMBER * topology.getMemberCount());
+    return improvedCount < Math.max(totalCount / 4, MIN_LOCAL_RATE) ? scheme : localized;
   }
 }

@@ -83,6 +83,20 @@ final class RangePlannerTest {
     assertThat(serving.getRule("opted-out").isByRange()).isTrue();
   }
 
+  @Test
+  void widensRangesThatTheIdsHaveOutgrown() {
+    var fleet = new PlannerFixture(9, 200 << 20);
+    fleet.addSegment("early", 20 << 20, 10_000, 0, 2999);
+    fleet.runSeconds(5);
+    assertThat(fleet.getAssignment().serving().topology().getScheme().getKeyCount())
+        .isEqualTo(3000);
+
+    fleet.addSegment("late", 300 << 20, 10_000);
+    fleet.runSeconds(5);
+    assertThat(fleet.getAssignment().serving().topology().getScheme().getKeyCount())
+        .isGreaterThan(39_999);
+  }
+
   private static PlannerFixture createFleet(int memberCount, IntSupplier keys) {
     var fleet = new PlannerFixture(memberCount, 3000L << 20);
     fleet.addSegment("global", 300 << 20, 100_000);
