@@ -56,9 +56,9 @@ public final class AssignmentCodec {
     topologies.put(known.target().topology().getId(), known.target().topology());
     int epoch = input.readIntLE();
     float standbyShare = input.readFloatLE();
-    Supplier<Topology> serving = readTopology(input, topologies);
+    Supplier<Topology> serving = readTopology(input, topologies, known.serving().topology());
     Map<String, SegmentRule> rules = readRules(input, Map.of());
-    Supplier<Topology> target = readTopology(input, topologies);
+    Supplier<Topology> target = readTopology(input, topologies, known.serving().topology());
     Map<String, SegmentRule> targetRules = readRules(input, rules);
     return new Assignment(
         epoch,
@@ -106,7 +106,8 @@ public final class AssignmentCodec {
   }
 
   /** The result reads the topology's refinement, so call it after the last rules. */
-  private static Supplier<Topology> readTopology(ByteBuf input, Map<Long, Topology> topologies) {
+  private static Supplier<Topology> readTopology(
+      ByteBuf input, Map<Long, Topology> topologies, Topology previous) {
     long id = input.readLongLE();
     int form = input.readByte();
     if (form == OMITTED) {
@@ -134,7 +135,7 @@ public final class AssignmentCodec {
         boolean startsRange = Arrays.binarySearch(scheme.firstSlots, slot) >= 0;
         table[slot] = readRow(startsRange ? firstRows : input, columnCount, members.size());
       }
-      return topologies.computeIfAbsent(id, key -> new Topology(members, scheme, table));
+      return topologies.computeIfAbsent(id, key -> new Topology(members, scheme, table, previous));
     };
   }
 

@@ -60,13 +60,9 @@ public final class RangeBalancer {
     weights = new double[TIER_COUNT][memberCount];
     previousRows = new int[rowCount][table[0].length];
     for (int row = 0; row < rowCount; row++) {
-      char[] indexes = previous.getRangeRow(previous.getScheme().getSlot(firstKeys[row] << 16));
-      Arrays.setAll(
-          previousRows[row],
-          i ->
-              i < indexes.length
-                  ? topology.findMemberIndex(previous.getMember(indexes[i]).id())
-                  : NO_MEMBER);
+      int[] indexes =
+          previous.findRowIn(topology, previous.getScheme().getSlot(firstKeys[row] << 16));
+      Arrays.setAll(previousRows[row], i -> i < indexes.length ? indexes[i] : NO_MEMBER);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of the fleet, and their order of choice for every slot. Immutable and thread-safe.
@@ -42,11 +43,22 @@ public final class Topology {
   private final int zoneCount;
   private final long id;
 
+  /** An earlier topology with members that this one lacks, and that may return. It is not saved. */
+  private final @Nullable Topology beforeDepartures;
+
   /** The first choices of each slot, computed on first use and extended on demand. */
   private final AtomicReferenceArray<char[]> choices;
 
   /** Takes members in the order of their ids, and rows of distinct indexes into them. */
   Topology(List<Member> members, PartitionScheme scheme, char[][] rangeTable) {
+    this(members, scheme, rangeTable, null);
+  }
+
+  Topology(
+      List<Member> members,
+      PartitionScheme scheme,
+      char[][] rangeTable,
+      @Nullable Topology previous) {
     Arguments.checkRange("the number of members", members.size(), 0, MAX_MEMBER_COUNT);
     this.members = List.copyOf(members);
     this.scheme = scheme;
@@ -66,6 +78,15 @@ public final class Topology {
     Arguments.checkRange(
         "the number of distinct member ids", indexesById.size(), seeds.length, seeds.length);
     id = hash;
+    Topology earlier = previous == null ? null : previous.beforeDepartures;
+    beforeDepartures =
+        lacksMembersOf(earlier) ? earlier : lacksMembersOf(previous) ? previous : null;
+  }
+
+  private boolean lacksMembersOf(@Nullable Topology other) {
+    return other != null
+        && other.scheme.equals(scheme)
+        && !indexesById.keySet().containsAll(other.indexesById.keySet());
   }
 
   /**
@@ -84,7 +105,7 @@ public final class Topology {
     }
     List<Member> sorted = sortMembers(newMembers);
     if (newScheme.equals(scheme) && listIdsAndZones(sorted).equals(listIdsAndZones(members))) {
-      return new Topology(sorted, scheme, rangeTable);
+      return new Topology(sorted, scheme, rangeTable, this);
     }
     return createBalanced(sorted, newScheme, load);
   }
@@ -100,7 +121,7 @@ public final class Topology {
     // A range of another width covers other ids, so its members have nothing to keep.
     Topology previous = newScheme.rangeShift == scheme.rangeShift ? this : EMPTY;
     return new Topology(
-        sorted, newScheme, new RangeBalancer(previous, withoutTable, load).createTable());
+        sorted, newScheme, new RangeBalancer(previous, withoutTable, load).createTable(), this);
   }
 
   /**
@@ -122,7 +143,7 @@ public final class Topology {
   /** Returns this topology with other processes under the same ids. No slot moves. */
   public Topology withProcesses(UnaryOperator<Member> findProcess) {
     List<Member> processes = members.stream().map(findProcess).toList();
-    return processes.equals(members) ? this : new Topology(processes, scheme, rangeTable);
+    return processes.equals(members) ? this : new Topology(processes, scheme, rangeTable, this);
   }
 
   /** Returns whether {@link #withMembers} would return this topology. */
@@ -206,6 +227,29 @@ public final class Topology {
 
   char[] getRangeRow(int rangeIndex) {
     return rangeTable[rangeIndex];
+  }
+
+  /**
+   * Returns the slot's members as indexes into {@code next}. A member that returns in {@code next}
+   * gets its earlier slots, because its disk still has their data.
+   */
+  int[] findRowIn(Topology next, int slot) {
+    if (beforeDepartures != null) {
+      int[] row = beforeDepartures.mapRow(next, slot);
+      int[] current = beforeDepartures.mapRow(this, slot);
+      for (int column = 0; column < row.length; column++) {
+        if (row[column] != NO_MEMBER && current[column] == NO_MEMBER) {
+          return row;
+        }
+      }
+    }
+    return mapRow(next, slot);
+  }
+
+  private int[] mapRow(Topology other, int slot) {
+    int[] row = new int[getRangeReplicaCount()];
+    Arrays.setAll(row, i -> other.findMemberIndex(getMember(rangeTable[slot][i]).id()));
+    return row;
   }
 
   int getZoneIndex(int memberIndex) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -124,6 +125,20 @@ final class TopologyTest {
       byte layout = (byte) PartitionScheme.chooseLayout(8198L * keyCount, 0, keyCount - 1);
       assertThat(placement.locateSegment("a", layout).getLastKey(0)).isEqualTo(4095);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,1", "9,3", "24,1", "24,3"})
+  void aRollingRestartLeavesMostSlotsWithTheirReaders(int memberCount, int replicaCount) {
+    Topology initial = createTopology(memberCount, 3);
+    Topology topology = initial;
+    for (Member member : initial.getMembers()) {
+      List<Member> others = new ArrayList<>(initial.getMembers());
+      others.remove(member);
+      topology = topology.withMembers(others, SCHEME).withMembers(initial.getMembers(), SCHEME);
+    }
+    assertThat(getMovedShare(initial, topology, new SegmentRule(true, replicaCount)))
+        .isLessThan(0.1);
   }
 
   @Test
