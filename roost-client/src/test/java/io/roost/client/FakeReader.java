@@ -186,6 +186,7 @@ final class FakeReader implements AutoCloseable {
             frame.getRequestId(),
             new Reply<>(versions, layouts, true),
             answers,
+            0,
             answers.length);
       }
     }

@@ -42,13 +42,23 @@ class MergedCheckFrameTest {
       readPayload(socket, 1);
 
       var merged = Requests.createMergedChecks(Query.withMinimumVersions(expression), 6, 7, 8, 12);
-      sendRequest(socket, 10, merged);
+      var other = Requests.createMergedChecks(Query.withMinimumVersions(expression), 10, 6);
+      // In one write, so that the reader probes the frames together.
+      ByteBuf output = Unpooled.buffer();
+      Frames.writeRequest(output, 20, other);
+      Frames.writeRequest(output, 2, single);
+      Frames.writeRequest(output, 10, merged);
+      output.readBytes(socket.getOutputStream(), output.readableBytes());
+      assertThat(other.readReply(readPayload(socket, 20)).getValue())
+          .containsExactly(Expression.UNKNOWN, Expression.TRUE);
+      assertThat(single.readReply(readPayload(socket, 2)).getValue()).containsExactly(true);
       byte[] answers = merged.readReply(readPayload(socket, 10)).getValue();
       storeAvailability.complete(true);
 
       assertThat(answers)
           .containsExactly(
               Expression.TRUE, Expression.UNKNOWN, Expression.UNKNOWN, Expression.TRUE);
+      assertThat(single.readReply(readPayload(socket, 21)).getValue()).containsExactly(true);
       assertThat(single.readReply(readPayload(socket, 12)).getValue()).containsExactly(false);
       assertThat(single.readReply(readPayload(socket, 13)).getValue()).containsExactly(true);
     }

@@ -45,6 +45,6 @@ public final class StubReaderHandler extends ByteToMessageDecoder {
     Arrays.fill(versions, 1);
     var reply = new Reply<>(versions, new byte[versions.length], false);
     int idCount = frame.getIdCount();
-    replies.writeContains(output, frame.getRequestId(), reply, new byte[idCount], idCount);
+    replies.writeContains(output, frame.getRequestId(), reply, new byte[idCount], 0, idCount);
   }
 }

@@ -130,9 +130,14 @@ public final class ReplyWriter {
 
   /** Answers merged checks. A result is 0, 1, or 2 if a reply of its own will follow. */
   public void writeContains(
-      ByteBuf output, int requestId, ReplyVersions versions, byte[] results, int count) {
+      ByteBuf output,
+      int requestId,
+      ReplyVersions versions,
+      byte[] results,
+      int offset,
+      int count) {
     int frameOffset = beginQueryReply(output, requestId, versions);
-    Frames.endFrame(output.writeBytes(results, 0, count), frameOffset);
+    Frames.endFrame(output.writeBytes(results, offset, count), frameOffset);
   }
 
   /** Answers CONTAINS_PART. */

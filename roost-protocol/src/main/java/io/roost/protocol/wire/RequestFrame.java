@@ -253,20 +253,20 @@ public final class RequestFrame {
     return buffer.getIntLE(idsOffset + index * Integer.BYTES);
   }
 
-  /** Writes the ids to the start of {@code ids}. */
-  public void readIds(int[] ids) {
+  /** Writes the ids to {@code ids}, from {@code offset} on. */
+  public void readIds(int[] ids, int offset) {
     int count = getIdCount();
     if (count == 1) {
-      ids[0] = getId(0);
+      ids[offset] = getId(0);
     } else {
       ByteBuffer body = buffer.nioBuffer(idsOffset, count * Integer.BYTES);
-      body.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(ids, 0, count);
+      body.order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().get(ids, offset, count);
     }
   }
 
   public int[] copyIds() {
     int[] ids = new int[getIdCount()];
-    readIds(ids);
+    readIds(ids, 0);
     return ids;
   }
 

@@ -44,12 +44,12 @@ final class CheckHandler {
 
   private boolean tryQueueCheck(RequestFrame frame, PreparedExpression prepared, ByteBuf input) {
     ResolvedVersions versions =
-        frontEnd.singleChecks.acceptsCheck(frame, prepared, input)
+        frontEnd.singleChecks.acceptsChecks(frame, prepared, input)
             ? frontEnd.evaluator.tryResolve(prepared, frontEnd.readVersions(prepared))
             : null;
     if (versions != null) {
       int frameOffset = input.readerIndex() - frame.getLength();
-      frontEnd.singleChecks.addCheck(
+      frontEnd.singleChecks.addChecks(
           frame, frameOffset, prepared, versions, session.selectWriter(frame));
     }
     return versions != null;
@@ -58,7 +58,7 @@ final class CheckHandler {
   /**
    * Handles CONTAINS, and returns the number of checks that the cache has answered.
    *
-   * @param mayQueue whether a single check may wait for the other frames in {@code input}
+   * @param mayQueue whether single checks may wait for the other frames in {@code input}
    */
   int checkIds(RequestFrame frame, PreparedExpression prepared, ByteBuf input, boolean mayQueue) {
     if (mayQueue && tryQueueCheck(frame, prepared, input)) {
@@ -68,7 +68,7 @@ final class CheckHandler {
     int idCount = frame.getIdCount();
     ReplyWriter writer = session.selectWriter(frame);
     RequestedVersions requested = frontEnd.readVersions(prepared);
-    frame.readIds(frontEnd.ids);
+    frame.readIds(frontEnd.ids, 0);
     if (frame.hasMergedChecks()
         && idCount * prepared.getExpression().getSegmentCount()
             <= BatchEvaluator.MAX_SLICE_CELL_COUNT) {
@@ -97,15 +97,7 @@ final class CheckHandler {
   /** The checks share only the wait for their versions. */
   private int checkMergedIds(
       RequestFrame frame, PreparedExpression prepared, RequestedVersions requested) {
-    RequestContext sent = session.readContext();
-    var context = new RequestContext(sent.deadline(), RequestClass.CHECK, sent.client());
-    var request =
-        new MergedRequest(
-            frame.getRequestId(),
-            session.selectWriter(frame),
-            context,
-            prepared,
-            frame.isForwardingAllowed());
+    MergedRequest request = readMergedRequest(frame, prepared);
     ResolvedVersions versions = frontEnd.evaluator.tryResolve(prepared, requested);
     if (versions != null) {
       return answerMergedIds(request, versions, frontEnd.ids, frame.getIdCount());
@@ -114,7 +106,7 @@ final class CheckHandler {
     CompletableFuture<ResolvedVersions> resolution =
         services
             .checks()
-            .resolveVersions(context, prepared, requested, ids.length, request.mayForward);
+            .resolveVersions(request.context, prepared, requested, ids.length, request.mayForward);
     if (frame.requestsAcknowledgement() && !resolution.isDone()) {
       frontEnd.replies.writeAcknowledgement(connection.getOutput(), frame);
     }
@@ -126,15 +118,52 @@ final class CheckHandler {
     return 0;
   }
 
-  /** Starts a single check for each id that the cache leaves undecided, and counts the others. */
+  private MergedRequest readMergedRequest(RequestFrame frame, PreparedExpression prepared) {
+    RequestContext sent = session.readContext();
+    return new MergedRequest(
+        frame.getRequestId(),
+        session.selectWriter(frame),
+        new RequestContext(sent.deadline(), RequestClass.CHECK, sent.client()),
+        prepared,
+        frame.isForwardingAllowed());
+  }
+
   private int answerMergedIds(
       MergedRequest request, ResolvedVersions versions, int[] ids, int idCount) {
     byte[] results = frontEnd.results;
     frontEnd.evaluator.checkEach(request.prepared, versions, ids, 0, idCount, results);
-    request.writer.writeContains(connection.getOutput(), request.id, versions, results, idCount);
+    request.writer.writeContains(connection.getOutput(), request.id, versions, results, 0, idCount);
+    return startMisses(request, versions, ids, idCount, results, 0);
+  }
+
+  /** As {@link SingleCheckQueue.MissHandler#startMergedMisses}, once the frame is read again. */
+  void startMisses(
+      RequestFrame frame,
+      PreparedExpression prepared,
+      ResolvedVersions versions,
+      byte[] results,
+      int offset) {
+    frame.readIds(frontEnd.ids, 0);
+    startMisses(
+        readMergedRequest(frame, prepared),
+        versions,
+        frontEnd.ids,
+        frame.getIdCount(),
+        results,
+        offset);
+  }
+
+  /** Starts a single check for each id that the cache leaves undecided, and counts the others. */
+  private int startMisses(
+      MergedRequest request,
+      ResolvedVersions versions,
+      int[] ids,
+      int idCount,
+      byte[] results,
+      int offset) {
     int decidedCount = 0;
     for (int index = 0; index < idCount; index++) {
-      if (results[index] != Expression.UNKNOWN) {
+      if (results[offset + index] != Expression.UNKNOWN) {
         decidedCount++;
         continue;
       }

@@ -15,6 +15,7 @@ import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
+import io.roost.query.version.ResolvedVersions;
 import io.roost.reader.fill.FillSession;
 import io.roost.reader.net.Connection;
 import io.roost.reader.net.Session;
@@ -110,16 +111,20 @@ final class NativeSession implements Session {
 
   private void answerQueuedChecks(ByteBuf input) {
     if (!frontEnd.singleChecks.isEmpty()) {
-      hitCount +=
-          frontEnd.singleChecks.answerChecks(connection, offset -> repeatFrame(input, offset));
+      hitCount += frontEnd.singleChecks.answerChecks(connection, new QueuedMisses(input));
     }
   }
 
   /** Handles the frame at {@code frameOffset}, which has been read before, at once. */
   private void repeatFrame(ByteBuf input, int frameOffset) {
+    rereadFrame(input, frameOffset);
+    handleFrame(input, false);
+  }
+
+  private void rereadFrame(ByteBuf input, int frameOffset) {
     int readerIndex = input.readerIndex();
     var _ = frontEnd.frame.readFrom(input.readerIndex(frameOffset));
-    handleFrame(input.readerIndex(readerIndex), false);
+    input.readerIndex(readerIndex);
   }
 
   @Override
@@ -419,5 +424,30 @@ final class NativeSession implements Session {
   public void close() {
     releasePendingReplies(pendingReplyCount);
     pendingWork.cancelAllRequests();
+  }
+
+  private final class QueuedMisses implements SingleCheckQueue.MissHandler {
+    private final ByteBuf input;
+
+    QueuedMisses(ByteBuf input) {
+      this.input = input;
+    }
+
+    @Override
+    public void repeatCheck(int frameOffset) {
+      repeatFrame(input, frameOffset);
+    }
+
+    @Override
+    public void startMergedMisses(
+        int frameOffset,
+        PreparedExpression prepared,
+        ResolvedVersions versions,
+        byte[] results,
+        int offset) {
+      rereadFrame(input, frameOffset);
+      frontEnd.frame.validatePayload();
+      checks.startMisses(frontEnd.frame, prepared, versions, results, offset);
+    }
   }
 }
