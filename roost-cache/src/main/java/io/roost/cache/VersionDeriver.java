@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -52,6 +53,7 @@ public final class VersionDeriver {
   private final Function<SegmentVersion, CompletableFuture<Optional<ChangeRecord>>> changeSets;
   private final ChangeBlockLoader blockLoader;
   private final Executor worker;
+  private volatile Consumer<SegmentVersion> listener = _ -> {};
   private final LongAdder derivedBytes = new LongAdder();
 
   /** The derivations in progress, oldest first. Confined to the cache thread. */
@@ -85,6 +87,11 @@ public final class VersionDeriver {
     if (controller.index.findNewest(version.segment()) != null) {
       cacheThread.execute(() -> queueDerivation(version));
     }
+  }
+
+  /** {@code listener} receives each version whose change set has been applied, on the worker. */
+  public void setListener(Consumer<SegmentVersion> listener) {
+    this.listener = listener;
   }
 
   /** Returns the stored size of all pages that were derived or passed on unchanged. */
@@ -244,6 +251,7 @@ public final class VersionDeriver {
         derivedBytes.add(page.length());
       }
     }
+    listener.accept(successor.version.version);
   }
 
   /**

@@ -425,6 +425,11 @@ final class CatalogState {
     identityGeneration.incrementAndGet();
   }
 
+  /** Stops serving the versions before {@code version}. */
+  synchronized void endDeferrals(SegmentVersion version) {
+    var _ = advanceDeferrals(version.segment(), version.version(), Timestamp.read(time));
+  }
+
   /** Ends the deferrals that have expired or are below {@code minVersion}, and returns the next. */
   private @Nullable Deferral advanceDeferrals(String segment, long minVersion, Timestamp now) {
     Queue<Deferral> queue = deferrals.get(segment);

@@ -121,6 +121,11 @@ public final class VersionResolver implements AutoCloseable {
     state.isHot = isHot;
   }
 
+  /** Switches to {@code version} at once, if that has been deferred. */
+  public void switchToVersion(SegmentVersion version) {
+    state.endDeferrals(version);
+  }
+
   /** Starts polling in the background. */
   public void start() {
     pollScheduler.start();
