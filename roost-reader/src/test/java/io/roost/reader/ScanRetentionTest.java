@@ -82,6 +82,9 @@ class ScanRetentionTest {
       // Without a cached successor, the cache does not retire the version.
       waitUntil(
           () -> reader.getServices().resolver().findLatestVersion("opted-out").version() == 2);
+      // The cache hears of a version after the resolver, but before the next poll.
+      fleet.publish("later", 1);
+      waitUntil(() -> reader.getServices().resolver().findLatestVersion("later") != null);
       api.getJson("/v1/contains?q=opted-out@1&id=6", 200);
       fleet.collectGarbageAfter(Duration.ZERO);
       assertThat(fleet.collectGarbageAfter(Duration.ofMinutes(16))).isPositive();
