@@ -21,8 +21,9 @@ The gain of the queue was not measured by itself.
 
 ## Runs
 
-[Page sources](../docs/page-sources.md#measurements) has the runs in which the reader had spare CPU. These are the
-others, on the same 2 cores, which also ran the store, the publisher and the client:
+Release 0cd6bf2's `roost bench-changes --readers 1` changed 1,000 scattered ids per publish under 2,000 checks/s. With spare CPU, the reader fetched 0.10% of
+a 100 MB object, 0.05% of 328 MB and 0.20% of 2.4 MB for each publish, evicted nothing, and missed 0.007%, 0 and 0.050% of the checks. These are the
+other runs, on the same 2 cores, which also ran the store, the publisher and the client:
 
 | Object, readers | Publishes/s | Fetched from the store | Missed | Observation |
 | --- | ---: | ---: | ---: | --- |

@@ -89,7 +89,10 @@ public final class VersionDeriver {
     }
   }
 
-  /** {@code listener} receives each version whose change set has been applied, on the worker. */
+  /**
+   * {@code listener} receives, on the worker, each version whose small change set has been applied.
+   * A large one takes readers unequal times.
+   */
   public void setListener(Consumer<SegmentVersion> listener) {
     this.listener = listener;
   }
@@ -198,7 +201,13 @@ public final class VersionDeriver {
               var _ = controller.versions.switches.updateWeights(next.version.segment());
               change.complete(new Change(base, ids, keys));
               return CompletableFuture.runAsync(
-                  () -> replacePages(base, successor, directory, keys), worker);
+                  () -> {
+                    replacePages(base, successor, directory, keys);
+                    if (changeSet instanceof ChangeSet) {
+                      listener.accept(next.version);
+                    }
+                  },
+                  worker);
             },
             cacheThread);
   }
@@ -251,7 +260,6 @@ public final class VersionDeriver {
         derivedBytes.add(page.length());
       }
     }
-    listener.accept(successor.version.version);
   }
 
   /**

@@ -121,12 +121,15 @@ final class VersionDeriverTest {
     long cachedBytes = fixture.cache.getStatistics().cachedBytes();
     SegmentVersion next = publishChange(createSpreadIds(random, 100));
 
+    List<SegmentVersion> preparedVersions = new ArrayList<>();
+    deriver.setListener(preparedVersions::add);
     deriver.onNewVersion(next);
     var _ = fixture.applyRate(next, 1000);
     deriver.onNewVersion(next);
     fixture.runMaintenance();
     assertAnswers(random);
 
+    assertThat(preparedVersions).containsExactly(next);
     assertThat(fixture.getMissCount()).isZero();
     assertThat(fixture.readBytes).isEqualTo(next.object().directoryLength());
     assertThat(fixture.cache.getStatistics().cachedBytes())

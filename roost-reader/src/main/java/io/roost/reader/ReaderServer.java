@@ -52,7 +52,6 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -202,10 +201,7 @@ public final class ReaderServer implements AutoCloseable {
             });
     closeActions.push(resolver::close);
     resolver.deferSwitches(fleet::isHot);
-    long switchDelayMillis = Long.getLong("roost.switchDelayMillis", 0);
-    deriver.setListener(version ->
-        CompletableFuture.delayedExecutor(switchDelayMillis, TimeUnit.MILLISECONDS)
-            .execute(() -> resolver.switchToVersion(version)));
+    deriver.setListener(resolver::reportPreparedVersion);
     resolver.limitPointerReads(fetcher::tryAcquirePointerRead);
     cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);

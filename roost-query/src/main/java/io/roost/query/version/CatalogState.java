@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ final class CatalogState {
   static final long FRESHNESS_MILLIS = 1900;
 
   static final long MAX_DEFERRAL_MILLIS = 1700;
+
+  /**
+   * How much later than this reader another may finish preparing a version: the poll interval, and
+   * the spread of the store's latency. See journal/replacing-a-hot-segment.md.
+   */
+  private static final long PREPARED_MILLIS = 500;
 
   /** Readers notice the start or the end of an outage well within this time of each other. */
   private static final long OUTAGE_SKEW_MILLIS = 1000;
@@ -425,9 +432,20 @@ final class CatalogState {
     identityGeneration.incrementAndGet();
   }
 
-  /** Stops serving the versions before {@code version}. */
-  synchronized void endDeferrals(SegmentVersion version) {
-    var _ = advanceDeferrals(version.segment(), version.version(), Timestamp.read(time));
+  /** Makes the deferrals of {@code version} and older ones end within {@link #PREPARED_MILLIS}. */
+  synchronized void shortenDeferrals(SegmentVersion version) {
+    Timestamp since = Timestamp.read(time).minusMillis(MAX_DEFERRAL_MILLIS - PREPARED_MILLIS);
+    deferrals.computeIfPresent(
+        version.segment(),
+        (_, queue) -> {
+          generation.incrementAndGet();
+          return queue.stream()
+              .map(deferral ->
+                  deferral.previous.version() < version.version() && since.isBefore(deferral.since)
+                      ? new Deferral(deferral.previous, since)
+                      : deferral)
+              .collect(Collectors.toCollection(ArrayDeque::new));
+        });
   }
 
   /** Ends the deferrals that have expired or are below {@code minVersion}, and returns the next. */

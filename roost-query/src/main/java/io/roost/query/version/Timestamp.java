@@ -15,6 +15,10 @@ record Timestamp(long nanos, long millis) {
     return new Timestamp(time.nanoTime(), time.currentTimeMillis());
   }
 
+  Timestamp minusMillis(long elapsedMillis) {
+    return new Timestamp(nanos - elapsedMillis * 1_000_000, millis - elapsedMillis);
+  }
+
   long getAgeMillis(Timestamp now) {
     return Math.max(TimeUnit.NANOSECONDS.toMillis(now.nanos - nanos), now.millis - millis);
   }

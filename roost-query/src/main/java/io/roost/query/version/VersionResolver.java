@@ -121,9 +121,9 @@ public final class VersionResolver implements AutoCloseable {
     state.isHot = isHot;
   }
 
-  /** Switches to {@code version} at once, if that has been deferred. */
-  public void switchToVersion(SegmentVersion version) {
-    state.endDeferrals(version);
+  /** Brings a deferred switch forward, because this reader has {@code version} ready. */
+  public void reportPreparedVersion(SegmentVersion version) {
+    state.shortenDeferrals(version);
   }
 
   /** Starts polling in the background. */

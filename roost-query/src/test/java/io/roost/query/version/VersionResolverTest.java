@@ -162,6 +162,20 @@ class VersionResolverTest {
   }
 
   @Test
+  void preparedVersionIsServedOnceEveryReaderHasHadTimeToPollIt() {
+    deferSecondVersion();
+    SegmentVersion second = resolver.findLatestVersion("vip");
+    publishAndPoll();
+    resolver.reportPreparedVersion(second);
+    fixture.advanceMillis(499);
+    resolver.reportPreparedVersion(second);
+    assertThat(resolveVersion("vip")).isEqualTo(1);
+
+    fixture.advanceMillis(1);
+    assertThat(resolveVersion("vip")).isEqualTo(2);
+  }
+
+  @Test
   void lastSeenVersionEndsADeferralForEveryExpression() {
     deferSecondVersion();
     assertThat(resolveVersion("vip OR vip", RequestedVersions.atLeast(1))).isEqualTo(1);
