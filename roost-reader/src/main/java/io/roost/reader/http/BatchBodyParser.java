@@ -67,11 +67,16 @@ final class BatchBodyParser {
       offset = skipWhitespace(bytes, offset);
       long digits = (long) LONGS.get(bytes, offset) ^ (EACH_BYTE * '0');
       long nonDigits = (digits | (digits + EACH_BYTE * (0x80 - 10))) & (EACH_BYTE << 7);
-      int digitCount = Long.numberOfTrailingZeros(nonDigits) >>> 3;
-      if (digitCount == 0 || ((byte) digits == 0 && digitCount > 1)) {
+      // For long ids this is a predicted branch, so the next offset need not wait for the load.
+      int digitCount = Long.BYTES;
+      if (nonDigits != 0) {
+        digitCount = Long.numberOfTrailingZeros(nonDigits) >>> 3;
+        digits <<= Long.SIZE - Byte.SIZE * digitCount;
+      }
+      if (digitCount == 0 || (bytes[offset] == '0' && digitCount > 1)) {
         return -1;
       }
-      long id = combineDigits(digits << (Long.SIZE - Byte.SIZE * digitCount));
+      long id = combineDigits(digits);
       offset += digitCount;
       int next = bytes[offset];
       for (; next >= '0' && next <= '9' && id <= Ids.MAX_ID; next = bytes[++offset]) {
