@@ -2,11 +2,13 @@
 
 import asyncio
 import multiprocessing
+import random
 import signal
 import socket
 import ssl
 import struct
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,6 +17,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+import numpy
 import pytest
 from fake_readers import (
     OVERLOADED,
@@ -117,6 +120,27 @@ def test_each_id_goes_to_its_replica_and_returns_in_order(
     assert fleet[2].frames[2].ids == [FIRST_IDS[2] + 1]
     assert fleet[2].frames[2].timeout_ms == TIMEOUT_SECONDS * 1000
     assert fleet[2].hello_payloads == [struct.pack("<HQ", 2, 102)]
+    assert not fleet[0].http_check_count
+
+
+@pytest.mark.parametrize("has_numpy", [False, True])
+def test_shuffled_batches_of_any_size_and_spread_keep_their_order(
+    fleet: list[FakeReader], client: Any, monkeypatch: pytest.MonkeyPatch, has_numpy: bool
+) -> None:
+    monkeypatch.setitem(sys.modules, "numpy", numpy if has_numpy else None)
+    generator = random.Random(1)
+    for size, first_id, last_id in [
+        (200, FIRST_IDS[2], FIRST_IDS[2] + 9),
+        (200, FIRST_IDS[1], FIRST_IDS[2] - 1),
+        (1, 0, 2**32 - 1),
+        (10_000, 0, 2**32 - 1),
+        (200, 2**32 - 2, 2**32 - 1),
+    ]:
+        ids = [generator.randint(first_id, last_id) for _ in range(size)]
+        assert client.contains_each("a", ids).value == [id % 2 == 1 for id in ids]
+
+    for index, reader in enumerate(fleet):
+        assert {(id >> RANGE_SHIFT) % 3 for frame in reader.frames for id in frame.ids} == {index}
     assert not fleet[0].http_check_count
 
 

@@ -10,10 +10,11 @@ from typing import TYPE_CHECKING, Any, cast
 
 from ._call import Call, parse_value
 from ._exchange import LARGE_BATCH_TIMEOUT_FACTOR, Exchange, Operation
-from ._native.dispatcher import Answers, Dispatcher, Outcome, Split, Waiter
+from ._native.dispatcher import Answers, Dispatcher, Outcome, Waiter
 from ._native.frames import MAX_BATCH_SIZE, Refusal
 from ._native.query import Expression, Query
 from ._native.settings import NativeSettings
+from ._native.split import Split, split_ids
 from ._queries import create_query
 from ._retries import Retries
 from ._versions import SavedVersion
@@ -47,15 +48,14 @@ class BatchStep:
     def send_parts(self, dispatcher: Dispatcher, create_waiter: Callable[[], Waiter]) -> None:
         query = self.exact_query or dispatcher.get_query(self.expression)
         if self.split is None or not self.answers:
-            self.split = dispatcher.split_batch(query, self._ids)
+            self.split = split_ids(dispatcher.router.get_route(query.expression), self._ids)
         for key in self.list_missing_keys():
             dispatcher.send_batch(query, self.split.parts[key], self._timeout, create_waiter())
 
     def join_answers(self) -> Result[bytes]:
-        members, versions = next(iter(self.answers.values()))
-        if self.split and self.split.endpoints:
-            iterators = {key: iter(answers.members) for key, answers in self.answers.items()}
-            members = bytes(map(next, map(iterators.__getitem__, self.split.endpoints)))
+        assert self.split is not None
+        members = self.split.join_members([self.answers[key].members for key in self.split.parts])
+        versions = next(iter(self.answers.values())).versions
         return Result(members, versions.numbers.copy(), versions.tags.copy())
 
 

@@ -39,7 +39,13 @@ def pack_ids(ids: Iterable[SupportsIndex]) -> "array[int]":
     if type(ids) is list and set(map(type, ids)) <= {int}:
         with suppress(OverflowError):
             return array("I", ids)
-    elif numpy and isinstance(dtype, numpy.dtype) and dtype.kind in "iu" and not _is_masked(ids):
+    elif (
+        dtype is not None
+        and numpy
+        and isinstance(dtype, numpy.dtype)
+        and dtype.kind in "iu"
+        and not _is_masked(ids)
+    ):
         values = numpy.asarray(ids)
         packed = values.astype(numpy.uint32)
         if (packed == values).all():

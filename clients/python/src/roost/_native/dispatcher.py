@@ -6,7 +6,7 @@ import struct
 import time
 from array import array
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
 from ..results import Result
@@ -45,14 +45,6 @@ class Waiter(Protocol):
     def done(self) -> bool: ...
 
     def set_result(self, outcome: Any, /) -> None: ...
-
-
-class Split(NamedTuple):
-    """The ids of a batch, by endpoint."""
-
-    parts: dict[Endpoint | None, "array[int]"]
-    endpoints: Sequence[Endpoint | None]
-    """By id index. It may be empty if there is one part."""
 
 
 _Request = tuple[Endpoint | None, Query, float, list[Waiter], int | None]
@@ -109,19 +101,6 @@ class Dispatcher:
         for endpoint, _ in groups:
             if endpoint:
                 endpoint.send_frames()
-
-    def split_batch(self, query: Query, ids: "array[int]") -> Split:
-        route = self.router.get_route(query.expression)
-        shift = route.shift
-        if shift == 32 or not ids:
-            return Split({route[0]: ids}, ())
-        endpoints = [route[id >> shift] for id in ids]
-        parts = {endpoint: array("I") for endpoint in set(endpoints)}
-        if len(parts) == 1:
-            return Split({endpoints[0]: ids}, ())
-        for endpoint, id in zip(endpoints, ids, strict=True):
-            parts[endpoint].append(id)
-        return Split(parts, endpoints)
 
     def send_batch(self, query: Query, ids: "array[int]", timeout: float, waiter: Waiter) -> None:
         """Send `ids` to the reader of the first."""

@@ -2,6 +2,7 @@
 
 import random
 import urllib.request
+from array import array
 from collections import Counter
 from collections.abc import Callable, Iterable
 from urllib.parse import urlsplit
@@ -17,6 +18,7 @@ from .settings import NativeSettings
 # As in the readers, so that all callers agree on the member that replaces the replicas.
 _FALLBACK_COUNT = 3
 _MAX_ENTRY_COUNT = 500_000
+_NUMBERS_PER_ENTRY = 40  # The ratio of their sizes.
 
 Operands = tuple[tuple[Operand, int], ...]
 """Each with the number of segments that share it."""
@@ -25,13 +27,26 @@ Operands = tuple[tuple[Operand, int], ...]
 class Route(dict[int, Endpoint | None]):
     """Maps `id >> shift` to a usable endpoint, or to None if there is none."""
 
-    __slots__ = ("_endpoints_by_slots", "_operands", "_router", "shift")
-
     def __init__(self, router: "Router", operands: Operands) -> None:
         self.shift = min((operand.shift for operand, _ in operands), default=32)
         self._router = router
         self._operands = operands
         self._endpoints_by_slots: dict[tuple[int, ...], Endpoint | None] = {}
+        self.endpoint_numbers: dict[Endpoint | None, int] = {}
+        """From 1, in the order of insertion."""
+        self._number_table = array("H")
+
+    def get_number_table(self) -> "array[int]":
+        """Return this mapping as an array of `endpoint_numbers`, with 0 for keys not yet added."""
+        if not self._number_table:
+            self._number_table = array("H", bytes(2 << (32 - self.shift)))
+            self._router.count_entries(len(self._number_table) // _NUMBERS_PER_ENTRY)
+        return self._number_table
+
+    def add_numbers(self, keys: Iterable[int]) -> None:
+        numbers = self.endpoint_numbers
+        for key in keys:
+            self._number_table[key] = numbers.setdefault(self[key], len(numbers) + 1)
 
     def __missing__(self, key: int) -> Endpoint | None:
         slots = self._router.find_slots(self._operands, key << self.shift)
@@ -119,10 +134,14 @@ class Router:
         member_count = len(assignment.topology.members)
         return tuple(item for item in counts.items() if item[0].replica_count < member_count)
 
-    def find_slots(self, operands: Operands, id: int) -> tuple[int, ...]:
-        self._entry_count += 1
+    def count_entries(self, count: int) -> None:
+        """Bound the memory of all routes."""
+        self._entry_count += count
         if self._entry_count > _MAX_ENTRY_COUNT:
             self.clear_routes()
+
+    def find_slots(self, operands: Operands, id: int) -> tuple[int, ...]:
+        self.count_entries(1)
         if (assignment := self.assignment) is None:
             return ()
         return tuple(assignment.topology.find_slot(operand, id) for operand, _ in operands)
