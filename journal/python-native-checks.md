@@ -39,6 +39,9 @@ There is no hedging: a reader that is slow but answers PING keeps its checks. A 
 
 Last-seen versions go into the frame, not into the text. Readers of 0cd6bf2 return tags natively but refuse them in an expression.
 
+A test that counts sockets after cancelled checks found that the HTTP connections of the first checks stayed open for good, because httpx closes an expired one only at its next request.
+The asyncio client now closes them after 5 s. The blocking client keeps its own, at most one for each thread.
+
 ## Measurements
 
 `clients/python/benchmark.py --id-count 50000000 --seconds 1.5` at e99c517b, with Python 3.11, redis-py 7.4 without hiredis, and one reader. The client had one core and the

@@ -65,7 +65,7 @@ class FakeReader:
         self._fleet = fleet
         self._tls = tls
         self._listener = socket.create_server(("127.0.0.1", 0))
-        self._connections: list[socket.socket] = []
+        self.connections: list[socket.socket] = []
         self.advertised_address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.url = f"{'https' if tls else 'http'}://{self.advertised_address}"
         fleet.append(self)
@@ -77,12 +77,12 @@ class FakeReader:
 
     def send_unsolicited_reply(self) -> None:
         """As a resumed reader does, to the requests that its client has given up."""
-        for connection in self._connections:
+        for connection in self.connections:
             with suppress(OSError):
                 connection.sendall(HEADER.pack(0xB7, 0, 0, 1, 1, 0))
 
     def close(self) -> None:
-        for connection in [self._listener, *self._connections]:
+        for connection in [self._listener, *self.connections]:
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
         self._listener.close()
@@ -100,7 +100,7 @@ class FakeReader:
         with suppress(OSError, struct.error):
             if self._tls:
                 connection = self._tls.wrap_socket(connection, server_side=True)
-            self._connections.append(connection)
+            self.connections.append(connection)
             with connection, connection.makefile("rb") as stream:
                 while first := stream.peek(1)[:1]:
                     serve = self._serve_frame if first == b"\xb7" else self._serve_http

@@ -400,6 +400,20 @@ def test_a_cancelled_batch_is_cancelled_at_its_readers(
     assert fleet[2].cancelled_ids == [fleet[2].frames[0].request_id]
 
 
+@asyncio_only
+def test_unused_http_connections_are_closed(
+    fleet: list[FakeReader], create_client: CreateClient, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("roost._async_pool._IDLE_TIMEOUT_SECONDS", 0.01)
+    client = create_client(fleet[0].url, native=False)
+    client.contains("a", 1)
+
+    wait_until(
+        lambda: fleet[0].connections[0].fileno() < 0,
+        lambda: client.run_coroutine(asyncio.sleep(0.01)),
+    )
+
+
 @blocking_only
 def test_threads_share_connections_and_wait_for_no_others_miss(
     fleet: list[FakeReader], client: roost.Client

@@ -12,6 +12,8 @@ from ._pool import HttpPool
 # An addition holds its connection until it is published. Many systems allow 1,024 descriptors.
 MAX_CONCURRENT_CALLS = 400
 _CANCELLATION_INTERVAL_SECONDS = 0.5
+# httpx reuses no older connection, but closes it only at its next request.
+_IDLE_TIMEOUT_SECONDS = 5.0
 
 
 class AsyncPool:
@@ -20,6 +22,8 @@ class AsyncPool:
     def __init__(self, create_http: Callable[[], httpx.AsyncClient]) -> None:
         self.semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         self._clients = HttpPool(create_http)
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._closings: set[asyncio.Task[None]] = set()
 
     async def send_attempt(self, attempt: Attempt) -> httpx.Response | Exception:
         request = asyncio.ensure_future(self._send_request(attempt))
@@ -35,6 +39,20 @@ class AsyncPool:
     async def aclose(self) -> None:
         for http in self._clients.mark_closed(includes_active=True):
             await http.aclose()
+        await asyncio.gather(*self._closings)
+
+    def _restart_idle_timer(self) -> None:
+        """The connections of a burst of checks stay unused once the native protocol takes over."""
+        if self._idle_timer:
+            self._idle_timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._idle_timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._close_idle_clients)
+
+    def _close_idle_clients(self) -> None:
+        for http in self._clients.remove_idle_clients():
+            closing = asyncio.create_task(http.aclose())
+            self._closings.add(closing)
+            closing.add_done_callback(self._closings.discard)
 
     async def _run_watchdog(
         self, watchdog: Watchdog, request: asyncio.Future[httpx.Response | Exception]
@@ -67,6 +85,7 @@ class AsyncPool:
         except Exception as failure:
             outcome = failure
         finally:
+            self._restart_idle_timer()
             if unused := self._clients.release_client(
                 http, attempt.selector.address_index, outcome
             ):

@@ -50,6 +50,11 @@ class HttpPool(Generic[Http]):
             self._idle.append((address_index, http))
             return self._idle.pop(0)[1] if len(self._idle) > _MAX_IDLE_CLIENTS else None
 
+    def remove_idle_clients(self) -> list[Http]:
+        with self._lock:
+            idle, self._idle = self._idle, []
+            return [http for _, http in idle]
+
     def mark_closed(self, *, includes_active: bool) -> list[Http]:
         """Return the clients to close. `release_client` returns an active one in either case."""
         with self._lock:
