@@ -48,7 +48,8 @@ public final class LocalAssignment {
   /**
    * Creates the view of {@code self}.
    *
-   * @param coldIncarnations the members that have never been warm, in the order of their arrival
+   * @param coldIncarnations the members that have just started and are not warm, in the order of
+   *     their arrival
    */
   public LocalAssignment(Assignment assignment, Member self, List<Long> coldIncarnations) {
     this.assignment = assignment;
@@ -62,9 +63,9 @@ public final class LocalAssignment {
     return assignment;
   }
 
-  /** Returns whether this reader has never been warm, as far as the planner knows. */
+  /** Returns whether this reader is no member yet, or has just started and is not warm. */
   public boolean isCold() {
-    return isCold(self);
+    return targetIndex == Topology.NO_MEMBER || isCold(self);
   }
 
   public boolean isCold(Member member) {

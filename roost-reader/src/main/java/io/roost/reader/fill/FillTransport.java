@@ -9,6 +9,7 @@ import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.PeerTransport;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
+import io.roost.client.connection.ReaderEndpoint;
 import io.roost.client.connection.Transports;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.Endpoint;
@@ -16,9 +17,11 @@ import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.HedgedCall;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Deadline;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.wire.FrameType;
@@ -95,20 +98,22 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private CompletableFuture<Integer> startCall(Member peer, FillCall fill) {
     RangeRequest range = fill.request.range();
     boolean isCheck = range.priority() == Priority.CHECK;
+    ReaderEndpoint endpoint = (isCheck ? urgentConnections : bulkConnections).getEndpoint(peer);
     var requestContext =
         RequestContext.of(
             Deadline.after(TIMEOUT), isCheck ? RequestClass.CHECK : RequestClass.BACKGROUND);
-    // The attempt stays in flight while the fallback waits.
-    long delayNanos =
-        fill.request.mayLoad() && isStartingTogether(peer) ? HEDGE_DELAY.toNanos() : 0;
-    HedgedCall.Fallback<Integer> fallback =
-        _ ->
-            delayNanos == 0
-                ? completedFuture(0)
-                : new CompletableFuture<Integer>()
-                    .completeOnTimeout(0, delayNanos, TimeUnit.NANOSECONDS);
+    if (fill.request.mayLoad() && isStartingTogether(peer)) {
+      // The planner replaces a loader that has stopped, and the cache repeats a refused read.
+      return endpoint
+          .send(fill, TIMEOUT)
+          .whenComplete((_, _) -> fill.detachDestination())
+          .exceptionally(failure -> {
+            throw new RoostException(
+                ErrorCode.OVERLOADED, "reader " + peer.id() + " is starting", failure);
+          });
+    }
     var call =
-        new HedgedCall<Integer, Integer>(context, fill, requestContext, fallback) {
+        new HedgedCall<Integer, Integer>(context, fill, requestContext, _ -> completedFuture(0)) {
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return null;
@@ -119,7 +124,7 @@ final class FillTransport implements PeerTransport, AutoCloseable {
             return length;
           }
         };
-    call.start((isCheck ? urgentConnections : bulkConnections).getEndpoint(peer));
+    call.start(endpoint);
     // A read with few expected hits may wait in the peer's queue for longer.
     if (!fill.request.mayLoad() || range.expectedHits() >= Priority.BATCH.getDefaultHits()) {
       var _ =

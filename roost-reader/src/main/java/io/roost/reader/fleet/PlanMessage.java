@@ -20,7 +20,8 @@ import java.util.List;
  * @param changeId identifies the planner's latest rate change
  * @param rateChanges the changes that the reader has not received yet
  * @param suspects members that the reader should try to reach
- * @param coldIncarnations the members that have never been warm, in the order of their arrival
+ * @param coldIncarnations the members that have just started and are not warm, in the order of
+ *     their arrival
  */
 public record PlanMessage(
     Assignment assignment,

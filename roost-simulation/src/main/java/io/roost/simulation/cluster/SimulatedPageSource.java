@@ -1,6 +1,6 @@
 package io.roost.simulation.cluster;
 
-import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT;
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -107,17 +107,23 @@ final class SimulatedPageSource implements PageSource {
               }
             });
     if (isForwarded) {
-      // The peer may be paused or exit before its read ends.
-      reader.process.schedule(
-          MESSAGE_TIMEOUT.multipliedBy(3).toNanos(),
-          () -> {
-            if (!result.isDone()) {
-              result.completeExceptionally(
-                  new RoostException(ErrorCode.OVERLOADED, "the fill timed out"));
-            }
-          });
+      watchLoader(loader.reader.getDriver().getSelf(), result);
     }
     return result;
+  }
+
+  /** A ping detects a loader that is paused or exits before its read ends. */
+  private void watchLoader(Member loader, CompletableFuture<FetchedRange> result) {
+    reader.process.schedule(
+        TICK.toNanos(),
+        () -> {
+          if (!isResponsive(loader)) {
+            result.completeExceptionally(
+                new RoostException(ErrorCode.OVERLOADED, "the loader is unresponsive"));
+          } else if (!result.isDone()) {
+            watchLoader(loader, result);
+          }
+        });
   }
 
   /** Shares one read between this reader and the peers that ask for the same range. */

@@ -1,7 +1,6 @@
 package io.roost.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
@@ -27,7 +26,7 @@ final class SimulatedReadQueue {
           new StoreReadQueue.Read<>(
               this, request.version().getObjectKey(), priority, request.expectedHits());
       length = request.getLength();
-      deadlineNanos = process.getNanos() + SECONDS.toNanos(priority == Priority.CHECK ? 1 : 3);
+      deadlineNanos = process.getNanos() + read.getStartTimeoutNanos();
     }
   }
 

@@ -49,8 +49,6 @@ public record Measurements(
   public double computeCapacityMissRise() {
     IdealCache cache = scenario.workload().createIdealCache();
     long capacityBytes = cache.findCapacity(getMissPercent(steady) / 100);
-    if (Boolean.getBoolean("trueCapacity"))
-      capacityBytes = scenario.cluster().cache().dataBytes() * scenario.cluster().readerCount();
     long readerBytes = capacityBytes / scenario.cluster().readerCount();
     Map<Integer, Double> ratesByCount = new HashMap<>();
     double meanRate =

@@ -33,6 +33,7 @@ final class Membership {
     boolean isOnlyProbed;
     List<String> loadingSegments = List.of();
 
+    int ageTicks;
     int silentTicks;
     int staleTicks;
     final Set<Long> witnesses = new HashSet<>();
@@ -94,6 +95,7 @@ final class Membership {
   /** Removes the members that have been silent for long enough, to other readers too. */
   void runTick() {
     for (Entry entry : entries.values()) {
+      entry.ageTicks++;
       entry.silentTicks++;
       entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
     }
@@ -167,9 +169,9 @@ final class Membership {
                 && !entry.isOnlyProbed);
   }
 
-  /** Returns the members that have never been warm, in the order of their arrival. */
+  /** Returns the members that have just started and are not warm, in the order of their arrival. */
   List<Member> listColdMembers() {
-    return listMembers(entry -> !entry.hasBeenWarm);
+    return listMembers(entry -> !entry.hasBeenWarm && entry.ageTicks < WARM_TIMEOUT_TICKS);
   }
 
   /** Returns the smallest reported cache, or 0 before the first report. */

@@ -189,7 +189,7 @@ public final class Planner {
     membership.recordLoadingSegments(member, segments);
   }
 
-  /** Returns the members that have never been warm, in the order of their arrival. */
+  /** Returns the members that have just started and are not warm, in the order of their arrival. */
   public List<Long> listColdIncarnations() {
     return coldIncarnations;
   }
@@ -239,7 +239,9 @@ public final class Planner {
     List<SegmentRate> changes =
         rates.endInterval(Math.min(MAX_INTERVAL_SECONDS, (nowNanos - intervalStartNanos) / 1e9f));
     intervalStartNanos = nowNanos;
-    if (tickCount % TICKS_PER_SECOND == 0) {
+    // Warm holders need a whole interval to report on a new rule.
+    if (tickCount % TICKS_PER_SECOND == 0
+        || !membership.hasWarmMajority(assignment.serving().topology())) {
       changes.addAll(updateRules(cacheBytes));
     }
     if (startsHandover) {
