@@ -11,9 +11,11 @@ import io.roost.simulation.scenario.Measurements;
 import io.roost.simulation.scenario.Scenario;
 import io.roost.simulation.scenario.ScenarioRun;
 import io.roost.simulation.scenario.SeedSweep;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -57,6 +59,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--fault",
+      converter = FaultConverter.class,
       paramLabel = "KIND",
       description =
           "The only fault: terminate, kill, replace, rolling-restart, split, pause, throttle, outage or loss.")
@@ -101,5 +104,13 @@ final class SimulateCommand implements Callable<Integer> {
       }
     }
     return exitCode;
+  }
+
+  /** Accepts the names that a timeline prints, which have hyphens. */
+  static final class FaultConverter implements ITypeConverter<Fault.Kind> {
+    @Override
+    public Fault.Kind convert(String name) {
+      return Fault.Kind.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
   }
 }

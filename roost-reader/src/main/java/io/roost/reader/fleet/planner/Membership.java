@@ -130,14 +130,14 @@ final class Membership {
     return suspectCount <= 1 || 2 * suspectCount < entries.size();
   }
 
-  /** Returns whether at least half of the members of {@code serving} are alive and warm. */
+  /** Returns whether over half of the members of {@code serving} are alive and warm. */
   boolean hasWarmMajority(Topology serving) {
     long warmCount =
         serving.getMembers().stream()
             .map(member -> entries.get(member.incarnation()))
             .filter(entry -> entry != null && entry.hasBeenWarm && !entry.isSuspect())
             .count();
-    return warmCount > 0 && 2 * warmCount >= serving.getMemberCount();
+    return 2 * warmCount > serving.getMemberCount();
   }
 
   boolean hasDrainingMembers() {
