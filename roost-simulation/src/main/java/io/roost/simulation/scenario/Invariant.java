@@ -37,11 +37,10 @@ public enum Invariant {
       run -> 100 * run.movedShare()),
   SHUTDOWN_TIME(
       "seconds from SIGTERM of all to the last exit",
-      10,
+      8,
       Status.REQUIRED,
       Invariant::isFleetRestart,
       Measurements::maxDrainSeconds),
-  SHUTDOWN_TARGET(SHUTDOWN_TIME, 8),
   SHUTDOWN_SAVE(
       "percent of the members that the placement saved by a stopped fleet lacks",
       0,
@@ -75,24 +74,12 @@ public enum Invariant {
       _ -> true,
       run -> getMissRise(run, run.recovered())),
   HANDOVER_FAILURES(
-      "checks that fail while some of three or more readers drain and return",
+      "checks that fail while some readers drain and return",
       0,
       Status.REQUIRED,
-      scenario -> scenario.hasOnlyFault(Fault::isGraceful) && scenario.cluster().readerCount() > 2,
-      run -> run.disturbed().failedCount),
-  TWO_READER_FAILURES(
-      "checks that fail while one of two readers drains and returns",
-      0,
-      Status.EXPECTED_FAILURE,
-      scenario -> scenario.hasOnlyFault(Fault::isGraceful) && scenario.cluster().readerCount() == 2,
+      scenario -> scenario.hasOnlyFault(Fault::isGraceful),
       run -> run.disturbed().failedCount),
   HANDOVER_MISSES(
-      "points by which misses rise while readers drain and return",
-      0.3,
-      Status.EXPECTED_FAILURE,
-      scenario -> scenario.hasOnlyFault(Fault::isGraceful),
-      run -> getMissRise(run, run.disturbed())),
-  HANDOVER_EXCESS(
       "points by which misses rise while readers drain and return, beyond the lost capacity's",
       0.3,
       Status.EXPECTED_FAILURE,
@@ -101,7 +88,7 @@ public enum Invariant {
   READY_MISSES(
       "misses a second, beyond the steady ones, of a reader that is ready after a restart of all",
       28,
-      Status.EXPECTED_FAILURE,
+      Status.REQUIRED,
       Invariant::isFleetRestart,
       Measurements::readyMissRate),
   LOAD_BALANCE(
