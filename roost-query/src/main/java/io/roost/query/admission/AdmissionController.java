@@ -164,6 +164,9 @@ public final class AdmissionController {
         budget.tryReserveBytes(
             context.client(), Math.min(price.heapBytes(), budget.getLimitBytes() * 5 / 8));
     if (heap == null) {
+      if (readsStore) {
+        share.storeReads.reportOverflow();
+      }
       return CompletableFuture.failedFuture(budget.recordRefusal("too many requests wait", 0));
     }
     int readCount = readsStore ? price.storeReadCount() : price.diskReadCount();

@@ -148,6 +148,11 @@ public final class AdmissionQueue {
     return sharedRefusal;
   }
 
+  /** Reports that a request has found no heap in which to wait. */
+  synchronized void reportOverflow() {
+    isOverloaded = true;
+  }
+
   private long getTag(Object client, long work) {
     Flow flow = flowsByClient.get(client);
     return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + work;
