@@ -32,14 +32,14 @@ public final class AdmissionQueue {
 
   /** The state of a client that has requests waiting. */
   private static final class Flow {
-    long lastTag;
+    double lastTag;
     int waiterCount;
   }
 
   private record Waiter(
       Object client,
       QueueRequest request,
-      long tag,
+      double tag,
       long sequence,
       long arrivalNanos,
       CompletableFuture<Reservation> result) {}
@@ -54,9 +54,9 @@ public final class AdmissionQueue {
 
   // Guarded by this.
   private final TreeSet<Waiter> waiters =
-      new TreeSet<>(Comparator.comparingLong(Waiter::tag).thenComparingLong(Waiter::sequence));
+      new TreeSet<>(Comparator.comparingDouble(Waiter::tag).thenComparingLong(Waiter::sequence));
   private final Map<Object, Flow> flowsByClient = new HashMap<>();
-  private long virtualTime;
+  private double virtualTime;
   private long lastSequence;
   private long waitingWork;
   private double workPerSecond;
@@ -100,7 +100,7 @@ public final class AdmissionQueue {
   public CompletableFuture<Reservation> requestAdmission(Object client, QueueRequest request) {
     Waiter waiter;
     synchronized (this) {
-      long tag = getTag(client, request.work());
+      double tag = getTag(client, request.work());
       boolean isFirst = waiters.isEmpty() || tag < waiters.first().tag;
       Reservation reservation = isFirst ? tryAdmit(client, request, tag) : null;
       if (reservation != null) {
@@ -129,9 +129,9 @@ public final class AdmissionQueue {
     return waiters.isEmpty() ? null : findRefusal(getTag(client, work), maxDelayNanos);
   }
 
-  private @Nullable RoostException findRefusal(long tag, long maxDelayNanos) {
-    long precedingWork = Math.min(waitingWork, (tag - virtualTime) * flowsByClient.size());
-    long delayNanos = (long) ((double) precedingWork / workPerSecond * 1e9);
+  private @Nullable RoostException findRefusal(double tag, long maxDelayNanos) {
+    double precedingWork = Math.min((double) waitingWork, (tag - virtualTime) * flowsByClient.size());
+    long delayNanos = (long) (precedingWork / workPerSecond * 1e9);
     if (delayNanos
         <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {
       return null;
@@ -153,9 +153,9 @@ public final class AdmissionQueue {
     isOverloaded = true;
   }
 
-  private long getTag(Object client, long work) {
+  private double getTag(Object client, long work) {
     Flow flow = flowsByClient.get(client);
-    return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + work;
+    return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + (double) work;
   }
 
   /** The blocking form of {@link #requestAdmission}. Interruption leaves the queue. */
@@ -181,13 +181,13 @@ public final class AdmissionQueue {
     return waiters.size();
   }
 
-  private @Nullable Reservation tryAdmit(Object client, QueueRequest request, long tag) {
+  private @Nullable Reservation tryAdmit(Object client, QueueRequest request, double tag) {
     Reservation reservation =
         budget.tryReserveBytes(client, Math.min(request.byteCount(), budget.getLimitBytes()));
     if (reservation != null) {
       // Half the speed of processor sharing, so that the waiters' tags stay ahead of small ones.
-      long progress = Math.ceilDiv(request.work(), 2 * Math.max(1, flowsByClient.size()));
-      virtualTime = Math.max(virtualTime + progress, tag - request.work());
+      double progress = (double) request.work() / (2 * Math.max(1, flowsByClient.size()));
+      virtualTime = Math.max(virtualTime + progress, tag - (double) request.work());
       reservation.setCloseAction(() -> recordEnd(request.work()));
     }
     return reservation;

@@ -94,6 +94,25 @@ class AdmissionQueueTest {
     assertThat(queued).filteredOn(CompletableFuture::isCompletedExceptionally).hasSizeLessThan(30);
   }
 
+  @Test
+  void smallestRequestsOfSeveralBusyClientsNeitherHideTheDelayNorDelayALightClient() {
+    Queue<Reservation> admitted = new ArrayDeque<>(List.of(running));
+    for (int round = 0; round < 1000; round++) {
+      for (int client = 0; client < 4; client++) {
+        var _ = request(client, 1000, 1).thenAccept(admitted::add);
+      }
+      admitted.remove().close();
+    }
+    var light = request("light", 1000, 1);
+    for (int i = 0; i < 5; i++) {
+      admitted.remove().close();
+    }
+
+    assertThat(light).isCompleted();
+    // 3,000 requests wait, and about 100,000 end in a second.
+    assertThat(queue.findRefusal(0, 1, SECOND / 50)).isNotNull();
+  }
+
   /** Each smaller request arrives before its predecessor ends. */
   @ParameterizedTest
   @ValueSource(ints = {700, 10})
