@@ -9,6 +9,8 @@ every chunk key that a sparse page spans, up to 65,536 for ten ids.
 
 ## Design
 
+[Admission by queue delay](admission-by-queue-delay.md) has since replaced this queue order and its delay limits.
+
 `Budget` is a tree of byte limits with one fairness rule, and `AdmissionQueue` a weighted fair queue in front of one
 budget. `AdmissionController` builds the tree. Only the chosen options were built; the others were rejected by reasoning.
 

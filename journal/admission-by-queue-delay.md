@@ -1,0 +1,39 @@
+# Admission by queue delay
+
+**Problem.** Twice the capacity of cold checks cut the store reads of two one-core readers from 3,047 to 1,255 a second, and five times to 1,075 (2ca49b20).
+[Misses were admitted by heap bytes](admission.md), so about 4,700 a second reached the cache thread, which built a read for each that the read queue then refused.
+No request had a deadline, so the limits were constants: 2 s, 10 s, 40 s, a newest-first mode and a starvation mode.
+
+## Design
+
+- **The backlog waits before the cache thread.** A check reserves its heap, and then queues for the reads that it adds. At most 320 reads run. A miss that joins a
+  read in flight costs nothing, so a cold start, in which thousands of misses wait for few reads, is not limited.
+- **One queue order.** Requests start in the order of their finish tags, as in weighted fair queueing. That replaced passing, draining and the starvation mode, and
+  ended an expected failure: a stream of short scans no longer starves a large one.
+- **The delay is predicted** from the rate at which work has ended during a backlog. A request may wait a third of the time to its deadline, since a peer may queue it again.
+  A refusal's hint is the queue's delay. Parts of counts are never refused after admission; the coordinator's hedge covers a busy peer.
+- **Batches have an adaptive window**, the reads that end in 2 s, because [they share more reads the more of them run](cold-batches.md).
+- **Cached requests are not refused but paused.** A refused batch of 40 KB must still be read, while TCP holds an unread one for nothing. Once a round of an event loop has lasted 2 ms,
+  connections with deep backlogs take turns. A batch that is too large for the loop queues for the batch threads, and is refused there before it is probed.
+
+## What each step gained
+
+Two one-core readers, cold single checks, store reads a second. One run each on a machine at load average 20-90, where the same build varied as much as the last two rows.
+
+| Offered checks/s | 4,000 | 6,000 | 12,000 | 30,000 |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 3,047 | 2,437 | 1,255 | 1,075 |
+| The fair queue before the cache thread (b56caad4) | 3,057 | 4,226 | 3,099 | 1,543, then one reader ran out of heap |
+| Refusal before any allocation, cancellation without a stack trace, and a truer heap estimate | 3,017 | 3,548 | 4,013 | 3,139 |
+| The same build again, on quieter cores | 3,106 | 4,509 | 4,992 | 4,652 |
+
+## Wrong guesses
+
+- **That a queued miss costs only its reservation.** A heap histogram of the collapse had 12,000 `CancellationException`s with about 1.2 KB of stack trace each, and 8,300 peer calls that
+  were charged 400 bytes. The event loop had fallen 5 s behind, so clients cancelled everything at once.
+- **That the limit of 250 ms after an overflow was in effect.** The median stayed at 800 ms. First, the heap budget overflowed before the queue did, and did not tell it. Second, the virtual time was an integer and
+  rounded up, so with four clients and one read a request it ran eight times too fast, and the predicted delay was near 0. The queue's tests had used 1,000 units a request.
+- **That the event loop needs no protection from admitted work.** On one core it competes with the compiler, the collector, the cache thread and the carriers, and got 0.13 cores.
+  It now reports a round of over 20 ms, and for 250 ms only 64 reads run. Lowering the other threads' priority was not tried.
+
+RESULTS
