@@ -130,7 +130,8 @@ public final class AdmissionQueue {
   }
 
   private @Nullable RoostException findRefusal(double tag, long maxDelayNanos) {
-    double precedingWork = Math.min((double) waitingWork, (tag - virtualTime) * flowsByClient.size());
+    double precedingWork =
+        Math.min((double) waitingWork, (tag - virtualTime) * flowsByClient.size());
     long delayNanos = (long) (precedingWork / workPerSecond * 1e9);
     if (delayNanos
         <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,13 +106,29 @@ class AdmissionQueueTest {
       admitted.remove().close();
     }
     var light = request("light", 1000, 1);
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 5 && !light.isDone(); i++) {
       admitted.remove().close();
     }
 
     assertThat(light).isCompleted();
     // 3,000 requests wait, and about 100,000 end in a second.
     assertThat(queue.findRefusal(0, 1, SECOND / 50)).isNotNull();
+  }
+
+  @Test
+  void shortensItsDelayLimitFromAnOverflowUntilItIsEmpty() {
+    var shortened =
+        new AdmissionQueue(new Budget("reads", 1), 1, SECOND, _ -> {}, () -> 0, ticks::add);
+    var request = new QueueRequest(1, 1, 10 * SECOND);
+    Supplier<List<CompletableFuture<Reservation>>> requestFour =
+        () -> Stream.generate(() -> shortened.requestAdmission("a", request)).limit(4).toList();
+    var requests = requestFour.get();
+    assertThat(shortened.findRefusal("a", 1, 10 * SECOND)).isNull();
+    shortened.reportOverflow();
+    assertThat(shortened.findRefusal("a", 1, 10 * SECOND)).isNotNull();
+
+    requests.forEach(each -> each.resultNow().close());
+    assertThat(requestFour.get()).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   /** Each smaller request arrives before its predecessor ends. */

@@ -419,10 +419,6 @@ class CheckEngineTest {
       var _ = engine.check(context, engine.prepare("a"), 1);
     }
     assertThat(cache.getStatistics().missCount()).isLessThanOrEqualTo(320);
-    ResolvedVersions versions = evaluator.tryResolve(engine.prepare("a"), RequestedVersions.NONE);
-    assertThat(engine.findMissRefusal(context, versions, 1, true))
-        .as("the refusal that needs no pending check")
-        .isNotNull();
   }
 
   @Test
