@@ -221,9 +221,6 @@ public final class ReaderServer implements AutoCloseable {
         throw new RoostException(
             ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
       }
-      if (fleet.isServingCold()) {
-        throw new RoostException(ErrorCode.OVERLOADED, "This reader is loading its partitions");
-      }
     });
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =

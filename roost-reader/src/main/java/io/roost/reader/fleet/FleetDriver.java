@@ -79,12 +79,6 @@ public final class FleetDriver {
     return getState() == MemberState.ACTIVE;
   }
 
-  /** Returns whether this reader has its partitions from a saved placement, and is not warm. */
-  public boolean isServingCold() {
-    return getState() == MemberState.JOINING
-        && getAssignment().getServingIndex() != Topology.NO_MEMBER;
-  }
-
   public boolean isPlanner() {
     MemberStateMachine current = member;
     return current != null && current.planner != null;
