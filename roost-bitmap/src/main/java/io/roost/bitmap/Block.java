@@ -26,7 +26,7 @@ public final class Block {
   static final int END_OFFSET_FIELD = 4;
 
   static final int HEADER_LENGTH = 8;
-  static final int RUN_LENGTH = 4;
+  private static final int RUN_LENGTH = 4;
 
   private Block() {}
 
@@ -66,16 +66,16 @@ public final class Block {
     return LENGTH - Page.ENTRY_LENGTH * (index + 1);
   }
 
-  static int getKey(MemorySegment block, int index) {
+  private static int getKey(MemorySegment block, int index) {
     return block.get(U16, getEntryOffset(index));
   }
 
-  static int getCardinality(MemorySegment block, int index) {
+  private static int getCardinality(MemorySegment block, int index) {
     return block.get(U16, (long) getEntryOffset(index) + Page.CARDINALITY_FIELD) + 1;
   }
 
   /** Returns the container's offset in the block, with its {@link Page#RUN_FLAG}. */
-  static int getLocation(MemorySegment block, int index) {
+  private static int getLocation(MemorySegment block, int index) {
     return block.get(U16, (long) getEntryOffset(index) + Page.LOCATION_FIELD);
   }
 

@@ -1,16 +1,30 @@
 package io.roost.bitmap;
 
+import static io.roost.bitmap.BlockEncoder.BLOCK_FIELDS;
+import static io.roost.bitmap.BlockEncoder.ENTRY_FIELDS;
+import static io.roost.bitmap.BlockEncoder.PAGE_HEADER_FIELDS;
+import static io.roost.bitmap.LittleEndian.U16;
+import static io.roost.bitmap.LittleEndian.U32;
+
 import java.lang.foreign.MemorySegment;
 
 /**
  * Restores a page from the {@link Block}s that hold its chunks. The caller must verify the result.
- * Not thread-safe.
+ * Not thread-safe. Like the {@link BlockEncoder}, it works on arrays of 16-bit fields.
  */
 public final class PageAssembler {
-  private final PageBuffer buffer = new PageBuffer();
+  private final char[] blockEntries = new char[BLOCK_FIELDS];
+
+  /** The page's index, with locations that count from its first container. */
+  private final char[] entries = new char[Page.MAX_CHUNK_COUNT * ENTRY_FIELDS];
+
+  private final MemorySegment containers = MemorySegment.ofArray(new byte[Page.MAX_LENGTH]);
+  private int entryEnd;
+  private int containersLength;
 
   public void beginPage() {
-    buffer.clear();
+    entryEnd = 0;
+    containersLength = 0;
   }
 
   /**
@@ -22,15 +36,19 @@ public final class PageAssembler {
     int start = Block.findFloorChunk(block, firstKey - 1) + 1;
     int end = Block.findFloorChunk(block, lastKey) + 1;
     int offset = Block.getContainerOffset(block, start);
-    for (int i = start; i < end; i++) {
-      if (Block.getSkippedLength(block, i) == 0) {
-        buffer.addEntry(
-            Block.getKey(block, i),
-            Block.getCardinality(block, i),
-            Block.getLocation(block, i) - offset);
-      }
+    int length = Block.getContainerOffset(block, end) - offset;
+    // A container that continues from the last block has its entry already.
+    int entryCount =
+        end - start - (start < end && Block.getSkippedLength(block, start) > 0 ? 1 : 0);
+    MemorySegment.copy(
+        block, U16, Block.getEntryOffset(end - 1), blockEntries, 0, entryCount * ENTRY_FIELDS);
+    for (int field = (entryCount - 1) * ENTRY_FIELDS; field >= 0; field -= ENTRY_FIELDS) {
+      entries[entryEnd++] = blockEntries[field];
+      entries[entryEnd++] = blockEntries[field + 1];
+      entries[entryEnd++] = (char) (blockEntries[field + 2] - offset + containersLength);
     }
-    buffer.addContainers(block.asSlice(offset, Block.getContainerOffset(block, end) - offset));
+    MemorySegment.copy(block, offset, containers, containersLength, length);
+    containersLength += length;
   }
 
   /**
@@ -40,6 +58,21 @@ public final class PageAssembler {
    * @throws RuntimeException if the result exceeds one page
    */
   public int finishPage(MemorySegment output) {
-    return buffer.getChunkCount() == 0 ? 0 : buffer.drainPage(buffer.getChunkCount(), output);
+    if (entryEnd == 0) {
+      return 0;
+    }
+    int containersOffset = (PAGE_HEADER_FIELDS + entryEnd) * Character.BYTES;
+    for (int field = 2; field < entryEnd; field += ENTRY_FIELDS) {
+      entries[field] = (char) (entries[field] + containersOffset);
+    }
+    int end = containersOffset + containersLength;
+    int length = (end + Page.ALIGNMENT - 1) & -Page.ALIGNMENT;
+    output.set(U16, 0, (char) (entryEnd / ENTRY_FIELDS));
+    output.set(U16, Page.LAST_KEY_FIELD, entries[entryEnd - ENTRY_FIELDS]);
+    output.set(U32, Page.LENGTH_FIELD, length);
+    MemorySegment.copy(entries, 0, output, U16, Page.HEADER_LENGTH, entryEnd);
+    MemorySegment.copy(containers, 0, output, containersOffset, containersLength);
+    output.asSlice(end, (long) length - end).fill((byte) 0);
+    return length;
   }
 }

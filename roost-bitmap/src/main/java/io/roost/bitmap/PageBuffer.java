@@ -41,20 +41,12 @@ final class PageBuffer implements ContainerEncoder.Output {
       throw new IllegalArgumentException(
           "chunk %d does not fit in a page of %d bytes".formatted(key, Page.MAX_LENGTH));
     }
-    addEntry(key, cardinality, type == ContainerType.RUN ? Page.RUN_FLAG : 0);
-    return containers;
-  }
-
-  /** {@code location} is the container's offset from the end of those added, with its run flag. */
-  void addEntry(int key, int cardinality, int location) {
     keys[chunkCount] = (char) key;
     cardinalitiesMinusOne[chunkCount] = (char) (cardinality - 1);
-    locations[chunkCount] = (char) (containers.position() + location);
+    locations[chunkCount] =
+        (char) (containers.position() | (type == ContainerType.RUN ? Page.RUN_FLAG : 0));
     chunkCount++;
-  }
-
-  void addContainers(MemorySegment bytes) {
-    containers.put(bytes.asByteBuffer());
+    return containers;
   }
 
   void clear() {

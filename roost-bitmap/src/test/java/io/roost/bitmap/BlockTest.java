@@ -23,13 +23,14 @@ class BlockTest {
       new TreeMap<>(Integer::compareUnsigned);
 
   BlockTest() throws IOException {
-    var encoder =
-        new BlockEncoder((block, lastId) ->
-            blocksByLastId.put(lastId, MemorySegment.ofArray(block.toArray(JAVA_BYTE))));
+    var encoder = new BlockEncoder();
+    BlockEncoder.Output output =
+        (block, lastId) ->
+            blocksByLastId.put(lastId, MemorySegment.ofArray(block.toArray(JAVA_BYTE)));
     for (int i = 0; i < directory.getPageCount(); i++) {
-      encoder.addPage(object.getBytes(), directory.getOffset(i));
+      encoder.addPage(object.getBytes(), directory.getOffset(i), output);
     }
-    encoder.writeBlock(-1);
+    encoder.writeBlock(-1, output);
   }
 
   @RepeatedTest(10)

@@ -22,6 +22,7 @@ final class BlockWriter {
 
   final LongAdder writtenBytes = new LongAdder();
   private final BlockStore store;
+  private final BlockEncoder encoder = new BlockEncoder();
   private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
 
   /** The bytes that were written when the free space was last measured. */
@@ -51,13 +52,13 @@ final class BlockWriter {
       output.addRun(firstPosition, lastPosition, new FreeRange(0, 0));
       return;
     }
-    var encoder =
-        new BlockEncoder(
-            (content, lastId) -> output.addBlock(content, Integer.toUnsignedLong(lastId)));
+    BlockEncoder.Output blocks =
+        (content, lastId) -> output.addBlock(content, Integer.toUnsignedLong(lastId));
+    encoder.clear();
     for (PageEntry page : pages) {
-      encoder.addPage(bytes, (long) page.offset() - pages.getFirst().offset());
+      encoder.addPage(bytes, (long) page.offset() - pages.getFirst().offset(), blocks);
     }
-    encoder.writeBlock((int) lastPosition);
+    encoder.writeBlock((int) lastPosition, blocks);
     output.writeBlocks();
   }
 

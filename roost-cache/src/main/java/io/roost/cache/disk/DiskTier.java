@@ -15,7 +15,6 @@ import io.roost.storage.SegmentVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -40,7 +39,6 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
 
   private final DiskSettings settings;
   private final BufferAllocator allocator;
-  private final ThreadFactory threadFactory;
   private final LongSupplier nanoClock;
   private final BlockStore store;
   private final RateTable rates = new RateTable();
@@ -52,20 +50,23 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
   private volatile @Nullable DiskFiller filler;
   private volatile @Nullable Thread fillerThread;
 
-  /** Creates a tier that is empty until {@link #startFill}. */
-  public DiskTier(DiskSettings settings, BufferAllocator allocator, ThreadFactory threadFactory) {
-    this(settings, allocator, threadFactory, new BlockFiles(), System::nanoTime);
+  /**
+   * Creates a tier that is empty until {@link #startFill}.
+   *
+   * @param probeThreadSetup runs first on each thread that checks wait for
+   */
+  public DiskTier(DiskSettings settings, BufferAllocator allocator, Runnable probeThreadSetup) {
+    this(settings, allocator, probeThreadSetup, new BlockFiles(), System::nanoTime);
   }
 
   DiskTier(
       DiskSettings settings,
       BufferAllocator allocator,
-      ThreadFactory threadFactory,
+      Runnable probeThreadSetup,
       BlockFiles files,
       LongSupplier nanoClock) {
     this.settings = settings;
     this.allocator = allocator;
-    this.threadFactory = threadFactory;
     this.nanoClock = nanoClock;
     store = new BlockStore(settings, files);
     probeReads =
@@ -73,22 +74,25 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     rangeReads =
         new ReadPool<>(RANGE_WORKER_COUNT, ReadPool.BULK_TIMEOUT, store.failures, nanoClock);
     for (int i = 0; i < PROBE_WORKER_COUNT; i++) {
-      threadFactory.newThread(new ProbeWorker(store, probeReads)).start();
+      var worker = new ProbeWorker(store, probeReads);
+      startThread(
+          "roost-disk-probe",
+          () -> {
+            probeThreadSetup.run();
+            worker.run();
+          });
     }
     for (int i = 0; i < RANGE_WORKER_COUNT; i++) {
       var reader = new RangeReader(store);
-      threadFactory
-          .newThread(
-              () -> rangeReads.runWorker(1, _ -> 1, reads -> reads.getFirst().readBytes(reader)))
-          .start();
+      startThread(
+          "roost-disk-read",
+          () -> rangeReads.runWorker(1, _ -> 1, reads -> reads.getFirst().readBytes(reader)));
     }
   }
 
   /** Opens the directory in the background, and keeps it filled from {@code source}. */
   public void startFill(PageSource source, FillEnvironment environment) {
-    Thread thread = threadFactory.newThread(createFiller(source, environment)::runLoop);
-    fillerThread = thread;
-    thread.start();
+    fillerThread = startThread("roost-disk-fill", createFiller(source, environment)::runLoop);
   }
 
   DiskFiller createFiller(PageSource source, FillEnvironment environment) {
@@ -194,6 +198,10 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
                 result,
                 _ -> fallback.get()));
     return result;
+  }
+
+  private static Thread startThread(String name, Runnable task) {
+    return Thread.ofPlatform().name(name).daemon().start(task);
   }
 
   private boolean holdsBytes(RangeRequest request) {

@@ -117,7 +117,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
         new DiskTier(
             new DiskSettings(directory, limitBytes, writeBytesPerSecond, indexBytes),
             (length, _) -> CompletableFuture.completedFuture(allocateBuffer(length)),
-            Thread.ofPlatform().daemon().factory(),
+            () -> {},
             new FaultyFiles(),
             nanoTime::get);
     filler =

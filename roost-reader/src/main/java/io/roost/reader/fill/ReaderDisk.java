@@ -15,7 +15,8 @@ public final class ReaderDisk implements AutoCloseable {
   private final @Nullable DiskTier tier;
 
   public ReaderDisk(@Nullable DiskSettings settings, BufferAllocator allocator) {
-    tier = settings == null ? null : new DiskTier(settings, allocator, ReaderDisk::createThread);
+    tier =
+        settings == null ? null : new DiskTier(settings, allocator, TimeSlice::requestShortSlice);
   }
 
   public PageSource wrapSource(PageSource fallback) {
@@ -47,15 +48,5 @@ public final class ReaderDisk implements AutoCloseable {
     if (tier != null) {
       tier.close();
     }
-  }
-
-  private static Thread createThread(Runnable task) {
-    return Thread.ofPlatform()
-        .name("roost-disk")
-        .daemon()
-        .unstarted(() -> {
-          TimeSlice.requestShortSlice();
-          task.run();
-        });
   }
 }
