@@ -128,13 +128,7 @@ final class FleetTest {
 
   @Test
   void servesAloneWithoutPermissionForTheFleetsObjects() {
-    fleet.storeHook =
-        key -> {
-          if (key.startsWith("members/")) {
-            throw new StoreException(
-                StoreException.Kind.REJECTED, "access to " + key + " is denied");
-          }
-        };
+    fleet.denyFleetObjects();
 
     assertAllAnswers(fleet.startReader());
   }

@@ -18,6 +18,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -112,6 +113,17 @@ final class ReaderFleet implements AutoCloseable {
     ReaderServer reader = createReader(settings);
     waitUntil(reader::isReady);
     return reader;
+  }
+
+  /** Makes each reader serve alone, without a planner. */
+  void denyFleetObjects() {
+    storeHook =
+        key -> {
+          if (key.startsWith("members/")) {
+            throw new StoreException(
+                StoreException.Kind.REJECTED, "access to " + key + " is denied");
+          }
+        };
   }
 
   static ReaderSettings createSettings(ConnectionOptions peerOptions, SslContext tlsContext) {

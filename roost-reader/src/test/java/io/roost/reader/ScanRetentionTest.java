@@ -76,6 +76,8 @@ class ScanRetentionTest {
   @Test
   void cachedCheckOfACollectedVersionIsRefusedAfterABackgroundRead() throws Exception {
     try (var fleet = new ReaderFleet()) {
+      // A planner's rate would make the cache load the successor.
+      fleet.denyFleetObjects();
       ReaderServer reader = fleet.startReader();
       var api = new DocumentedApi(reader, "");
       fleet.publish("opted-out", 1);

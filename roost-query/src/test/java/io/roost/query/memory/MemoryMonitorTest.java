@@ -8,6 +8,8 @@ import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
+import io.roost.cache.load.PageSource;
+import io.roost.cache.load.StorePageSource;
 import io.roost.cache.memory.PageArena;
 import io.roost.cache.memory.StoredPage;
 import java.util.concurrent.Executor;
@@ -17,12 +19,16 @@ import org.junit.jupiter.api.Test;
 class MemoryMonitorTest {
   private static final long MIB = 1 << 20;
   private static final long CACHE_BYTES = 128 * MIB;
+  private static final PageSource UNUSED_SOURCE = new StorePageSource(null);
   private static final MemoryPlan PLAN =
       MemoryPlan.create(512 * MIB, 112 * MIB, 12 * MIB, CACHE_BYTES);
 
   private final SegmentCache cache =
       new SegmentCache(
-          CacheSettings.of(CACHE_BYTES, MIB), new PageArena(CACHE_BYTES), null, Runnable::run);
+          CacheSettings.of(CACHE_BYTES, MIB),
+          new PageArena(CACHE_BYTES),
+          UNUSED_SOURCE,
+          Runnable::run);
   private final MemoryMonitor monitor = new MemoryMonitor(PLAN, cache);
 
   @Test
@@ -71,7 +77,8 @@ class MemoryMonitorTest {
   /** Returns the highest resident size while 96 MiB are allocated beside a full cache. */
   private static long simulateBurstPeakBytes(Executor cacheThread) {
     var fullCache =
-        new SegmentCache(CacheSettings.of(CACHE_BYTES, MIB), createFullArena(), null, cacheThread);
+        new SegmentCache(
+            CacheSettings.of(CACHE_BYTES, MIB), createFullArena(), UNUSED_SOURCE, cacheThread);
     var burstMonitor = new MemoryMonitor(PLAN, fullCache);
     long bytesPerSample = 4096 * MIB * MemoryMonitor.SAMPLE_INTERVAL_NANOS / 1_000_000_000;
     long peakBytes = 0;
