@@ -93,6 +93,20 @@ and from 1.6-1.7 to 1.8-2.3 on 47/10/1. One process with a reader's JVM options,
 for both. Huge pages brought no gain that showed above the noise. The JMH results are in
 [docs/benchmarks.md](../docs/benchmarks.md#set-algebra).
 
+## Other kernels for two arrays
+
+Sparse counts reach 6-8% of the memory roofline, because they spend about 2.5 cycles on each two-byte value. A scratch harness intersected
+two arrays per chunk, at load 40. The best of 12 runs, in ms for 2^32 ids:
+
+| Density | 0.1% | 1% | 5% |
+| --- | ---: | ---: | ---: |
+| Set one array's bits, and filter the other without branches (kept) | 10 | 64 | 312 |
+| The same from two halves at once, with a branch for each match | 10 | 57 | 385 |
+| A 64 KiB table of byte stamps, which needs no clearing and no read before a write | 7 | 57 | 347 |
+| The same in two passes over 32 KiB, which fit into L1 | 13 | 65 | 390 |
+
+None wins everywhere. The remaining gap needs vector comparisons of the two arrays, and so the incubating Vector API.
+
 ## Real sets
 
 `bin/jmh RealDataBenchmark`, commit 9677089, load about 6. Each archive has 200 sets.
