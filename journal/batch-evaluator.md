@@ -42,7 +42,7 @@ low bits), of which the first two are usually in L2 or L3. That makes 3.1-4.6 li
 - **Order of operands.** Sizes cannot give it: the audience is the sparsest operand, yet decides nothing, because senders check its
   members. `PlanNode` orders a conjunction by the ids that each child has recently decided per unit of cost. That needs 1.76
   probes an id instead of 2.38 in the order of the text, and 3 before. In a union, the campaign's audience moves to the front.
-- **Counting probes** wrote to a page's record, which all event loops read. A busy version is now sampled, down to two samples a second for its
+- **Counting probes** wrote to a page's record, which all event loops read. A busy version is now sampled, down to one sample a second for its
   average page. A quiet one is counted exactly, because one sample of weight 8 beside an unprobed page looks like a campaign to the read-ahead.
   Counting and rating take about 5% of a reader's CPU time.
 - **Validation** compares a location's generation with its region's, in a small array, instead of reading the record again. That is
@@ -50,6 +50,57 @@ low bits), of which the first two are usually in L2 or L3. That makes 3.1-4.6 li
 - **Sparse probes** select within four words and compare a bucket's low bits all at once, without branches.
 - **Inlining.** Readers run with `MaxInlineLevel=9` to bound the compiler's memory, and a `MemorySegment` access needs five levels. Deeper
   loops called `maxAlignMask` for every load, which showed only in a real reader's profile. The directives make the loops roots of their compilations.
+
+## Results
+
+`roost bench valkey --duration 2` on 32 idle cores: the servers' CPU time in ns per id. 2ca49b20 ran once with one round, and 0c8a8ec6 three times
+with two rounds and new seeds. No answer was wrong. The readers had no AOT cache, so the figures include some compilation.
+
+| | 2ca49b20 | 0c8a8ec6 | Of Valkey in the same run | Target |
+| --- | ---: | --- | --- | --- |
+| Shuffled: Valkey | 1,678 | 1,811, 1,839, 1,860 | | |
+| One reader, native | 1,266 | 189, 199, 206 | **0.104, 0.108, 0.111** | 0.1 |
+| HTTP | 1,893 | 189, 177, 202 | | 1.5x native |
+| RESP | 1,693 | 190, 191, 194 | | 1.5x native |
+| Three readers, native | 3,497 | 247, 222, 231 | 0.136, 0.121, 0.124 | 0.167 |
+| HTTP, which forwards | 3,654 | 652, 602, 603 | | |
+| In id order: one reader, native | 231 | **45, 44, 46** | 0.04 | 33 |
+| HTTP | 443 | **89, 81, 88** | | 1.5x native |
+| RESP | 354 | **95, 96, 94** | | 1.5x native |
+
+On three readers, 4, 0 and 1 of about 35,000 shuffled native batches were forwarded; the cause is unknown. In id order the evaluator takes 12-15 of the 45 ns. A lone
+`GETBIT` cost Valkey 34-38 µs in the same runs, so I attribute most of the rest to waking a thread for each batch. On four busy cores, where threads seldom sleep, the same case took 30-32.
+RESP sends 17 bytes an id instead of 4: there, the kernel's time doubled and parsing took 13 ns. Sampling half as often came after these runs, and was not measured alone.
+
+The evaluator alone, on a new seed, both versions at once at load 40, as 5th percentile / median:
+
+| Operands and ids | Batch | 2ca49b20 | 0c8a8ec6 |
+| --- | ---: | ---: | ---: |
+| The three above, shuffled | 1 | 1,676 / 1,931 | 996 / 1,298 |
+| | 10 | 1,682 / 1,827 | 352 / 483 |
+| | 100 | 1,638 / 1,915 | 89 / 140 |
+| | 1,000 | 1,509 / 1,856 | 79 / 123 |
+| | 10,000 | 1,740 / 2,152 | 72 / 118 |
+| The same in id order | 1 | 201 / 209 | 196 / 283 |
+| | 1,000 | 142 / 158 | 12 / 15 |
+| One of bitmaps | 1 | 365 / 397 | 313 / 489 |
+| | 1,000 | 262 / 330 | 18 / 29 |
+| One sparse, with 2% of the ids | 1 | 542 / 615 | 440 / 705 |
+| | 1,000 | 441 / 536 | 63 / 105 |
+| One clustered | 1,000 | 459 / 553 | 86 / 138 |
+| One of runs, shuffled | 1,000 | 89 / 116 | 75 / 122 |
+| One of runs, in id order | 1,000 | 90 / 101 | 2 / 3 |
+| One of 2,000 members | 1,000 | 74 / 83 | 40 / 51 |
+| A tenant's 8, shuffled members | 500 | 1,271 / 1,374 | 164 / 243 |
+| A tenant's 8, any ids | 1 | 936 / 1,461 | 781 / 1,250 |
+| A tenant's 32, shuffled members | 500 | 4,477 / 5,672 | 461 / 731 |
+| A tenant's 32, in id order | 500 | 2,283 / 2,988 | 41 / 54 |
+
+The new version ran six times as many rounds, so its medians saw other load; for single checks the two statistics disagree, and show no clear difference. Shuffled ids on runs gained nothing: those pages were in the
+CPU's caches already, and the time goes to the search for the chunk. That is the worst remaining gap.
+
+`tenants` with 20,000 segments on two readers, at 30,000 checks/s on four busy cores, cost 28.5 µs a check (one run, at 138fa5b3). Probes took about 12% of that, and
+resolving versions again after each publish about 5%. The gain of probing the unmerged native checks of one read together was not measured.
 
 ## Not kept
 
@@ -77,4 +128,3 @@ still goes as a plain CONTAINS, which spares the peer the other operands' versio
 
 Parts have no common next replica, so a hedge routes their cells again without the slow peer, and only if every cell has another copy.
 The resending of refused parts for 40 s is gone: a part now waits in the peer's queue according to its deadline.
-

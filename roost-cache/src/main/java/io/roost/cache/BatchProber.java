@@ -26,9 +26,7 @@ public final class BatchProber {
    * Counting a probe writes to a record that all cores read, so the probes of a busy version are
    * sampled, down to this rate for its average page.
    */
-  private static final int MIN_PAGE_SAMPLES_PER_SECOND = 2;
-
-  private static final int MAX_SAMPLE_INTERVAL = 256;
+  private static final int MIN_PAGE_SAMPLES_PER_SECOND = 1;
 
   /** The records of a smaller table stay in the CPU's caches anyway. */
   private static final int MIN_CACHED_ENTRY_COUNT = 64;
@@ -167,11 +165,7 @@ public final class BatchProber {
     PageTable table = cached.table;
     // A stale rate only changes the variance of the counts.
     float pageRate = cached.history.hitRate / Math.max(table.getEntryCount(), 1);
-    int interval =
-        Math.clamp(
-            (long) pageRate / MIN_PAGE_SAMPLES_PER_SECOND,
-            1,
-            Math.min(end - start, MAX_SAMPLE_INTERVAL));
+    int interval = Math.clamp((long) pageRate / MIN_PAGE_SAMPLES_PER_SECOND, 1, end - start);
     int offset = interval == 1 ? 0 : ThreadLocalRandom.current().nextInt(interval);
     for (int i = start + offset; i < end; i += interval) {
       CachedPage page = table.findPage(ids[i] >>> 16);

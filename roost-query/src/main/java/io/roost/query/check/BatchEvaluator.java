@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * One thread owns an instance, and all of that thread's connections can share it.
  */
 public final class BatchEvaluator {
-  /** The ids times the operands that an event loop probes without yielding, for at most 1 ms. */
+  /** The ids times the operands of the batches that one read may probe, which takes about 1 ms. */
   public static final int MAX_SLICE_CELL_COUNT = 32_768;
 
   private final CheckEngine engine;
@@ -34,6 +34,7 @@ public final class BatchEvaluator {
       new OperandCells(1, MAX_SLICE_CELL_COUNT + Long.SIZE * Expression.MAX_OPERANDS);
   private final long[] members = new long[OperandCells.getWordCount(Ids.MAX_BATCH_SIZE)];
   private @Nullable ResolvedVersions lastVersions;
+  private int remainingCellCount = MAX_SLICE_CELL_COUNT;
 
   // The checks of a pipeline that have one operand.
   private final SegmentVersion[] probeVersions = new SegmentVersion[BatchProber.MAX_ID_COUNT];
@@ -44,6 +45,11 @@ public final class BatchEvaluator {
   BatchEvaluator(CheckEngine engine) {
     this.engine = engine;
     this.prober = new CellProber(engine.cache);
+  }
+
+  /** Call before the requests of each read. Batches beyond its slice run on other threads. */
+  public void startRead() {
+    remainingCellCount = MAX_SLICE_CELL_COUNT;
   }
 
   /**
@@ -69,7 +75,7 @@ public final class BatchEvaluator {
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (versions == null || idCount * segmentCount > MAX_SLICE_CELL_COUNT) {
+    if (versions == null || !tryReserveCells(idCount, segmentCount)) {
       return engine.check(
           context.get(), prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
     }
@@ -101,7 +107,7 @@ public final class BatchEvaluator {
     Arguments.checkRange("the number of cell words", cellWords.length, wordCount, wordCount);
     var partCells = new OperandCells(segmentCount, ids.length, cellWords);
     ResolvedVersions versions = tryResolve(prepared, requested);
-    if (versions == null || ids.length * segmentCount > MAX_SLICE_CELL_COUNT) {
+    if (versions == null || !tryReserveCells(ids.length, segmentCount)) {
       return Cancellation.composeStages(
           engine.resolveVersions(context, prepared, requested, ids.length, false),
           resolved ->
@@ -212,6 +218,13 @@ public final class BatchEvaluator {
     for (int i = 0; i < probeCount; i++) {
       results[probeIndexes[i]] = probeResults[i];
     }
+  }
+
+  private boolean tryReserveCells(int idCount, int segmentCount) {
+    int cellCount = idCount < CellProber.MIN_STAGED_ID_COUNT ? 0 : idCount * segmentCount;
+    boolean isReserved = cellCount <= remainingCellCount;
+    remainingCellCount -= isReserved ? cellCount : 0;
+    return isReserved;
   }
 
   /** Returns whether the cache decides every id. If not, {@link #cells} has what is known. */

@@ -379,6 +379,23 @@ class CheckEngineTest {
   }
 
   @Test
+  void batchesBeyondOneSliceOfAReadRunOnOtherThreads() {
+    checkIds("a XOR b", 1, 4);
+    var prepared = engine.prepare("a XOR b");
+    int[] ids = IntStream.range(0, 10_000).toArray();
+    Supplier<CompletableFuture<CheckResult>> check =
+        () ->
+            evaluator.check(
+                () -> batchContext, prepared, RequestedVersions.NONE, ids, ids.length, true);
+
+    assertThat(check.get()).isNull();
+    assertThat(check.get().join().toBooleans())
+        .isEqualTo(testIds(RoaringBitmap.bitmapOf(1, 4), ids));
+    evaluator.startRead();
+    assertThat(check.get()).isNull();
+  }
+
+  @Test
   void cancellationReachesPeersAndStoreReads() {
     storeAvailability = new CompletableFuture<>();
     var peerReply = new CompletableFuture<boolean[]>();
@@ -595,6 +612,7 @@ class CheckEngineTest {
   }
 
   private boolean[] checkIds(String text, int... ids) {
+    evaluator.startRead();
     var pending =
         evaluator.check(
             () -> ids.length > 1 ? batchContext : context,

@@ -101,6 +101,7 @@ final class CheckEndpoint {
   void checkIds(ReceivedRequest request, Exchange exchange) {
     PreparedExpression prepared = engine.prepare(parser.parseBody(request));
     int idCount = parser.getIdCount();
+    evaluator.startRead();
     CompletableFuture<CheckResult> pending =
         evaluator.check(
             () -> exchange.createContext(idCount > 1 ? RequestClass.BATCH : RequestClass.CHECK),

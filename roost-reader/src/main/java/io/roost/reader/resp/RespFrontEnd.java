@@ -9,6 +9,7 @@ import io.roost.reader.service.ReaderServices;
 /** The scratch state that the RESP connections of one event loop share. */
 public final class RespFrontEnd {
   final ReaderServices services;
+  final BatchEvaluator evaluator;
   final RespCommand command = new RespCommand();
   final CheckPipeline pipeline;
   final QueryCommands queries;
@@ -16,6 +17,7 @@ public final class RespFrontEnd {
 
   public RespFrontEnd(ReaderServices services, BatchEvaluator evaluator) {
     this.services = services;
+    this.evaluator = evaluator;
     this.pipeline = new CheckPipeline(services, evaluator);
     this.queries = new QueryCommands(services, evaluator);
   }

@@ -48,6 +48,7 @@ final class RespSession implements Session {
       return;
     }
     hasQueuedScan = false;
+    frontEnd.evaluator.startRead();
     RespCommand command = frontEnd.command;
     byte[] bytes = frontEnd.copyInput(input);
     int length = input.readableBytes();

@@ -77,6 +77,7 @@ final class NativeSession implements Session {
     decodeStartNanos = System.nanoTime();
     hitCount = 0;
     skipRefusedFrame(input);
+    frontEnd.evaluator.startRead();
     frontEnd.singleChecks.clear();
     while (connection.isWritable() && frame.readFrom(input)) {
       if (grant == null) {
