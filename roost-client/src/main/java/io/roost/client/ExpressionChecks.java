@@ -15,7 +15,7 @@ record ExpressionChecks(QueryDispatcher dispatcher, TrackedExpression tracked)
     implements CheckSource<QueryResult<Boolean>> {
   @Override
   public int getSegmentCount() {
-    return tracked.expression.getSegmentCount();
+    return tracked.segmentCount;
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * and a lost one is computed again.
  */
 final class OperandCache {
-  private static final int ENTRY_COUNT = 4096;
+  private static final int ENTRY_COUNT = 1 << 16;
 
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   private record Entry(TrackedExpression tracked, int[] layouts, SegmentPlacement[] operands) {}
@@ -27,7 +27,7 @@ final class OperandCache {
 
   /** Returns the operands that decide the route. The caller must not change the array. */
   SegmentPlacement[] locateOperands(TrackedExpression tracked) {
-    int index = tracked.textHash & (ENTRY_COUNT - 1);
+    int index = tracked.serialNumber & (ENTRY_COUNT - 1);
     Entry entry = entries[index];
     if (entry == null || !entry.tracked.equals(tracked) || !tracked.hasLayouts(entry.layouts)) {
       int[] layouts = tracked.getLayouts();

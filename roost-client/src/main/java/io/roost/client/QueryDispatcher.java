@@ -72,8 +72,7 @@ final class QueryDispatcher {
   /** Sends each id to its own reader. A large batch is not abandoned while a reader works on it. */
   CompletableFuture<QueryResult<boolean[]>> sendBatch(TrackedExpression tracked, int[] ids) {
     long nowNanos = getStartNanos();
-    boolean isLarge =
-        ids.length * tracked.expression.getSegmentCount() > MAX_SMALL_BATCH_PROBE_COUNT;
+    boolean isLarge = ids.length * tracked.segmentCount > MAX_SMALL_BATCH_PROBE_COUNT;
     var sender =
         new BatchSender(
             this,
@@ -141,7 +140,7 @@ final class QueryDispatcher {
   /** Records what {@code reply} reveals, or throws {@code internal} if it fits another query. */
   void recordReply(TrackedExpression tracked, Reply<?> reply, Endpoint reader, int epoch) {
     router.recordEpoch(reader, epoch);
-    int expectedCount = tracked.expression.getSegmentCount();
+    int expectedCount = tracked.segmentCount;
     if (reply.getSegmentCount() != expectedCount) {
       throw new RoostException(
           ErrorCode.INTERNAL,

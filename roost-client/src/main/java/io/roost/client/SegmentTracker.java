@@ -7,6 +7,7 @@ import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ final class SegmentTracker {
 
   private final Map<String, SegmentState> states = new ConcurrentHashMap<>();
   private final Map<String, TrackedExpression> expressions = new ConcurrentHashMap<>();
+  private final AtomicInteger expressionCount = new AtomicInteger();
   private final AtomicLong cachedBytes = new AtomicLong();
   private volatile OperandCache operandCache = new OperandCache(Assignment.EMPTY.serving());
 
@@ -61,7 +63,8 @@ final class SegmentTracker {
   TrackedExpression prepareExpression(String text) {
     TrackedExpression expression = expressions.get(text);
     if (expression == null) {
-      expression = new TrackedExpression(this, Expression.parse(text));
+      expression =
+          new TrackedExpression(this, Expression.parse(text), expressionCount.getAndIncrement());
       int estimatedBytes = BYTES_PER_EXPRESSION + BYTES_PER_CHARACTER * text.length();
       if (cachedBytes.addAndGet(estimatedBytes) > MAX_CACHED_BYTES) {
         cachedBytes.set(0);

@@ -119,7 +119,7 @@ final class SplitBatch extends CompletableFuture<QueryResult<boolean[]>> {
   }
 
   private TaggedVersion[] findNewestVersions() {
-    var newest = new TaggedVersion[tracked.expression.getSegmentCount()];
+    var newest = new TaggedVersion[tracked.segmentCount];
     for (var call : partCalls) {
       for (int i = 0; i < newest.length; i++) {
         TaggedVersion version = call.join().getTaggedVersion(i);

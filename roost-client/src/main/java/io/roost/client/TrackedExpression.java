@@ -10,24 +10,34 @@ import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReplyVersions;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression linked to its segments' states, so that a check needs one map look-up. */
 final class TrackedExpression {
   final SegmentTracker tracker;
   final Expression expression;
-  final int textHash;
+  final int serialNumber;
+
+  // Copies from the expression. With many expressions, each further object is a cache miss.
+  final int segmentCount;
+  private final String text;
+  private final boolean hasPins;
 
   private final AtomicReferenceArray<@Nullable SegmentState> states;
 
   /** Threads may race to create it, which only keeps their first checks from merging. */
   private @Nullable ExpressionChecks checks;
 
-  TrackedExpression(SegmentTracker tracker, Expression expression) {
+  TrackedExpression(SegmentTracker tracker, Expression expression, int serialNumber) {
     this.tracker = tracker;
     this.expression = expression;
-    this.textHash = expression.hashCode();
-    this.states = new AtomicReferenceArray<>(expression.getSegmentCount());
+    this.serialNumber = serialNumber;
+    this.segmentCount = expression.getSegmentCount();
+    this.text = expression.getText();
+    this.hasPins =
+        IntStream.range(0, segmentCount).anyMatch(i -> expression.getPinnedVersion(i) != 0);
+    this.states = new AtomicReferenceArray<>(segmentCount);
   }
 
   ExpressionChecks getChecks(QueryDispatcher dispatcher) {
@@ -41,23 +51,23 @@ final class TrackedExpression {
 
   /** Returns a query with the versions that the client has seen so far. */
   Query createQuery() {
-    int count = tracker.sendsLastSeenVersions ? states.length() : 0;
+    int count = tracker.sendsLastSeenVersions ? segmentCount : 0;
     long[] versionsAndTags = new long[2 * count];
     for (int i = 0; i < count; i++) {
       SegmentState state = findState(i);
       TaggedVersion seen = state == null ? SegmentTracker.NO_VERSION : state.version;
-      long pinned = expression.getPinnedVersion(i);
+      long pinned = hasPins ? expression.getPinnedVersion(i) : 0;
       // A pin that is not lower becomes the last-seen version, so it must descend from this one.
       if (pinned == 0 || seen.number() <= pinned) {
         versionsAndTags[i] = seen.number();
         versionsAndTags[count + i] = seen.tag();
       }
     }
-    return Query.withTaggedMinimumVersions(expression.getText(), versionsAndTags);
+    return Query.withTaggedMinimumVersions(text, versionsAndTags);
   }
 
   void recordVersions(ReplyVersions versions) {
-    for (int i = 0; i < states.length(); i++) {
+    for (int i = 0; i < segmentCount; i++) {
       SegmentState state = findState(i);
       if (state == null) {
         state = tracker.getOrCreateState(expression.getSegment(i));
@@ -71,7 +81,7 @@ final class TrackedExpression {
   }
 
   int[] getLayouts() {
-    int[] layouts = new int[states.length()];
+    int[] layouts = new int[segmentCount];
     Arrays.setAll(layouts, this::getLayout);
     return layouts;
   }

@@ -88,14 +88,14 @@ final class FrameSocket extends ByteToMessageDecoder {
         + (channel != null && channel.isActive() ? channel.bytesBeforeWritable() : 0);
   }
 
-  void write(int requestId, Request<?> request, @Nullable RequestContext context) {
+  void write(int requestId, Request<?> request, @Nullable RequestContext context, long nowNanos) {
     if (output == null) {
       output = ByteBufAllocator.DEFAULT.ioBuffer();
     }
     if (context == null) {
       Frames.writeRequest(output, requestId, request);
     } else {
-      Frames.writeRequest(output, requestId, request, context, System.nanoTime());
+      Frames.writeRequest(output, requestId, request, context, nowNanos);
     }
   }
 
@@ -156,8 +156,10 @@ final class FrameSocket extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {
     hasInput = true;
-    while (!isClosed) {
+    if (!isClosed) {
       connection.recordInput();
+    }
+    while (!isClosed) {
       int frameLength = Frames.getFrameLength(input, Frames.MAX_REPLY_PAYLOAD_LENGTH);
       if (frameLength == 0) {
         return;

@@ -124,7 +124,7 @@ final class ReaderConnection {
     } else if (!socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
-    write(call.requestId, call.request, call.context);
+    write(call.requestId, call.request, call.context, nowNanos);
   }
 
   /** Returns an unused request id that {@code followerCount} more, all reserved, may follow. */
@@ -168,10 +168,11 @@ final class ReaderConnection {
     scheduler.armTimer(nowNanos, getTimerDelayNanos(nowNanos));
   }
 
-  private void write(int requestId, Request<?> request, @Nullable RequestContext context) {
+  private void write(
+      int requestId, Request<?> request, @Nullable RequestContext context, long nowNanos) {
     if (socket != null) {
       try {
-        socket.write(requestId, request, context);
+        socket.write(requestId, request, context, nowNanos);
       } catch (RuntimeException | OutOfMemoryError failure) {
         // The output may end in a partial frame.
         socket.reportFailure(failure);
@@ -182,7 +183,7 @@ final class ReaderConnection {
   private void sendControlRequest(Request<?> request) {
     isControlReplyPending = true;
     controlSentNanos = System.nanoTime();
-    write(CONTROL_REQUEST_ID, request, null);
+    write(CONTROL_REQUEST_ID, request, null, controlSentNanos);
     flush();
   }
 
@@ -207,7 +208,7 @@ final class ReaderConnection {
     if (socket != null && !socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
-    write(call.requestId, Requests.CANCEL, null);
+    write(call.requestId, Requests.CANCEL, null, 0);
   }
 
   void recordInput() {
