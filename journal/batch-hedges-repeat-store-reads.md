@@ -1,4 +1,4 @@
-# Hedges of batches repeat store reads (open)
+# Hedges of batches repeat store reads
 
 Found by an independent model tester, in the review of [the hedge for batches](one-slow-reader-fails-java-checks.md).
 
@@ -7,7 +7,7 @@ With a saturated store link, on shared cores, 129 of 1,008 batches failed agains
 
 **Cause.** A part with many page reads outlasts 400 ms, while the one-byte probes of the store are fast. So a healthy peer counts as slow.
 
-**No fix was attempted.** The hedge stays, because without it one slow reader failed 11 of 80 batches beside healthy ones. There is no expected-failure test, since the ratio depends on the machine's speed.
+**Removed** with `SlowPeerDetector` (1deeb879); the ratio was not measured again. The hedge had stayed until then because without it one slow reader failed 11 of 80 batches beside healthy ones.
 
 **A possibly related run.** With store reads of 0.8 s, on cores that five other reproductions shared, one reader of four once read a new version 2.9 times.
 On idle cores, six runs each of d4ba9bb and 9157ec8 stayed within twice. The cause is unknown.

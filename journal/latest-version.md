@@ -20,5 +20,18 @@ The Python recipe, paging included and without a publisher, reached 171,000 and 
 
 **Limit.** A worker waits for at least one store read, so 32 workers with 1,000 ids cannot pass 640,000 ids/s at 50 ms. Java's plain checks are far above that; only more ids in flight close the gap.
 
+**Larger batches** (9cff8b99). The Java recipe now takes a batch size, and sends a large batch as concurrent checks that share a pointer read. With 32 workers, one reader and
+no publisher, on four cores and after the [client](split-batches.md) and the evaluator had become faster:
+
+| Ids in a batch | `@latest`, million ids/s | Plain |
+| ---: | ---: | ---: |
+| 1,000 | 0.34, 0.35 | 49-59 |
+| 10,000 | 3.4 | |
+| 100,000 | 19.9, 20.7 | 82, 86 |
+| 1,000,000 | 15.0, and six workers were refused | |
+
+That is a quarter of the plain rate, where half was the goal. Checking ahead, or growing the batch by itself, would be faster with small batches. Both were rejected: once a mailer's queue
+fills, the ids that were checked early leave minutes later, and miss the unsubscribes in between.
+
 **Not tried.** Reads of one name run one after another, so a batch waits for about two, and for all of a slow one. Starting one every 50 ms would cut the wait to about 75 ms,
 but `KnownVersions` would have to order their results.

@@ -1,0 +1,45 @@
+# The Java client merges queued single checks
+
+**Problem.** One asynchronous client got 0.32-0.35 million checks/s from a reader. Each check had a frame, a dozen objects and several locks in the client, and a reader probed it alone.
+
+**Roofline.** The reader needs 140-180 ns for a shuffled id of a batch, which is 6 million a second on one event loop. The client needs a clock reading (30 ns), a look-up,
+one compare-and-set and one future: about 100 ns.
+
+## Design
+
+A check is one object on a lock-free stack (63dbcf48). The event loop takes the stack, and sends one frame for each expression. Nothing waits to be merged. The query is
+created at that moment, so last-seen versions and `@latest` hold for every check in it. Only a late, refused or missing check gets a `HedgedCall`, which adopts the attempt in flight.
+
+| Options for a miss among merged checks | Verdict |
+| --- | --- |
+| An ordinary batch | One miss delays and fails all. At 0.5% misses, 39% of the frames of 100 checks have one. |
+| The reader answers "unknown", and the client asks again | A round trip and an attempt more for each miss and each forwarded check |
+| **The miss goes on under a reserved request id** | It has its own reply, error, deadline and CANCEL. A reader of 0cd6bf2 ignores the flag and answers a batch, which is valid. |
+
+Hedging a frame as a whole was rejected too: its ids have different standbys, which would forward to the slow reader.
+Checks that wait for a pointer read share only that wait (7c26d186). A client opens a further connection, up to eight, when 4,096 ids are unanswered on the earlier ones.
+A fixed spread was not tried: it would multiply the system calls of a large fleet at every rate.
+
+## Measurements
+
+Three operands, shuffled ids, two callers with 1,000 checks in flight each, every answer verified. Client and reader shared four cores of a machine with
+load averages of 25-90, where identical runs differed by up to 2.5x. Rows are from different minutes unless they say "alternating".
+
+| Step | Million checks/s | Client, ns | Reader, ns |
+| --- | ---: | ---: | ---: |
+| Before | 0.32 | 1,728 | 3,805 |
+| Merging alone, on the old evaluator | 0.45-0.56 | 850-1,030 | 2,340-2,820 |
+| With the new evaluator, and operands located once (8cd29548) | 1.6-2.4 | 340-530 | 460-620 |
+| The reader probes the merged frames of one read together (c15f3384) | 2.6-2.9 | 460-480 | 260-290 |
+| Alternating on that reader: the client without merging | 1.43, 0.98, 1.17 | 985-1,480 | 690-830 |
+| Alternating on that reader: the merging client | 3.76, 2.31, 2.75 | 360-535 | 200-335 |
+
+Valkey made 0.33 million on these cores. At 1,500 checks/s, with both clients running at once, p50 was 146, 154 and 226 µs before and 157, 137 and 236 µs after.
+
+**Wrong guess.** I expected frames of hundreds of ids. A client's event loop that never waits is fast enough to send a few at a time, so the reader spent
+27% of its time probing fewer than four ids singly. The reader's own backlog is the batch that nobody waits for, so it now collects the frames of one read.
+
+**Little gain.** With 4,096 expressions in turn, nothing merges, and a check costs the client 1,300-3,400 ns, mostly in cache misses. A larger cache of located operands and
+fewer clock readings changed that by less than the noise.
+
+**Left.** Of the client's time, the kernel takes 27% for wake-ups and writes, and the shared stack 15%. One stack per calling thread would remove most of the latter.
