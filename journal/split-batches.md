@@ -24,7 +24,7 @@ single replica includes its standby, so the ids of a dead reader scatter to thei
 | In id order, native | 31 | 38 |
 | In id order, HTTP | 60 | 145 |
 
-So the split alone gains about 3x; the rest is the [evaluator's](batch-evaluator.md). Splitting by itself, in a loop on one core, takes 6.8-7.9 ns a shuffled id and 2.0-2.8 in id order.
+So the split alone gains about 3x; the rest is the evaluator's. Splitting by itself, in a loop on one core, takes 6.8-7.9 ns a shuffled id and 2.0-2.8 in id order.
 The client's whole cost was 84-101 ns an id with six blocking callers, half of it in the kernel for thread wake-ups. One of three readers forwarded 157 checks while the
 fleet answered over 300,000 batches. I attribute those to hedges and to each client's first batch, which knows no layout.
 

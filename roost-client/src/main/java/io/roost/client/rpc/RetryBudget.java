@@ -171,9 +171,7 @@ final class RetryBudget {
         }
         isProbeScheduled = true;
         Schedule schedule = waiters.first().schedule;
-        intervalNanos =
-            Backoff.computeDelayNanos(
-                schedule.hintNanos, schedule.isOverload ? unansweredProbeCount : 0);
+        intervalNanos = computeProbeIntervalNanos(schedule);
         unansweredProbeCount++;
         retry = removeWaiter(waiters.first());
       }
@@ -188,6 +186,14 @@ final class RetryBudget {
       }
       endProbeInterval();
     }
+  }
+
+  /** Backoff is bounded by the probe's own wait, so that later calls get a probe in their time. */
+  private long computeProbeIntervalNanos(Schedule probe) {
+    long backoffNanos =
+        Backoff.computeDelayNanos(probe.hintNanos, probe.isOverload ? unansweredProbeCount : 0);
+    long remainingNanos = probe.expiryNanos - nanoClock.getAsLong();
+    return Math.max(probe.hintNanos, Math.min(backoffNanos, remainingNanos / 2));
   }
 
   private synchronized void endProbeInterval() {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -40,6 +41,7 @@ class HedgedCallTest {
   private final Queue<TimerTask> timerTasks =
       new PriorityQueue<>(Comparator.comparingLong(TimerTask::dueNanos));
   private final CompletableFuture<String> localResult = new CompletableFuture<>();
+  private Deadline deadline = DEADLINE;
   private Deadline replyDeadline = DEADLINE;
   private long nowNanos;
   private long lastDelayNanos;
@@ -204,6 +206,21 @@ class HedgedCallTest {
     advanceClock(5000, () -> replica.failPendingCalls(ErrorCode.OVERLOADED));
 
     calls.forEach(call -> assertFailure(call, ErrorCode.OVERLOADED));
+  }
+
+  @Test
+  void probesWithinTheTimeoutAfterManyRefusalsWithALongHint() {
+    var refusal = new RoostException(ErrorCode.OVERLOADED, "full", 1000, Map.of(), null);
+    Runnable refuseAll = () -> replica.takePendingCalls().forEach(call -> call.onFailure(refusal));
+    while (budget.tryAcquireRetry()) {}
+    for (int round = 0; round < 10; round++) {
+      deadline = new Deadline(nowNanos + DEADLINE.nanos());
+      replyDeadline = deadline;
+      int previousCallCount = replica.callCount;
+      var unused = startCall(null);
+      advanceClock(5000, refuseAll);
+      assertThat(replica.callCount - previousCallCount).isGreaterThan(1);
+    }
   }
 
   @Test
@@ -462,7 +479,7 @@ class HedgedCallTest {
   private HedgedCall<Boolean, String> startCall(HedgedCall.Fallback<String> fallback) {
     var call =
         new HedgedCall<>(
-            context, Requests.PING, RequestContext.of(DEADLINE, RequestClass.CHECK), fallback) {
+            context, Requests.PING, RequestContext.of(deadline, RequestClass.CHECK), fallback) {
           @Override
           protected Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             List<Endpoint> choices =
