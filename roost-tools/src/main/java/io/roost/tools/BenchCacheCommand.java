@@ -7,6 +7,7 @@ import io.roost.bench.report.RunSettings;
 import io.roost.bench.simulator.CacheSimulator;
 import io.roost.bench.simulator.SimulationSettings;
 import io.roost.bench.workload.Scale;
+import io.roost.bench.workload.Workload;
 import io.roost.cache.CacheSettings;
 import io.roost.cli.options.Sizes;
 import io.roost.protocol.Arguments;
@@ -76,6 +77,9 @@ final class BenchCacheCommand implements Runnable {
       throw Arguments.createError(
           "--scenario needs real readers, except for side-traffic: use 'roost bench'");
     }
+    if (!scenarios.isEmpty() && workload.traffic().workload() == Workload.TENANTS) {
+      throw Arguments.createError("--scenario side-traffic does not work with --workload tenants");
+    }
     Scale scale = run.data.getScale();
     int readers = requireNonNullElse(readerCount, scale.getReaderCount());
     Arguments.checkRange("--readers", readers, 1, 10_000);
@@ -98,7 +102,7 @@ final class BenchCacheCommand implements Runnable {
             scenarios);
     SimulatedCluster.disableLogging();
     System.out.print(
-        new CacheSimulator(workload.createTraffic(), settings)
+        new CacheSimulator(workload.createTrafficModel(), settings)
             .createReport(includesBaselines, includesAblations));
   }
 }

@@ -3,6 +3,7 @@ package io.roost.bench.simulator;
 import io.roost.bench.simulator.DemandReplay.Policy;
 import io.roost.bench.workload.CheckKind;
 import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.TrafficModel;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.CacheSettings.Feature;
 import io.roost.simulation.cluster.ModelObject;
@@ -17,11 +18,11 @@ import java.util.stream.Collectors;
 
 /** Compares Roost's cache policy with the lowest possible miss ratio and with other designs. */
 public final class CacheSimulator {
-  private final Traffic traffic;
+  private final TrafficModel traffic;
   private final SimulationSettings settings;
   private final List<ModelObject> objects;
 
-  public CacheSimulator(Traffic traffic, SimulationSettings settings) {
+  public CacheSimulator(TrafficModel traffic, SimulationSettings settings) {
     this.traffic = traffic;
     this.settings = settings;
     objects = SegmentModels.createObjects(traffic.getDataset());
@@ -31,9 +32,13 @@ public final class CacheSimulator {
     return computeBound(1);
   }
 
+  /** Returns NaN for the workload {@code tenants}, whose rates have no model. */
   private double computeBound(double cacheShare) {
+    if (!(traffic instanceof Traffic modelled)) {
+      return Double.NaN;
+    }
     return MissRatioBound.computeBound(
-        traffic,
+        modelled,
         objects,
         (long) (cacheShare * getFleetBytes()),
         settings.getWarmUpNanos(),

@@ -7,6 +7,7 @@ import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SideTraffic;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.TrafficModel;
 import io.roost.cache.CacheSettings;
 import io.roost.simulation.cluster.ClusterSettings;
 import io.roost.simulation.cluster.ModelObject;
@@ -25,7 +26,7 @@ final class ClusterReplay extends Replay {
   private final SimulatedCluster cluster;
 
   ClusterReplay(
-      Traffic traffic,
+      TrafficModel traffic,
       List<ModelObject> objects,
       SimulationSettings settings,
       CacheSettings cache) {
@@ -33,21 +34,21 @@ final class ClusterReplay extends Replay {
   }
 
   private ClusterReplay(
-      Traffic traffic,
+      TrafficModel traffic,
       List<ModelObject> objects,
       SimulationSettings settings,
       SimulatedCluster cluster) {
     super(traffic, objects, settings, cluster.clock);
     this.cluster = cluster;
     for (Scenario scenario : settings.sideScenarios()) {
-      scheduleSideRequest(scenario, scenario.createSideTraffic(traffic));
+      scheduleSideRequest(scenario, scenario.createSideTraffic((Traffic) traffic));
     }
     scheduleAt(0, this::sampleCaches);
     scheduleAt(settings.getWarmUpNanos(), this::startMeasuring);
   }
 
   private static SimulatedCluster startCluster(
-      Traffic traffic,
+      TrafficModel traffic,
       List<ModelObject> objects,
       SimulationSettings settings,
       CacheSettings cache) {

@@ -2,7 +2,7 @@ package io.roost.bench.simulator;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.roost.bench.workload.Query;
-import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.TrafficModel;
 import io.roost.simulation.cluster.ModelObject;
 import io.roost.simulation.cluster.VirtualClock;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ final class DemandReplay extends Replay {
   private long recentBytes;
 
   DemandReplay(
-      Traffic traffic,
+      TrafficModel traffic,
       List<ModelObject> objects,
       SimulationSettings settings,
       Policy policy,

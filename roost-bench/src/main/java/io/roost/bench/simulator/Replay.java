@@ -1,16 +1,17 @@
 package io.roost.bench.simulator;
 
-import io.roost.bench.workload.CheckStream;
+import io.roost.bench.workload.CheckRequest;
 import io.roost.bench.workload.Publish;
 import io.roost.bench.workload.Query;
-import io.roost.bench.workload.Traffic;
+import io.roost.bench.workload.TrafficModel;
 import io.roost.simulation.cluster.ModelObject;
 import io.roost.simulation.cluster.VirtualClock;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Feeds the checks and publishes of a workload to one cache design, in virtual time. */
 abstract class Replay {
-  final Traffic traffic;
+  final TrafficModel traffic;
   final List<ModelObject> objects;
   final SimulationSettings settings;
   final ReplayStatistics statistics;
@@ -20,7 +21,7 @@ abstract class Replay {
   private final long startNanos;
 
   Replay(
-      Traffic traffic, List<ModelObject> objects, SimulationSettings settings, VirtualClock clock) {
+      TrafficModel traffic, List<ModelObject> objects, SimulationSettings settings, VirtualClock clock) {
     this.traffic = traffic;
     this.objects = objects;
     this.settings = settings;
@@ -39,11 +40,12 @@ abstract class Replay {
     for (Publish publish : traffic.getPublishes(settings.getEndNanos())) {
       scheduleAt(publish.timeNanos(), () -> publishVersion(publish.segment().getIndex()));
     }
-    CheckStream checks = traffic.createCheckStream(0, shardCount);
-    for (checks.advance(); checks.getTimeNanos() < settings.getEndNanos(); checks.advance()) {
-      clock.advanceTo(startNanos + checks.getTimeNanos());
-      statistics.recordCheck(
-          getNowNanos(), checks.getKind(), countMisses(checks.getQuery(), checks.getId()));
+    Supplier<CheckRequest> requests = traffic.createRequestStream(0, shardCount);
+    for (CheckRequest request = requests.get(); request.timeNanos() < settings.getEndNanos(); request = requests.get()) {
+      clock.advanceTo(startNanos + request.timeNanos());
+      for (long id : request.ids()) {
+        statistics.recordCheck(getNowNanos(), request.kind(), countMisses(request.query(), id));
+      }
     }
     return statistics;
   }
@@ -59,6 +61,7 @@ abstract class Replay {
   /** Returns whether one operand's answer makes the other operands unnecessary. */
   static boolean isDecisive(Query query, int operand, long id) {
     return query.operands().size() == 1
-        || query.operands().get(operand).contains(1, id) == query.isExcluded(operand);
+        || ((query.isExcluded(operand) || !query.isUnion())
+            && query.operands().get(operand).contains(1, id) == query.isExcluded(operand));
   }
 }

@@ -58,7 +58,7 @@ public final class ReplayStatistics {
   String formatRouting() {
     return "Checks with one round trip %.1f%%, inside their zone %.1f%%, on data with one copy %.1f%%, failed %.3f%%, busiest reader over the mean %.2f%n"
         .formatted(
-            100 - 100 * counters.dividePerCheck(counters.forwardedCount),
+            100 - 100 * getForwardedRatio(),
             100 * counters.dividePerCheck(counters.inZoneCount),
             100 * counters.dividePerCheck(counters.singleCopyCount),
             100 * counters.dividePerCheck(counters.failedCount),
@@ -107,6 +107,11 @@ public final class ReplayStatistics {
   /** Returns the mean share of a cache that is in use, for every 10 s. */
   public double[] getWindowFillRatios() {
     return Arrays.stream(fillByWindow).mapToDouble(DoubleSummaryStatistics::getAverage).toArray();
+  }
+
+  /** Returns the share of the checks whose reader was no replica of some operand. */
+  public double getForwardedRatio() {
+    return counters.dividePerCheck(counters.forwardedCount);
   }
 
   public long getMaxMetadataBytes() {

@@ -68,6 +68,11 @@ public final class TenantTraffic implements TrafficModel {
   }
 
   @Override
+  public TrafficSettings getSettings() {
+    return settings;
+  }
+
+  @Override
   public Supplier<CheckRequest> createRequestStream(int shardIndex, int shardCount) {
     Arguments.checkRange("shardIndex", shardIndex, 0, shardCount - 1L);
     return new TenantCheckStream(this, Hashing.computeHash(checkSeed, shardIndex), shardCount);

@@ -71,6 +71,7 @@ public final class Traffic implements TrafficModel {
     return dataset;
   }
 
+  @Override
   public TrafficSettings getSettings() {
     return settings;
   }

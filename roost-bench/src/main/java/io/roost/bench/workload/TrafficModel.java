@@ -7,6 +7,8 @@ import java.util.function.Supplier;
 public interface TrafficModel {
   Dataset getDataset();
 
+  TrafficSettings getSettings();
+
   /** Returns the endless checks of one of {@code shardCount} drivers, in time order. */
   Supplier<CheckRequest> createRequestStream(int shardIndex, int shardCount);
 

@@ -43,6 +43,7 @@ final class RangePlanner {
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final KeyHistogram probes = new KeyHistogram();
   private int elapsedSeconds = -MIN_PERIOD_SECONDS;
+  private int memberCount;
   private int periodSeconds = MIN_PERIOD_SECONDS;
   private int secondsSinceOldReport = 1;
 
@@ -82,6 +83,11 @@ final class RangePlanner {
               : PartitionScheme.MAX_RANGE_COUNT;
       return withScheme(topology, localized.withRanges(Math.max(1, load.countKeys()), maxCount));
     }
+    if (topology.getMemberCount() < memberCount) {
+      // A reader that returns soon gets its slots back, unless they have been balanced meanwhile.
+      elapsedSeconds = -MAX_PERIOD_SECONDS / 2;
+    }
+    memberCount = topology.getMemberCount();
     if (!probes.hasSamples() || ++elapsedSeconds % periodSeconds != 0) {
       return topology;
     }
