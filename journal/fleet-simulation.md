@@ -35,15 +35,17 @@ idle time, and dropped 19 of 23 rules (seed 35).
 The first values remain as `SHUTDOWN_TARGET` and `MOVEMENT_TARGET`. The first sweep of 500 seeds also failed seed 129, which moved 6.1 shares, and seed 368, which failed 5,021 checks
 while one of two readers drained. Seed 129's fix also moved the baseline of movement from the serving to the target topology. Fleets of two stay an expected failure.
 
+A later check found the raised movement limit unnecessary, and three shares are required again. A departure and a return move two shares at most; the excess came from slots that were
+balanced by load during the fault. That now waits, and a reader [gets its slots back](tenants-by-range.md#slots-return-with-their-reader). The target is the right baseline, since a handover in progress is no effect of the fault.
+
 ## Expected failures
 
 Shares of the applicable seeds in that sweep. The causes are hypotheses unless a figure above supports them.
 
 | Target | Missed | Likely cause |
 | --- | --- | --- |
-| `STEADY_MISSES` | 205 of 277 | The warm-up is short, and the bound needs no time to learn. Moving slots adds to it: in the 24 seeds above, the worst rose from 10 to 48 times the bound, and the median from 2.1 to 2.3. |
+| `STEADY_MISSES` | 205 of 277, and later about 33 | [Measured](misses-above-the-bound.md): hot data just fills the caches, and their shares differ by a few percent |
 | `HANDOVER_MISSES` | 53 of 80 | The caches are full, so the remaining readers have no room for a leaving reader's share |
-| `LOAD_BALANCE` | 24 of 500; 2.0 with 1,000 readers and a hot band | At most 512 slots, which is fewer than the readers |
 | `RECOVERY_MISSES` | 5 of 500 | Not analysed |
 | `TWO_READER_FAILURES` | Seed 368, where the behaviour of 0cd6bf2 fails 5,327 checks | The remaining reader misses 45% of 1,010 checks/s with 207 reads/s, and the returning one waits 15 s beside it |
 | `SHUTDOWN_TARGET` | 19 of 24 above, by up to 0.4 s | Not analysed |

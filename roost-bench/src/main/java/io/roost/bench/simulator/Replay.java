@@ -21,7 +21,10 @@ abstract class Replay {
   private final long startNanos;
 
   Replay(
-      TrafficModel traffic, List<ModelObject> objects, SimulationSettings settings, VirtualClock clock) {
+      TrafficModel traffic,
+      List<ModelObject> objects,
+      SimulationSettings settings,
+      VirtualClock clock) {
     this.traffic = traffic;
     this.objects = objects;
     this.settings = settings;
@@ -41,7 +44,9 @@ abstract class Replay {
       scheduleAt(publish.timeNanos(), () -> publishVersion(publish.segment().getIndex()));
     }
     Supplier<CheckRequest> requests = traffic.createRequestStream(0, shardCount);
-    for (CheckRequest request = requests.get(); request.timeNanos() < settings.getEndNanos(); request = requests.get()) {
+    for (CheckRequest request = requests.get();
+        request.timeNanos() < settings.getEndNanos();
+        request = requests.get()) {
       clock.advanceTo(startNanos + request.timeNanos());
       for (long id : request.ids()) {
         statistics.recordCheck(getNowNanos(), request.kind(), countMisses(request.query(), id));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.roost.bench.workload.Dataset;
+import io.roost.bench.workload.DatasetSettings;
 import io.roost.bench.workload.IdSpace;
 import io.roost.bench.workload.Scale;
 import io.roost.bench.workload.Shape;
 import io.roost.bench.workload.SyntheticSegment;
-import io.roost.bench.workload.DatasetSettings;
 import io.roost.bench.workload.TenantTraffic;
 import io.roost.bench.workload.Traffic;
 import io.roost.bench.workload.TrafficSettings;
@@ -42,12 +42,25 @@ class CacheSimulatorTest {
 
   @Test
   void oneReaderHoldsAllOperandsOfATenantsCheck() {
-    var dataset = new Dataset(new DatasetSettings(5, 4000, 20_000, new IdSpace(0, 300_000_000), 60));
-    var settings = new TrafficSettings(5, Workload.TENANTS, Variant.STANDARD, 1000, 1, 4, 1, 3600, 0, 0, 0);
+    var dataset =
+        new Dataset(new DatasetSettings(5, 4000, 20_000, new IdSpace(0, 300_000_000), 60));
+    var settings =
+        new TrafficSettings(5, Workload.TENANTS, Variant.STANDARD, 1000, 1, 4, 1, 3600, 0, 0, 0);
     var simulator =
         new CacheSimulator(
             new TenantTraffic(dataset, settings, 25, 10),
-            new SimulationSettings(6, 3, 6, CacheSettings.of(64 << 20, 8 << 20), 0.1, 5500, 25, 10, 0, false, List.of()));
+            new SimulationSettings(
+                6,
+                3,
+                6,
+                CacheSettings.of(64 << 20, 8 << 20),
+                0.1,
+                5500,
+                25,
+                10,
+                0,
+                false,
+                List.of()));
     assertThat(simulator.simulateFleet(Set.of()).getForwardedRatio()).isLessThan(0.01);
   }
 

@@ -1,6 +1,7 @@
 package io.roost.simulation.scenario;
 
 import io.roost.simulation.cluster.ClusterCounters;
+import io.roost.simulation.cluster.ClusterSettings;
 import java.util.OptionalDouble;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -49,12 +50,11 @@ public enum Invariant {
       run -> 100 * (1 - run.savedMemberShare())),
   BOUNDED_MOVEMENT(
       "range replicas moved by one reader's fault, over its share",
-      4,
+      3,
       Status.REQUIRED,
       scenario ->
           scenario.hasOnlyFault(fault -> fault.target().compareTo(Fault.Target.PLANNER) <= 0),
       run -> run.movedShare() * run.scenario().cluster().readerCount()),
-  MOVEMENT_TARGET(BOUNDED_MOVEMENT, 3),
   RECOVERY_TIME(
       "seconds from the end of the faults until all are ready and routed to",
       30,
@@ -94,20 +94,29 @@ public enum Invariant {
   LOAD_BALANCE(
       "requests of the busiest reader over the mean",
       1.5,
-      Status.EXPECTED_FAILURE,
+      Status.REQUIRED,
       _ -> true,
       run -> run.steady().getImbalance()),
+  MEDIAN_MISSES(
+      "misses, less 0.03 points, over the lowest possible",
+      1.2,
+      Status.REQUIRED_MEDIAN,
+      Invariant::hasMisses,
+      run -> getMissFactor(run, 0.03, 1)),
+  TIGHT_CACHE_MISSES(
+      "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
+      1.5, Status.REQUIRED, Invariant::hasMisses, run -> getMissFactor(run, 0.05, 0.95)),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",
       1.5,
       Status.EXPECTED_FAILURE,
-      scenario -> scenario.lowestMissRatio() >= 0.0005,
-      run ->
-          (Measurements.getMissPercent(run.steady()) - 0.05)
-              / (100 * run.scenario().lowestMissRatio()));
+      Invariant::hasMisses,
+      run -> getMissFactor(run, 0.05, 1));
 
   public enum Status {
     REQUIRED,
+    /** Holds for the median of a sweep of many seeds. */
+    REQUIRED_MEDIAN,
     EXPECTED_FAILURE
   }
 
@@ -134,16 +143,6 @@ public enum Invariant {
     this.getValue = getValue;
   }
 
-  /** Creates an expected failure that has a stricter {@code limit} than {@code required}. */
-  Invariant(Invariant required, double limit) {
-    this(
-        required.description,
-        limit,
-        Status.EXPECTED_FAILURE,
-        required.isApplicable,
-        required.getValue);
-  }
-
   /** Returns nothing if the invariant does not apply to the run's scenario. */
   public OptionalDouble findValue(Measurements run) {
     return isApplicable.test(run.scenario())
@@ -152,11 +151,22 @@ public enum Invariant {
   }
 
   public boolean isViolated(Measurements run) {
-    return findValue(run).orElse(limit) > limit;
+    return status != Status.REQUIRED_MEDIAN && findValue(run).orElse(limit) > limit;
   }
 
   private static boolean isFleetRestart(Scenario scenario) {
     return scenario.hasOnlyFault(Fault::isFleetRestart);
+  }
+
+  private static boolean hasMisses(Scenario scenario) {
+    return scenario.lowestMissRatio() >= 0.0005;
+  }
+
+  private static double getMissFactor(Measurements run, double allowedPoints, double cacheShare) {
+    ClusterSettings cluster = run.scenario().cluster();
+    long cacheBytes = (long) (cacheShare * cluster.cache().dataBytes() * cluster.readerCount());
+    return (Measurements.getMissPercent(run.steady()) - allowedPoints)
+        / (100 * run.scenario().workload().createIdealCache().computeMissRate(cacheBytes));
   }
 
   private static double getMissRise(Measurements run, ClusterCounters period) {

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 public final class SeedSweep {
   private static final int MAX_LISTED_SEED_COUNT = 5;
 
+  /** The median of fewer runs varies too much to be judged. */
+  private static final int MIN_MEDIAN_RUN_COUNT = 200;
+
   private record Result(long seed, double value) {}
 
   private final Map<Invariant, List<Result>> results = new EnumMap<>(Invariant.class);
@@ -52,7 +55,8 @@ public final class SeedSweep {
   public boolean hasPassed() {
     return Arrays.stream(Invariant.values())
         .allMatch(invariant ->
-            invariant.status != Invariant.Status.REQUIRED || listViolations(invariant).isEmpty());
+            invariant.status == Invariant.Status.EXPECTED_FAILURE
+                || listViolations(invariant).isEmpty());
   }
 
   public String formatTable() {
@@ -79,7 +83,7 @@ public final class SeedSweep {
                         .limit(MAX_LISTED_SEED_COUNT)
                         .map(result -> Long.toString(result.seed()))
                         .collect(joining(" ")),
-                    violations.isEmpty() || invariant.status == Invariant.Status.REQUIRED
+                    violations.isEmpty() || invariant.status != Invariant.Status.EXPECTED_FAILURE
                         ? ""
                         : " (expected failure)"));
       }
@@ -88,10 +92,19 @@ public final class SeedSweep {
   }
 
   private List<Result> listViolations(Invariant invariant) {
-    return requireNonNull(results.get(invariant)).stream()
-        .filter(result -> result.value() > invariant.limit)
-        .sorted(
-            Comparator.comparingDouble(Result::value).reversed().thenComparingLong(Result::seed))
-        .toList();
+    List<Result> all = requireNonNull(results.get(invariant));
+    List<Result> violations =
+        all.stream()
+            .filter(result -> result.value() > invariant.limit)
+            .sorted(
+                Comparator.comparingDouble(Result::value)
+                    .reversed()
+                    .thenComparingLong(Result::seed))
+            .toList();
+    boolean isMedianViolated =
+        all.size() >= MIN_MEDIAN_RUN_COUNT && 2 * violations.size() > all.size();
+    return invariant.status != Invariant.Status.REQUIRED_MEDIAN || isMedianViolated
+        ? violations
+        : List.of();
   }
 }

@@ -36,7 +36,7 @@ public final class AssignmentPlanner {
   private static final double HOT_LOCAL_LOAD = 0.2;
 
   /** Is divided by the square root of the fleet's size, because chance imbalance grows with it. */
-  private static final double MAX_PARTITION_LOAD = 0.45;
+  private static final double MAX_PARTITION_LOAD = 0.35;
 
   /** Every reader must receive a new version of such an object within a second. */
   private static final int MAX_ALL_READERS_BYTES = 4 << 20;
