@@ -53,6 +53,7 @@ final class CacheController {
   final PageRanker ranker;
   final ProbeCounter counter;
   final PinWindow missWindow;
+  final PinWindow readAheadWindow;
   final PageLoader pageLoader;
   final BatchLoader batchLoader = new BatchLoader(this);
   final DirectoryLoader directoryLoader;
@@ -62,7 +63,6 @@ final class CacheController {
   final PageImporter importer;
   final DerivedPages derivedPages;
   final DerivingPageSource derivingSource;
-  private final PinWindow readAheadWindow;
   private final VersionSweeper sweeper;
   private final CacheSettings settings;
 

@@ -152,6 +152,8 @@ final class FleetUpdates {
     isUpdatingRoles = !outdatedVersions.isEmpty();
     if (isUpdatingRoles) {
       cacheThread.execute(this::updateNextRoles);
+    } else {
+      controller.readAheadWindow.unpinNonReplicaPages();
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.roost.cache.policy;
 
 import io.roost.cache.index.CachedPage;
+import io.roost.cache.index.PageTable;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -45,6 +47,13 @@ public final class PinWindow {
   public void unpinExpiredPages() {
     while (!endTicks.isEmpty() && endTicks.firstEntry().getValue() <= clock.getTick()) {
       addPins(endTicks.pollFirstEntry().getKey(), -1);
+    }
+  }
+
+  public void unpinNonReplicaPages() {
+    for (CachedPage page : List.copyOf(endTicks.keySet())) {
+      PageTable table = page.version.table;
+      var _ = !table.isReplicaPage(table.findEntry(page.firstKey)) && unpinPage(page);
     }
   }
 
