@@ -78,5 +78,7 @@ NumPy's stable sort 16-22. So a batch of 100 ids or more uses NumPy if the progr
 
 Three readers on two cores, 100 tasks and three threads with batches of 1,000, for 90 s, with a new version of one operand every 1.5 s. One reader was paused and resumed, one
 killed, and then the first stopped with SIGTERM. All 170,000 single checks and 8,300 batches were right for the versions that they named, and none failed. After the first 6 s nothing was
-forwarded and no check used HTTP. 11 batches had a part sent again for its version. A single check took at most 185 ms after that start, which is less than the detection time, so only the
-batches can have been routed to the paused reader. This run preceded the split with NumPy.
+forwarded and no check used HTTP. 11 batches had a part sent again for its version.
+
+A second run of 78 s, with the NumPy split, paused each reader in turn for 6 s. No answer was wrong, no call failed, none used HTTP after the start, and the slowest single check
+after the start took 298 ms. Then one blocking caller checked 2.9-3.6 million ids/s in split batches of 1,000, at 0.12-0.14 µs of its CPU time each. It shared two cores with the three readers, which forwarded nothing.
