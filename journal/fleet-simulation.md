@@ -44,9 +44,9 @@ Shares of the applicable seeds in that sweep. The causes are hypotheses unless a
 
 | Target | Missed | Likely cause |
 | --- | --- | --- |
-| `STEADY_MISSES` | 205 of 277, and later about 33 | [Measured](misses-above-the-bound.md): hot data just fills the caches, and their shares differ by a few percent |
+| `STEADY_MISSES` | 205 of 277, and later 31 | [Measured](misses-above-the-bound.md): hot data just fills the caches, and their shares differ by a few percent |
 | `HANDOVER_MISSES` | 53 of 80 | The caches are full, so the remaining readers have no room for a leaving reader's share |
-| `RECOVERY_MISSES` | 5 of 500 | Not analysed |
+| `LOAD_BALANCE` | 24 of 500, and later 1, at 1.51 | Hashing gives one reader many partitions that are each too small for another replica |
 | `TWO_READER_FAILURES` | Seed 368, where the behaviour of 0cd6bf2 fails 5,327 checks | The remaining reader misses 45% of 1,010 checks/s with 207 reads/s, and the returning one waits 15 s beside it |
 | `SHUTDOWN_TARGET` | 19 of 24 above, by up to 0.4 s | Not analysed |
 

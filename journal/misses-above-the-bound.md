@@ -32,6 +32,8 @@ Ratios below are (misses - 0.05 points) / bound in seconds 30 to 40, as median, 
    three of nine readers missed 10-12% and the others nothing. Now the two change ranks. I had blamed hashing by name, and nearly rebuilt that; printing each reader's misses showed the zones.
 4. **Prefetch wanted two probes as evidence,** even beside the planner's rate. Nearly all valuable missing pages were ineligible for that reason. The planner now
    corrects a single probe by Good-Turing, and the cache trusts it.
+5. **Read-ahead outlived a handover.** On a reader that has just gained slots, a new page beside an old one probably looks like a campaign's next page. Pinned pages stayed for a minute after
+   the slots had gone back, and took 7% of the cache. Seed 16 missed 2.8% after its recovery, and now 0.17%. The false trigger remains.
 
 **The bound is right.** A cache that sees only 35 s of probes, and rates each segment by its posterior mean under the true prior, misses up to about 15% more than the bound
 in the 13 seeds that then looked limited by learning.
@@ -39,7 +41,7 @@ in the 13 seeds that then looked limited by learning.
 ## Left open
 
 The remaining violations have a cache that hot data just fills. The bound treats the fleet's bytes as one pool, but one more slot or 1 MiB partition is
-2-6% of these 16-40 MiB caches, so some readers evict hot pages while others keep cold ones. Moving slots by the reported victim rates might fix fleets of up to five.
+2-6% of these 16-40 MiB caches, so some readers evict hot pages while others keep cold ones. All were within 1.3 times the bound of a 5% smaller cache. Moving slots by the reported victim rates might fix fleets of up to five.
 It was not built: where the spare bytes are less than a slot it would move slots for ever.
 
 ## Balance
@@ -52,6 +54,8 @@ partition, and optional copies of smaller segments had used the budget. So copie
 | 0.2 | 1.58 | 2.28 | 13 |
 | 0.1 | 1.38 | 1.57 | 14 |
 | 0.7 over the square root of the fleet's size | 1.49 | 1.40 | 12 |
+
+With 0.7, six of 500 general seeds still exceeded 1.5, so it is 0.35, and one does, at 1.51.
 
 Balancing the table by load instead of by slots per level of load was rejected: a member with one hot slot fewer would get most of the cold ones, which lie at the cache's edge.
 

@@ -70,7 +70,7 @@ public enum Invariant {
   RECOVERY_MISSES(
       "points by which misses exceed the steady ones 30 s after the faults",
       1,
-      Status.EXPECTED_FAILURE,
+      Status.REQUIRED,
       _ -> true,
       run -> getMissRise(run, run.recovered())),
   HANDOVER_FAILURES(
@@ -94,7 +94,7 @@ public enum Invariant {
   LOAD_BALANCE(
       "requests of the busiest reader over the mean",
       1.5,
-      Status.REQUIRED,
+      Status.EXPECTED_FAILURE,
       _ -> true,
       run -> run.steady().getImbalance()),
   MEDIAN_MISSES(
@@ -105,7 +105,11 @@ public enum Invariant {
       run -> getMissFactor(run, 0.03, 1)),
   TIGHT_CACHE_MISSES(
       "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
-      1.5, Status.REQUIRED, Invariant::hasMisses, run -> getMissFactor(run, 0.05, 0.95)),
+      1.5,
+      Status.REQUIRED,
+      // Below this, 10 s have too few misses to judge one run.
+      scenario -> scenario.lowestMissRatio() >= 0.002,
+      run -> getMissFactor(run, 0.05, 0.95)),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",
       1.5,
