@@ -39,12 +39,6 @@ public final class StoreReadQueue<T> {
   /** Well above the share at which the store's limit is steady, so that it limits no prefix. */
   private static final double TOLERATED_PREFIX_SHARE = 1.0 / 4;
 
-  /**
-   * The rival order of journal/store-read-queue.md: misses and prefetches take turns, and the
-   * newest miss goes first. It is off until both orders have been compared.
-   */
-  private static final boolean HAS_FIXED_SHARES = Boolean.getBoolean("roost.fixedReadShares");
-
   private static final List<Priority> PRIORITIES = List.of(Priority.values());
 
   /** One range, which is queued again for each retry or hedge. */
@@ -52,10 +46,7 @@ public final class StoreReadQueue<T> {
     static final int MAX_RANK = 31;
     static final Comparator<Read<?>> START_ORDER =
         Comparator.<Read<?>>comparingInt(read -> -read.rank)
-            .thenComparingLong(read ->
-                HAS_FIXED_SHARES && read.priority == Priority.CHECK
-                    ? -read.sequence
-                    : read.sequence);
+            .thenComparingLong(read -> read.sequence);
 
     final T value;
     final Priority priority;
@@ -77,7 +68,7 @@ public final class StoreReadQueue<T> {
       this.value = value;
       this.priority = priority;
       this.rank =
-          priority == Priority.SCAN || (HAS_FIXED_SHARES && priority == Priority.CHECK)
+          priority == Priority.SCAN
               ? 0
               : Math.clamp(Math.getExponent(expectedHits) + MAX_RANK / 2, 1, MAX_RANK);
       this.prefix = getPrefix(objectKey);
@@ -129,8 +120,7 @@ public final class StoreReadQueue<T> {
   public boolean offerRead(Read<T> read, long deadlineNanos, long nowNanos) {
     double startCount =
         getPrefixRateLimit(read.prefix, nowNanos) * (deadlineNanos - nowNanos) / 1e9;
-    if (!(HAS_FIXED_SHARES && read.priority == Priority.CHECK)
-        && getContainer(read).countPrecedingReads(read, MAX_SKIP_COUNT + 1) > startCount) {
+    if (getContainer(read).countPrecedingReads(read, MAX_SKIP_COUNT + 1) > startCount) {
       return false;
     }
     requeueRead(read, deadlineNanos, nowNanos);
@@ -286,9 +276,6 @@ public final class StoreReadQueue<T> {
   }
 
   private boolean isOverdue(Read<T> read) {
-    if (HAS_FIXED_SHARES && read.priority == Priority.CHECK) {
-      return skipCounts.getOrDefault(read.priority, 0L) >= 1;
-    }
     return read.priority != Priority.PREFETCH
         && skipCounts.getOrDefault(read.priority, 0L) >= MAX_SKIP_COUNT;
   }
