@@ -36,4 +36,23 @@ Two one-core readers, cold single checks, store reads a second. One run each on 
 - **That the event loop needs no protection from admitted work.** On one core it competes with the compiler, the collector, the cache thread and the carriers, and got 0.13 cores.
   It now reports a round of over 20 ms, and for 250 ms only 64 reads run. Lowering the other threads' priority was not tried.
 
-RESULTS
+## Overload of a two-core reader
+
+One reader of 512 MiB, 1.5 GB of cold data, four open-loop Java clients, and another client with 200 cached checks a second, which shares a core with the store. One run each of 657812a0, at load average 22-34.
+No cached check failed, and every answer was verified. The roofline of cold checks is 160 connections at 50 ms, or 3,200 reads a second.
+
+| Load | At capacity | 2 times | 5 times | 16 times |
+| --- | ---: | ---: | ---: | ---: |
+| Cold checks: store reads/s | 3,122 | 3,051 | 3,078 | 3,106 |
+| Attempts a request; the other client's p99 in ms | 1.00; 4.4 | 1.13; 9.3 | 1.02; 7.5 | 1.01; **23.9** |
+| Cold 1,000-id batches/s | 8.5 | 10.6 | 11.4 | 13.1 |
+| Attempts; p99 | 1.00; **11.1** | 1.34; **12.9** | 1.03; 5.5 | 1.01; 10.0 |
+| Cold counts of 24 MB a second, at 30, 75 and 240 offered | 30.1 | 39.9 | 39.9 | not run |
+| Attempts; p99 | 1.00; 6.0 | 1.22; 7.8 | 1.03; 4.5 | |
+| Cached 10,000-id batches/s, closed loop, all processes on five cores | 2,483 | 2,768 | 3,233 | 3,075 |
+| Attempts; p99 | 1.00; **34.8**, in the first seconds | 1.00; 7.5 | 1.00; 5.8 | 1.00; 5.4 |
+
+At 16 times, cold checks got 1,803 reads/s before the heap's overflow shortened the queue, 2,115 with it, and 3,106 with the exact virtual time. The turns of connections were not measured by themselves.
+
+**Open.** Five seconds after the overload, checks and batches had their normal medians. Counts did not: the clients' waiting counts, whose timeout is 60 s, kept the reader saturated.
+Cached counts of a few microseconds fell from 2,383 to 1,520 a second between 4 and 32 callers, at load average 69; the cause was not found. A RESP miss is still refused through a dependent stage, with a stack trace.

@@ -41,3 +41,22 @@ members. The two batch changes were not timed separately.
 
 The repeated batch took 0.02-0.04 s in eight later runs on the new build, so its first figure is probably the JIT
 compiler, which had had less time.
+
+## Sharing reads between batches
+
+**Problem.** 16 callers of cold 1,000-id batches got no more than 2, about 5 a second. Each batch planned its own reads when it arrived, and only two were admitted.
+
+Since 6467057f `BatchLoader` plans a read only when a connection is free, around the next page of the oldest batch, and extends it over gaps of up to 128 KiB to the pages that any batch needs.
+If a share d of the pages is needed, gaps of g pages leave (1 - d)^(g + 1) reads for each. An elevator over each object was not built: a small batch would wait for a whole sweep.
+
+Two one-core readers, objects of 512 MiB, closed-loop HTTP callers, verified answers. Batches a second, one run each at load average 26-29:
+
+| Objects | Bytes in flight | 2 callers | 16 callers | Ratio | MiB/s at 16 |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 24 MiB | 9.2 | 48.6 | 5.3 | 515 |
+| 1 | 48 MiB | 8.6 | 43.3 | 5.0 | 505 |
+| 3 | 24 MiB | 6.2 | 12.7 | 2.0 | 474 |
+| 3 | 48 MiB | 7.2 | 12.0 | 1.7 | 482 |
+
+The gain depends on the callers for each object. With 16 callers these readers use 1.6-1.8 of their two cores, most of it to receive bytes. Other gap lengths were not measured, and the limit stays at 24 MiB.
+In the first 14 s of a cold JVM, 16 callers got only 2.7-3.7 batches a second, and some refusals.

@@ -62,3 +62,6 @@ An unread response occupies kernel memory, so these connections have a fixed 256
 of the 200-350 ms of CPU that a reader's virtual threads spend per cold count. Wrong: 353, 240, 264 ms with the limit
 and 388, 222, 193 ms without, at load 125-130. The limit does cap a connection to a distant store at about 128 KiB
 per round trip.
+
+Since db48abca every read takes its buffer when its response starts, as only a count's early GETs did. That deleted the dispatcher, the suspended attempts and the rules that took connections from batches while a scan waited.
+The pool grants buffers in order of arrival, and only checks pass a waiting scan. A retry may have to wait for memory again, which is safe because the scans' windows fit in the pool together. Its gain was not measured by itself.

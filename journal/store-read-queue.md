@@ -29,13 +29,36 @@ One run each unless stated, on six cores of a machine at load average 30-90.
 | Load | 0cd6bf2 | The queue |
 | --- | --- | --- |
 | 28 reads/s and 100 misses/s on one reader: cached checks refused of 1,000 | 369 | 0 |
-| The same for each of three readers, of 3,000 | 1,489 | 0; 91 with all processes on three cores, cause not found |
+| The same for each of three readers, of 3,000 | 1,489 | 0; 91 with all processes on three cores (see below) |
 | Three readers restart with 2 GiB hot, 4,500 checks/s and 300 GET/s: failed checks | 108,870 | 67,217 |
 | There, seconds until under 1% of checks are slow | Over 62 | 46 |
 | There, throttled GETs | 15,148 | 789 |
 
 The restart's gain has three causes that were not separated: the rate, the order by expected hits, and aligned reads of up to 2 MiB that bridge cached pages.
-The rival order, fixed shares with misses newest first, was not built.
+
+**The 91 failures** were probably no refusals. On two and three cores, 3 of 10 further runs had 11 to 51 failures. All were timeouts of the client after 6 s, in the first 5 s, and none was a refusal.
+A stalled reader had ten runnable threads and 0.6 cores, of which each event loop got under 0.08: three cold JVMs were compiling. The first run's errors were not recorded.
+
+## The order
+
+af7e2d4c has the rival: misses and prefetches take turns, and the newest miss goes first. Three readers with 2 GiB hot, 4,500 checks/s and 300 GET/s, one run each:
+
+| | By expected hits (kept) | Fixed shares |
+| --- | ---: | ---: |
+| First start under load: failed checks; seconds until under 1% are slow | 25,387; 21 | 30,466; 24 |
+| Restart of all: the same | 68,704; 33 | 59,241; 25 |
+| 40 simulated losses of a zone: misses | 58,221 | 58,177 |
+| 40 simulated replacements of all readers: misses | 35,949 | 36,114 |
+
+This is a tie within the noise. A restarted reader takes no checks until it is warm, so the orders compete mainly in a first start. The order by hits stays because it won there,
+and because it can refuse a read at once, where newest first lets the oldest wait until they expire.
+
+A review found that a miss overload under a limit starved batches, whose reads rank lower. Every kind but prefetch now gets at least about a tenth of the reads.
+
+## Pointer reads
+
+They had a budget of their own, which halved on each throttled response, and none while the catalog was fresh. By reading, 200 reads a second for minimum versions could therefore starve the polls of a store that allows 28.
+They now borrow up to a second of the store's tokens, ahead of data reads. With 1 and 24 simulated readers, each wanting 200 a second, no poll gets too old and pointers get over 20 of the 23 reads that polls leave.
 
 ## Overload without throttling
 
@@ -43,7 +66,7 @@ Each miss scanned all pending reads of its version, and the timer scanned all qu
 two one-core readers completed 3,050 GET/s at 4,000 cold checks/s, and 1,750 at 6,000 and 12,000, while the collector's CPU time rose to 0.2-0.3 cores. A queue of one second starts no
 more reads than one of 0.1 s, so a backlog that lasts a second is cut to that.
 
-**That guess was wrong, and the collapse remains.** Answers a second on those readers, from single runs that did not alternate:
+**That guess was wrong, and the collapse remained.** Answers a second on those readers, from single runs that did not alternate:
 
 | Offered cold checks/s | 0cd6bf2, two runs | With the indexes | And the short queue (e54ef6ed) |
 | ---: | ---: | ---: | ---: |
@@ -52,6 +75,4 @@ more reads than one of 0.1 s, so a backlog that lasts a second is cut to that.
 | 12,000 | 3,597, 3,687 | 4,861 | 4,216 |
 | GET/s at 12,000 | 955, 1,061 | 1,732 | 1,242 |
 
-About 5,000 misses a second still reach the cache thread, and the collector still takes a quarter of a core. So the backlog is probably before the read queue, where
-misses are admitted by heap bytes. The next experiment is to refuse them on the event loop, by the number or the age of pending misses. Its risk is a cold start, in which thousands of misses
-wait for few reads.
+The backlog was before the read queue. [Admission by queue delay](admission-by-queue-delay.md) ended the collapse, and the short queue is deleted.

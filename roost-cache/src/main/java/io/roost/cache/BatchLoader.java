@@ -28,7 +28,10 @@ final class BatchLoader {
   private static final int MAX_PENDING_BYTES = 24 << 20;
   private static final int MAX_READ_BYTES = 1 << 20;
 
-  /** Unneeded bytes within a read. At this length, buffers and connections run out together. */
+  /**
+   * Unneeded bytes within a read. At this length, MAX_PENDING_BYTES and the connections run out
+   * together.
+   */
   private static final int MAX_GAP_BYTES = 128 << 10;
 
   private final CacheController controller;
