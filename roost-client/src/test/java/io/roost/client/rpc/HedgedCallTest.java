@@ -193,7 +193,8 @@ class HedgedCallTest {
         .isBetween(4, 30);
     assertThat(calls).noneMatch(CompletableFuture::isDone);
 
-    advanceClock(1000, replica::answerPendingCalls);
+    // The next probe is due within 1,200 ms, and 20,000 calls then take 25 round trips.
+    advanceClock(1250, replica::answerPendingCalls);
     assertThat(calls).allMatch(call -> replica.toString().equals(call.getNow("")));
   }
 
