@@ -33,9 +33,11 @@ reader_jvm_options=(
   '-XX:CompileCommand=dontinline,software.amazon.*::*' '-XX:CompileCommand=dontinline,org.apache.hc.*::*'
   '-XX:CompileCommand=dontinline,java.util.concurrent.CompletableFuture*::*'
   # A MemorySegment access takes five of those levels, so the loops of probes must start at the first.
-  '-XX:CompileCommand=dontinline,io.roost.cache.memory.*::probeAll'
-  '-XX:CompileCommand=dontinline,io.roost.cache.memory.*::probeChunk'
-  '-XX:CompileCommand=dontinline,io.roost.cache.memory.StagedProbes::probe*'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.PageArena::probeAll'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.StagedProbes::probeBitmaps'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.StagedProbes::probeStoredPages'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.ChunkProbes::probeChunk'
+  '-XX:CompileCommand=dontinline,io.roost.cache.memory.EliasFanoProbes::probeAll'
   '-XX:CompileCommand=dontinline,io.roost.cache.memory.EliasFanoProbes::setMemberBits'
   '-XX:CompileCommand=inline,io.roost.cache.memory.EliasFanoProbes::selectZero'
   -XX:TrimNativeHeapInterval=1000 -XX:+PerfDisableSharedMem

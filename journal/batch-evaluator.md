@@ -117,6 +117,7 @@ resolving versions again after each publish about 5%. The gain of probing the un
   The benchmark verifies every answer and passed, because its pages have four. `BatchProberTest`, which compares mixed sets with RoaringBitmap, failed at
   its tenth seed, and 826d6f94 fixed it before either commit was on main.
 - A compiler directive with a wildcard inside a class name stops the JVM. No unit test starts a reader through `bin/roost`, so that was on main for a minute.
+  `ReaderJvmOptionsTest` now requires each directive to name one existing method.
 - Routing kept a `HashMap` by a partition's last key. Those keys end in ones, so all fell into one bin: 7% of a forwarding reader's time.
 
 ## Forwarding

@@ -3,9 +3,12 @@ package io.roost.cli.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.query.memory.JvmLimits;
-import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,10 +31,18 @@ class ReaderJvmOptionsTest {
 
   /** The JVM silently ignores a compile command for a method that has been renamed. */
   @Test
-  void namesNoInternalMethodInCompileCommands() throws IOException {
-    assertThat(Files.readAllLines(Path.of("../bin/reader-jvm-options.sh")))
-        .filteredOn(line -> line.contains("CompileCommand"))
-        .isNotEmpty()
-        .noneMatch(line -> line.contains("io.roost"));
+  void compileCommandsNameExistingMethodsWithoutWildcards() throws Exception {
+    List<String> lines = Files.readAllLines(Path.of("../bin/reader-jvm-options.sh"));
+    assertThat(lines).anyMatch(line -> line.contains("CompileCommand"));
+    var command = Pattern.compile(" *'-XX:CompileCommand=\\w+,([\\w.]+)::(\\w+)'");
+    for (String line : lines) {
+      if (line.contains("CompileCommand") && line.contains("io.roost")) {
+        Matcher matcher = command.matcher(line);
+        assertThat(matcher.matches()).as(line).isTrue();
+        assertThat(Class.forName(matcher.group(1)).getDeclaredMethods())
+            .extracting(Method::getName)
+            .contains(matcher.group(2));
+      }
+    }
   }
 }
