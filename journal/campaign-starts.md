@@ -14,7 +14,27 @@ The roofline is small. Six audiences of 1-50 million ids take 184 MB. Three read
 eight misses already rate the whole version, and with [large reads](prefetch.md) the audiences arrive within the first second.
 So the rules that keep a random batch or a scan from displacing pages are unchanged, and `TrafficPatternTest` still covers them.
 
-RESULTS
+## Runs
+
+`roost bench --scale local --segments 4000 --readers 3 --memory-limit 1GiB --store-reads-per-reader 100 --warm-up 40 --publishes-per-hour 0 --counts-per-hour 0`,
+with full caches of 330 or 400 MiB, on a shared machine. The store and the driver ran on the readers' cores. A check counts as waiting
+if it took 20 ms, whatever the cause.
+
+| Build, cores, campaigns' rate | Announced | % that waited, by second |
+| --- | --- | --- |
+| 71cad4ad, 5, 4,000/s | No | 13.25, then 0 |
+| The same process, six more audiences | No | 12.63, 0, 0.63, then 0 |
+| 3733979d, 5, 4,000/s | No | 10.05, then 0 |
+| The same process | In 1.2 s | 0, 0.08, 0, 0, 0, 0.05, then 0 |
+| ec617806, 3 shared with a test suite, 2,000/s, seed 311 | No | 25.9, 10.4, 7.75, 21.35, 0.25, then 0 |
+| Seed 312 | No | 22.0, 4.65, 3.45, 2.25, 4.95, 0.3, 0.3, 0 |
+| Seed 313 | No | 12.95, then 0 |
+| Seeds 311, 312, 313 | In 2.2, 1.3, 1.2 s | 0.4, 1.7 and 9.3 in the first second, then at most 0.05 |
+
+The runs on three cores miss both targets as measured. Their slow checks waited for the CPU: in seeds 311 and 312 the readers took 2.2-2.6 of the
+three cores, and from the third second the whole fleet had at most 62 misses a second, against 7-34 before and after. I did not profile that load.
+Those two runs also read about as many bytes again 3-7 s after each start. I did not establish whether that was the audiences' move to placement by range, or the
+refill of what they had displaced. No run had 24 readers, or campaigns in batches.
 
 ## Announced
 
