@@ -34,7 +34,8 @@ load averages of 25-90, where identical runs differed by up to 2.5x. Rows are fr
 | Alternating on that reader: the client without merging | 1.43, 0.98, 1.17 | 985-1,480 | 690-830 |
 | Alternating on that reader: the merging client | 3.76, 2.31, 2.75 | 360-535 | 200-335 |
 
-Valkey made 0.33 million on these cores. At 1,500 checks/s, with both clients running at once, p50 was 146, 154 and 226 µs before and 157, 137 and 236 µs after.
+`roost bench valkey --duration 2` gave 1.76 million against Valkey's 0.33 before c15f3384 (seed 7311), and 2.85 against 0.36 after it (seed 7312): 7.9 times, where the goal was ten.
+At 1,500 checks/s a check cost the reader 1.8-2.1 times Valkey's CPU time, where the goal was 1.1; nothing merges at that rate. There, with both clients running at once, p50 was 146, 154 and 226 µs before and 157, 137 and 236 µs after.
 
 **Wrong guess.** I expected frames of hundreds of ids. A client's event loop that never waits is fast enough to send a few at a time, so the reader spent
 27% of its time probing fewer than four ids singly. The reader's own backlog is the batch that nobody waits for, so it now collects the frames of one read.
