@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,12 +49,42 @@ final class DiskCacheTest {
     }
   }
 
+  @Test
+  void aStandbyAnswersSingleChecksFromItsDisk(@TempDir Path directory) throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      List<ReaderServer> readers = new ArrayList<>();
+      for (String name : List.of("first", "second")) {
+        fleet.diskSettings = new DiskSettings(directory.resolve(name), 16 * MIB, 32 * MIB, MIB);
+        readers.add(fleet.startReader());
+      }
+      ReaderFleet.waitForMembers(readers);
+      for (ReaderServer reader : readers) {
+        waitForObjects(reader);
+        waitUntil(() -> readMetrics(reader).contains("\nroost_disk_backlog 0.0\n"));
+      }
+
+      for (ReaderServer reader : readers) {
+        assertThat(readPage(reader, "/v1/contains?q=even&id=18")).contains("true");
+        String metrics = readMetrics(reader);
+        // A disk whose reads have just timed out is skipped.
+        assertThat(
+                metrics.contains("\nroost_checks_forwarded_total 0.0\n")
+                    || !metrics.contains("roost_disk_failures_total{kind=\"timeout\"} 0.0"))
+            .isTrue();
+      }
+    }
+  }
+
   private static void waitForObjects(ReaderServer reader) {
     waitUntil(() -> readMetrics(reader).contains("\nroost_disk_objects 3.0\n"));
   }
 
   private static String readMetrics(ReaderServer reader) {
-    try (var page = URI.create("http://" + reader.getAddress() + "/metrics").toURL().openStream()) {
+    return readPage(reader, "/metrics");
+  }
+
+  private static String readPage(ReaderServer reader, String path) {
+    try (var page = URI.create("http://" + reader.getAddress() + path).toURL().openStream()) {
       return new String(page.readAllBytes(), UTF_8);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

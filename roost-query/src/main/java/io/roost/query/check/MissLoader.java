@@ -61,6 +61,10 @@ final class MissLoader {
     return readsStore ? refusal : null;
   }
 
+  boolean isOnDisk(SegmentVersion version, int id) {
+    return cache.getReadCost(version, id) == ReadCost.DISK;
+  }
+
   /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */
   CompletableFuture<Reservation> admitWait(
       RequestContext context, long heapBytes, int probeCount, boolean isContinuation) {

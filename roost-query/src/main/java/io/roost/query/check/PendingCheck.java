@@ -160,12 +160,15 @@ final class PendingCheck<T> {
       long rows = required[segmentIndex * cells.getWordCount() + word];
       heapBytes += (long) ROUTED_CELL_BYTES * Long.bitCount(rows);
       for (; rows != 0; rows &= rows - 1) {
+        SegmentVersion version = request.versions().getVersion(segmentIndex);
         if (route == null) {
-          SegmentVersion version = request.versions().getVersion(segmentIndex);
           route = request.router().routeSegment(version, lookupsByPeer.keySet());
         }
         int row = word * Long.SIZE + Long.numberOfTrailingZeros(rows);
-        Peer peer = route.findPeer(request.ids()[row]);
+        int id = request.ids()[row];
+        // A standby copy on disk costs no more than the replica, which may just have died.
+        boolean isOnDisk = request.ids().length == 1 && engine.misses.isOnDisk(version, id);
+        Peer peer = isOnDisk ? null : route.findPeer(id);
         Lookup lookup = lookupByPeer.get(peer);
         if (lookup == null) {
           lookup = addLookup(segmentIndex, peer);
