@@ -47,3 +47,8 @@ I first blamed the test's clock.
 One run on three cores that other jobs shared, so only its correctness counts: two writers, a store with 20-80 ms, a list of 1.1 million ids, and 10 Python requests a second of 1,000 events on 200,000 ids.
 Events were 0.5 s late on average, and 20 s in every twentieth request. Two exports, 15 and 28 s old, landed meanwhile, and each writer was killed once.
 All 400,000 events were acknowledged in 41 s, with a median of 2.0 s and a p99 of 7.2 s, and no id was wrong. The fault test does not send events yet.
+
+## Found by reading
+
+An export reads the later events before it takes the lock, and kept them if a deletion or a repair came in between. Their ids then kept the new base's membership,
+so an id that both the export and a later event added was missing. A version without a time now discards what was read before it.

@@ -55,8 +55,13 @@ public final class TimedReplacement {
 
   /** Reads the events up to the version of {@code pointer} that earlier calls have not. */
   void searchHistory(EventHistory history, Pointer pointer) {
-    if (!history.getState(pointer).allowsEvent(stamp + 1)) {
+    EventTimeState state = history.getState(pointer);
+    if (!state.allowsEvent(stamp + 1)) {
       return;
+    }
+    // A version without an event time has ended the effect of the events that were read before it.
+    if (state.baseVersion() >= searchedVersion) {
+      laterIds = IdSet.of();
     }
     var builder = new IdSetBuilder();
     history.forEachUpdate(

@@ -171,6 +171,18 @@ class EventTimeTest extends StorageFixture {
     assertContent("list", 2);
   }
 
+  @Test
+  void anExportIgnoresTheEventsThatItReadBeforeADeletion() {
+    createSegment("list");
+    publishEvent(publisher, new Event(2, true, 40));
+    TimedReplacement export = createExport(30, 2, 3);
+    publisher.searchHistory("list", export);
+    publisher.deleteSegment("list", LoadOptions.DEFAULT);
+
+    publisher.publishReplacement("list", export, EXPORT_OPTIONS);
+    assertContent("list", 2, 3);
+  }
+
   private static List<Delivery> generateDeliveries(Random random, int offset) {
     List<Delivery> deliveries = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
