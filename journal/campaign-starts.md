@@ -30,20 +30,19 @@ if it took 20 ms, whatever the cause.
 | Seed 312 | No | 22.0, 4.65, 3.45, 2.25, 4.95, 0.3, 0.3, 0 |
 | Seed 313 | No | 12.95, then 0 |
 | Seeds 311, 312, 313 | In 2.2, 1.3, 1.2 s | 0.4, 1.7 and 9.3 in the first second, then at most 0.05 |
+| df4152ae, 5 of which 3 were shared with a test loop, 4,000/s, seed 411 | No | 39.7, 12.5, 34.4, 14.1, 0.7, 0.1, 0, 0 |
+| Seed 412, in which the fleet had not finished warming, and 4 other checks failed | No | 99, 99, 46, 49, 42, 82, 45, 4.9 |
+| Seed 413 | No | 29.6, then 0 |
+| Seed 411 | 67% in 4.6 s | 8.4, 39.4, 19.0, 3.6, 3.7, then at most 0.03 |
+| Seed 412 | In 2.8 s | 5.2, 3.4, 4.9, 7.7, 7.1, then at most 0.25 |
+| Seed 413 | In 0.7 s | 0, 0.3, then 0 |
 
-The runs on three cores miss both targets as measured. Their slow checks waited for the CPU: in seeds 311 and 312 the readers took 2.2-2.6 of the
-three cores, and from the third second the whole fleet had at most 62 misses a second, against 7-34 before and after. I did not profile that load.
-Those two runs also read about as many bytes again 3-7 s after each start. I did not establish whether that was the audiences' move to placement by range, or the
-refill of what they had displaced. No run had 24 readers, or campaigns in batches.
+Of the runs on shared cores, two of six meet the first target and none the second. Most of their slow checks waited for the CPU. In seeds 311 and 312 the readers took 2.2-2.6 of the
+three cores, while the whole fleet had at most 83 misses a second from the third second on. In seeds 411 and 412 the driver itself sent up to half of its checks late.
+In seed 411 one reader's reply to the announcement did not arrive, probably because it was judged unresponsive, so the call counted its third as uncached.
 
-## Announced
-
-| Question | Kept | Rejected, by reasoning |
-| --- | --- | --- |
-| Who remembers it | Every member, after one message from the reader that was asked | The planner. It would need a saved format and two report intervals, and a fleet without a planner would ignore it. The asked reader alone: its restart would end the announcement. |
-| Its rate | One hit a second for each 32 KiB | Cardinality over duration. That gives a large exclusion list millions of probes a second, and moves replicas for nothing. |
-| What the planner hears | A tenth of that rate, in the ordinary reports. It defers switches and warms a reader that joins. | The full rate. The pages would come back as measured traffic, which the budget exempts, so repeated calls could take the whole cache. |
-| The bound | Half of the cache for pages that are not already hotter. The rest takes only unused space. | Refusing a large expression. Half an audience is worth half. |
-| Between readers | A peer message, which a reader of 0cd6bf2 answers with an error | A new frame type, on which such a reader closes the connection with its checks in flight |
-
-The first version stopped at the budget even in an empty cache, and said that 90% fitted. Its own test found that.
+- The second in which the audiences load costs the readers 2-4 times their usual CPU time. I did not profile that.
+- Seeds 311 and 312 read about as many bytes again 3-7 s after each start. I did not establish whether that was the audiences' move to placement by range, or the
+  refill of what they had displaced.
+- The audiences displace the tail of a full cache: in seed 413 the fleet's misses rose from about 20 to 130 a second for some seconds after the announcement.
+- No run had idle cores, 24 readers, or campaigns in batches.

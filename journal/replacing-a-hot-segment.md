@@ -15,7 +15,7 @@ The targets: every second's p99 under 10 ms and under 5% of the object fetched i
 | The publisher compares while it encodes (f444ed1b) | Kept. It reads the base six ranges ahead, and stops after one changed id for each 32 bytes. That is under 1% of an unrelated dense base. |
 | A second pass over the input, on another thread | Rejected. It ends no sooner, and reads a streamed input twice. |
 
-Replacing 128 MiB took 3.0-4.4 s in five runs, and the first versions of those segments 4.2-8.9 s, on a machine too busy to show the comparison's cost.
+Replacing 128 MiB took 2.8-4.4 s in six runs, and the first versions of those segments 4.1-8.9 s, on a machine too busy to show the comparison's cost.
 
 Changing 0.2% of a billion ids inverts 4 million, far above a change set's 65,536. Such a change is cut into blocks, and a reader fetches those that
 cover its pages, bridging gaps of 64 KiB.
@@ -34,6 +34,7 @@ touched the segment, and 300 GET/s. Other jobs shared the machine. Runs in which
 | Change | Build | Worst second's p99, ms | Misses | Read by all three |
 | --- | --- | --- | --- | --- |
 | 0.2% of the chunks | f444ed1b | 7.6 | 0 | 2 MiB |
+| | df4152ae | 7.6 in the first 10 s; 10-131 later, with no read or miss | 0 | 2 MiB |
 | 0.2% of the ids | f444ed1b | 25 | 126 | 25 MiB |
 | | With misses derived at once (6602dc79): the first in a process, and the second | 179, 6.4 | 1,081, 0 | 21 MiB |
 | | With bits inverted in place (f728653c), each the first | 9.1, 83, 10.5 | 71, 100, 1 | 21 MiB |
