@@ -142,7 +142,8 @@ public final class SegmentLoader {
       }
       if (request.change() instanceof SegmentChange.Repeat repeat) {
         checkRowCount(request, repeat.original().getCardinality());
-        return load.repeatVersion(repeat.original()::equals);
+        return load.repeatVersion(record ->
+            record.equals(repeat.original()) && TimedReplacement.hasTime(record, request.asOf()));
       }
       Content content = readContent(request.change(), observeRead(reservation));
       checkRowCount(request, content.rowCount());

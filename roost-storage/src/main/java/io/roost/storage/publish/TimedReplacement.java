@@ -7,13 +7,17 @@ import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replacement with an event time: an addition of each of its ids, and a removal of all others. It
@@ -45,12 +49,21 @@ public final class TimedReplacement {
     stamp = Events.createStamp(time, false);
     this.details = details;
     Map<String, String> notes = new HashMap<>(derivation);
-    notes.put(TIME_NOTE, Events.getTime(stamp).toString());
+    notes.put(TIME_NOTE, formatTime(time));
     if (derivation.isEmpty()) {
       int checksum = input.getDescriptor().directoryChecksum();
       notes.put(INPUT_NOTE, input.getCardinality() + ":" + HexFormat.of().toHexDigits(checksum));
     }
     this.derivation = Map.copyOf(notes);
+  }
+
+  /** Returns whether the replacement of {@code record} had {@code time}. Null means none. */
+  public static boolean hasTime(VersionRecord record, @Nullable Instant time) {
+    return Objects.equals(record.notes().get(TIME_NOTE), time == null ? null : formatTime(time));
+  }
+
+  private static String formatTime(Instant time) {
+    return time.truncatedTo(ChronoUnit.MICROS).toString();
   }
 
   /** Reads the events up to the version of {@code pointer} that earlier calls have not. */

@@ -355,6 +355,18 @@ class SegmentEndpointsTest {
     assertThat(publisher.readVersion("e")).isOne();
   }
 
+  @Test
+  void aRepeatedFreezeNeedsItsOriginalTime() {
+    createEventTimeSegment();
+    String freeze = "POST e/freeze?load_id=f&as_of=2020-01-0%dT00:00:00Z";
+    String query = "{\"q\": \"a\"}";
+    JsonNode original = sendRequest(freeze.formatted(1), query);
+    assertThat(original.path("version").asInt()).isEqualTo(2);
+    assertThat(sendRequest(freeze.formatted(1), query)).isEqualTo(original);
+    assertThat(sendRequest(freeze.formatted(2), query).path("code").asString())
+        .isEqualTo("invalid_argument");
+  }
+
   private void createEventTimeSegment() {
     sendRequest("PUT e?allow_empty=true", "");
     assertThat(
