@@ -1,0 +1,63 @@
+# Restarts and handovers
+
+**Problem.** After a restart of all at `rack`, each global segment was read 5.4-8.8 times. In the simulation, misses climbed from 6% to 35% through a rolling restart (seed 71).
+Nobody had reviewed the state machines.
+
+## What the review found (f767af0f)
+
+| Fault | Fix |
+| --- | --- |
+| A page kept its rank for 5 s after its role ended, and each change of members restarted that time. Its count then kept it for 10 s more. That was seed 71. | The hold is gone, since a holder keeps its role until the switch, and the count is cleared |
+| A new planner counted members that had not reported to it as warm | They are awaited |
+| The warm timeout ran from the first joiner, so a late one served cold | It runs from the last change, up to 30 s. Admitting joiners one at a time was not built: it moves data twice. |
+| An overloaded holder was never warm, and so delayed the joiner that would relieve it | A member is awaited only for what it gains |
+| A rule served after one second, warm or not, and a list of moved segments patched the misses | Readers report the segments that they are loading |
+| A restarted fleet answers few checks, so its rates collapsed: one global segment went from 5 replicas to 1 and back to 6 | The saved rates stay until most readers are warm (1deeb879) |
+
+These were measured only together, and beside a new prefetcher.
+
+## Who reads the store
+
+"The first responsive replica" repeats a read whenever a better-ranked replica starts, about ln N times. The planner now lists the cold members in the order of arrival, and the earliest replica loads.
+Waiting for an absent first replica was rejected on paper: every check needs the global segments, so one straggler would fail them all.
+
+| Six readers on six cores, one run each | Reads of the three global segments |
+| --- | --- |
+| Before | 6.0, 4.0, 6.0 |
+| The earliest replica loads | 3.7, 6.2, 5.3 |
+| A check waits for a hot prefetch, and a refused fill does not read the store (2e46465b) | 2.0, 1.0, 2.0 |
+
+At `rack` that still gave 4-6 for the segments on all readers. Logs of small fleets showed readers that compile missing pings, so that callers left a healthy loader.
+Waiting 2 s for it was too short. Readers that start together now never bypass each other (1f57a65f). Counts were a wrong guess: a segment that they use was read once, and one that they do not use six times.
+
+`SlowPeerDetector` is gone. A FILL request is a `HedgedCall`, and leaves a silent loader after 2 s. One reader with slow data reads now costs its peers' misses 2 s, and forwarded checks 3 s, where the detector took 0.4-1 s.
+
+## Ready at once, or only when warm
+
+48e609cf refuses every query until the reader is warm, so that prefetch has the whole store. The kept design answers at once and refuses the misses that the store cannot take; only `/readyz` waits.
+`roost bench --scale rack --warm-up 40 --duration 48 --store-reads-per-reader 100 --scenario restart@43`, seeds 5310-5312, alternating on 32 idle cores, both on 94eca6d6:
+
+| | Only when warm | At once |
+| --- | --- | --- |
+| Failed checks, thousands. About 320 fall in the time without readers. | 965, 818, 895 | 401, 411, 400 |
+| Last failure, s after the last port | 23, 18, 21 | 18, 16, 20 |
+| Misses and failures under 1%, s | 23, 18, 20 | 19, 19, 21 |
+| Three readers, 2 GiB, 300 GET/s, one run: seconds of traffic failed, and until under 1% are slow | 25.7, 32 | 12.3, 24 |
+
+Misses fill a cache as fast as prefetch does, because each reads its block and they sample the pages by hits.
+
+## The tail of failures
+
+Eight seconds after the ports opened, misses were below half of the store's limit, yet 5-400 checks a second failed for ten more. The first guess, that prefetch precedes misses in one reader's queue, was wrong:
+by then a prefetch has under one expected hit. Readers' limits are unequal, and the prefetch of those with high ones keeps the store throttling those with low ones.
+In `ThrottledFleet`, 24 readers with 1,200 misses/s share 2,400 reads/s:
+
+| Tokens for such a prefetch | 1 | 2 | 4 (chosen) | 8 |
+| --- | --- | --- | --- | --- |
+| Misses lost in 10 s, four seeds, within about 30 | 103-309 | up to 75 | up to 20 | up to 22 |
+| Prefetches, thousands | 22.5 | 22.1 | 22.0 | 22.0 |
+
+## Size
+
+The machines returned actions and took events, which wrote each call three times, and [once lost them](planner-lost-its-actions.md). The simulation injects the interfaces anyway, so they now call those directly (6978b3bb).
+Their timeouts are multiples of one value, in ticks. That did not bring the package back to its size at 0cd6bf2.
