@@ -89,6 +89,13 @@ final class RequestRateLimit {
     }
   }
 
+  /** Charges a read more than the token that it has taken. */
+  void discardTokens(int count) {
+    if (isLimited()) {
+      tokenCount -= count;
+    }
+  }
+
   /** Takes a token ahead of those who wait for one, unless the debt exceeds a second's tokens. */
   boolean tryBorrowToken(long nowNanos) {
     boolean isAllowed = -getRate(nowNanos) <= tokenCount - 1;

@@ -34,6 +34,12 @@ public final class StoreReadQueue<T> {
   /** A waiting read that is no prefetch starts after about this many of other priorities. */
   private static final int MAX_SKIP_COUNT = 9;
 
+  /**
+   * The cost of a prefetch with less than one expected hit. Readers' limits are unequal, so at the
+   * cost of a miss it would take the store's requests from another reader's misses.
+   */
+  private static final int COLD_PREFETCH_TOKEN_COUNT = 4;
+
   private static final double TOLERATED_STORE_SHARE = 1.0 / 9;
 
   /** Well above the share at which the store's limit is steady, so that it limits no prefix. */
@@ -226,6 +232,9 @@ public final class StoreReadQueue<T> {
   /** Charges a read that the caller has sent without {@link #startReads}. */
   public void recordStart(Read<T> read, long nowNanos) {
     storeLimit.takeToken(nowNanos);
+    if (read.priority == Priority.PREFETCH && read.rank < Read.MAX_RANK / 2) {
+      storeLimit.discardTokens(COLD_PREFETCH_TOKEN_COUNT - 1);
+    }
     getPrefixLimit(read, nowNanos).takeToken(nowNanos);
     for (Priority priority : PRIORITIES) {
       skipCounts.merge(priority, 1L, Long::sum);

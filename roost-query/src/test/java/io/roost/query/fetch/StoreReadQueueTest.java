@@ -62,6 +62,30 @@ class StoreReadQueueTest {
   }
 
   @Test
+  void prefetchOfOtherReadersFailsNoMissThatFitsInTheLimit() {
+    for (int seed = 0; seed < 4; seed++) {
+      var fleet = new ThrottledFleet(seed);
+      fleet.rateLimit = 2400;
+      List<Workload> misses = new ArrayList<>();
+      List<Workload> prefetches = new ArrayList<>();
+      for (int i = 0; i < 24; i++) {
+        Reader reader = fleet.addReader();
+        misses.add(reader.addWorkload(50, fleet.createKeys(256), CHECK, 1));
+        prefetches.add(reader.addWorkload(300, fleet.createKeys(256), PREFETCH, 0.3));
+        fleet.runSeconds(i % 8 == 7 ? 1 : 0);
+      }
+      fleet.runSeconds(4);
+      int initialCount = countUnfinishedReads(misses);
+      fleet.runSeconds(10);
+
+      // About 70 reads are in flight at each count.
+      assertThat(countUnfinishedReads(misses) - initialCount).as("seed %d", seed).isLessThan(50);
+      assertThat(prefetches.stream().mapToInt(workload -> workload.completedCount).sum())
+          .isGreaterThan(20_000);
+    }
+  }
+
+  @Test
   void randomThrottlingRefusesNoRead() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var fleet = new ThrottledFleet(seed);
@@ -166,5 +190,11 @@ class StoreReadQueueTest {
     fleet.runSeconds(1);
 
     assertThat(misses.completedCount).isGreaterThan(450);
+  }
+
+  private static int countUnfinishedReads(List<Workload> workloads) {
+    return workloads.stream()
+        .mapToInt(workload -> workload.offeredCount - workload.completedCount)
+        .sum();
   }
 }
