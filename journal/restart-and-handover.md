@@ -27,8 +27,10 @@ Waiting for an absent first replica was rejected on paper: every check needs the
 | The earliest replica loads | 3.7, 6.2, 5.3 |
 | A check waits for a hot prefetch, and a refused fill does not read the store (2e46465b) | 2.0, 1.0, 2.0 |
 
-At `rack` that still gave 4-6 for the segments on all readers. Logs of small fleets showed readers that compile missing pings, so that callers left a healthy loader.
-Waiting 2 s for it was too short. Readers that start together now never bypass each other (1f57a65f). Counts were a wrong guess: a segment that they use was read once, and one that they do not use six times.
+**At `rack` the target of 1.5 is missed:** 1.0-6.5 reads, and at least 4 for the segments on all readers. The cause is not established.
+A log of six readers suggested that callers leave a loader that misses pings while it compiles, so readers that start together wait 2 s for each other.
+Never bypassing (1f57a65f) gave 2.3-9.2 reads and 421,000-537,000 failed checks instead of 400,000-411,000, beside other changes, and was removed.
+Counts were a wrong guess: a segment that they use was read once, and one that they do not use six times. Not examined: hedged store reads, and a loader's reads that bridge cached pages.
 
 `SlowPeerDetector` is gone. A FILL request is a `HedgedCall`, and leaves a silent loader after 2 s. One reader with slow data reads now costs its peers' misses 2 s, and forwarded checks 3 s, where the detector took 0.4-1 s.
 
@@ -56,6 +58,20 @@ In `ThrottledFleet`, 24 readers with 1,200 misses/s share 2,400 reads/s:
 | --- | --- | --- | --- | --- |
 | Misses lost in 10 s, four seeds, within about 30 | 103-309 | up to 75 | up to 20 | up to 22 |
 | Prefetches, thousands | 22.5 | 22.1 | 22.0 | 22.0 |
+
+## Results
+
+`rack` with 100 GET/s a reader, seeds 6420-6425, with the token cost and while readers never bypassed each other. Three of the six runs had a busy host.
+
+| | Three runs | Target |
+| --- | --- | --- |
+| Restart of all: last failure, s after the last port | 13, 12, 11 | 10 |
+| Misses and failures under 1%, s | 19, 18, 17 | 30 |
+| First start: second of the last failure, six runs | 9-13 (10-20 before) | 15 |
+| A zone leaves and returns: failed checks; rise of misses, and in the worst 10 s | 0; 0.24, 0.24, 0.28; 0.27, 0.28, 0.34 | 0; 0.3 |
+| Rolling restart, of which 50 s cover two readers | 0; misses stay at 0.49-0.50% | 0; 0.3 |
+
+A reader with its own share was once ready beside cold peers, and half of the checks that it received failed. It now waits for them too.
 
 ## Size
 

@@ -102,18 +102,15 @@ final class FillTransport implements PeerTransport, AutoCloseable {
     var requestContext =
         RequestContext.of(
             Deadline.after(TIMEOUT), isCheck ? RequestClass.CHECK : RequestClass.BACKGROUND);
-    if (fill.request.mayLoad() && isStartingTogether(peer)) {
-      // The planner replaces a loader that has stopped, and the cache repeats a refused read.
-      return endpoint
-          .send(fill, TIMEOUT)
-          .whenComplete((_, _) -> fill.detachDestination())
-          .exceptionally(failure -> {
-            throw new RoostException(
-                ErrorCode.OVERLOADED, "reader " + peer.id() + " is starting", failure);
-          });
-    }
+    // The attempt stays in flight while the fallback waits.
+    HedgedCall.Fallback<Integer> fallback =
+        fill.request.mayLoad() && isStartingTogether(peer)
+            ? _ ->
+                new CompletableFuture<Integer>()
+                    .completeOnTimeout(0, HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+            : _ -> completedFuture(0);
     var call =
-        new HedgedCall<Integer, Integer>(context, fill, requestContext, _ -> completedFuture(0)) {
+        new HedgedCall<Integer, Integer>(context, fill, requestContext, fallback) {
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return null;
@@ -132,7 +129,12 @@ final class FillTransport implements PeerTransport, AutoCloseable {
               .orTimeout(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
               .handle((_, failure) -> failure != null && call.startHedge(Scope.ALL));
     }
-    return call.whenComplete((_, _) -> fill.detachDestination());
+    // A peer without the store has read nothing, so leaving it adds no load and needs no token.
+    return call.whenComplete((_, _) -> fill.detachDestination())
+        .exceptionallyCompose(failure ->
+            RoostException.from(failure).getCode() == ErrorCode.STORE_UNAVAILABLE
+                ? completedFuture(0)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Readers that start together miss pings while they compile, and each would load for itself. */

@@ -278,7 +278,7 @@ final class MemberStateMachine extends StateMachine {
       hasPlan = plan.assignment().target().topology().getMemberCount() > 0;
       rates.acceptPlan(plan);
     }
-    if (isServing() && warmTopologyId != 0) {
+    if (state == MemberState.JOINING && isServing() && warmTopologyId != 0 && !hasColdPeer()) {
       advanceState(MemberState.ACTIVE);
     } else if (state == MemberState.JOINING && planCountInState == 1) {
       // The planner's next tick admits this reader.
@@ -325,6 +325,12 @@ final class MemberStateMachine extends StateMachine {
 
   private Assignment getAssignment() {
     return localAssignment.getAssignment();
+  }
+
+  /** The checks that this reader would forward to such a peer could fail. */
+  private boolean hasColdPeer() {
+    return getAssignment().serving().topology().getMembers().stream()
+        .anyMatch(member -> !member.equals(self) && localAssignment.isCold(member));
   }
 
   private boolean isServing() {

@@ -88,6 +88,7 @@ final class MemberStateMachineTest {
   private LocalAssignment localAssignment;
   private LoadReport load = LoadReport.EMPTY;
   private LoadProgress progress = new LoadProgress(0, 0, 0);
+  private List<Long> coldIncarnations = List.of();
   private ReportMessage lastReport;
 
   @BeforeEach
@@ -129,6 +130,18 @@ final class MemberStateMachineTest {
     progress = new LoadProgress(0, 1, 1000);
     runTicks(1000);
     assertThat(lastReport.loadingSegments()).isEmpty();
+  }
+
+  @Test
+  void isNotReadyWhileAServingPeerIsCold() {
+    coldIncarnations = List.of(SELF.incarnation(), PEER.incarnation());
+    runTicks(2000);
+    assertThat(lastReport.status().warmTopologyId()).isEqualTo(TOPOLOGY.getId());
+    assertThat(driver.isJoined()).isFalse();
+
+    coldIncarnations = List.of(SELF.incarnation());
+    runTicks(1000);
+    assertThat(driver.isJoined()).isTrue();
   }
 
   @Test
@@ -257,7 +270,8 @@ final class MemberStateMachineTest {
         Registration peer, ReportMessage report, Assignment known) {
       lastReport = report;
       return reportError == null
-          ? completedFuture(new PlanMessage(assignment, 1, 1, List.of(), List.of(), List.of()))
+          ? completedFuture(
+              new PlanMessage(assignment, 1, 1, List.of(), List.of(), coldIncarnations))
           : CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
     }
 
