@@ -176,11 +176,22 @@ public final class AdmissionController {
     }
     AdmissionQueue queue = readsStore ? share.storeReads : readCount > 0 ? share.diskReads : probes;
     long byteCount = readCount > 0 ? READ_BYTES * work : Math.min(work, LARGE_PROBE_COUNT);
-    return attachHeap(
-        queue.requestAdmission(
-            context.client(),
-            new QueueRequest(byteCount, work, getMaxDelayNanos(context.deadline()))),
-        heap);
+    long maxDelayNanos = getMaxDelayNanos(context.deadline());
+    if (context.requestClass() == RequestClass.BATCH) {
+      maxDelayNanos = alignDelayLimit(maxDelayNanos, System.currentTimeMillis());
+    }
+    var request = new QueueRequest(byteCount, work, maxDelayNanos);
+    return attachHeap(queue.requestAdmission(context.client(), request), heap);
+  }
+
+  /**
+   * Returns a limit that falls as fast as a queue drains, and rises at the same wall-clock instants
+   * on all readers. Full queues then all admit the batches that arrive just after those instants.
+   * Otherwise each reader would admit its parts of different batches, and few would finish.
+   */
+  static long alignDelayLimit(long maxDelayNanos, long nowMillis) {
+    long phaseNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis) % (MAX_DELAY_NANOS / 4);
+    return Math.max(maxDelayNanos / 2, maxDelayNanos - phaseNanos);
   }
 
   /** Uses no dependent stage, which would give each refusal a stack trace. */
