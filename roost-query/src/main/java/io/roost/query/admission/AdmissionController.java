@@ -176,22 +176,17 @@ public final class AdmissionController {
     }
     AdmissionQueue queue = readsStore ? share.storeReads : readCount > 0 ? share.diskReads : probes;
     long byteCount = readCount > 0 ? READ_BYTES * work : Math.min(work, LARGE_PROBE_COUNT);
-    long maxDelayNanos = getMaxDelayNanos(context.deadline());
-    if (context.requestClass() == RequestClass.BATCH) {
-      maxDelayNanos = alignDelayLimit(maxDelayNanos, System.currentTimeMillis());
-    }
-    var request = new QueueRequest(byteCount, work, maxDelayNanos);
+    var request = new QueueRequest(byteCount, work, getMaxDelayNanos(context.deadline()));
     return attachHeap(queue.requestAdmission(context.client(), request), heap);
   }
 
   /**
-   * Returns a limit that falls as fast as a queue drains, and rises at the same wall-clock instants
-   * on all readers. Full queues then all admit the batches that arrive just after those instants.
-   * Otherwise each reader would admit its parts of different batches, and few would finish.
+   * Returns the delay limit of a batch in an overload. It follows the wall clock, so all readers
+   * prefer the same batches. Otherwise each would admit its parts of other ones, and few finish.
    */
-  static long alignDelayLimit(long maxDelayNanos, long nowMillis) {
-    long phaseNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis) % (MAX_DELAY_NANOS / 4);
-    return Math.max(maxDelayNanos / 2, maxDelayNanos - phaseNanos);
+  private static long alignDelayLimit(long maxDelayNanos) {
+    long phaseNanos = System.currentTimeMillis() * 1_000_000 % CHECK_OVERLOAD_DELAY_NANOS;
+    return (long) ((double) maxDelayNanos * (double) phaseNanos / CHECK_OVERLOAD_DELAY_NANOS);
   }
 
   /** Uses no dependent stage, which would give each refusal a stack trace. */
@@ -263,7 +258,7 @@ public final class AdmissionController {
         new AdmissionQueue(
             storeReads,
             STORE_READS_PER_SECOND,
-            isCheck ? CHECK_OVERLOAD_DELAY_NANOS : Long.MAX_VALUE,
+            isCheck ? limit -> Math.min(limit, CHECK_OVERLOAD_DELAY_NANOS) : AdmissionController::alignDelayLimit,
             windowSetter,
             nanoClock,
             TICK_EXECUTOR),
@@ -274,6 +269,6 @@ public final class AdmissionController {
 
   private AdmissionQueue createQueue(Budget budget, double workPerSecond) {
     return new AdmissionQueue(
-        budget, workPerSecond, Long.MAX_VALUE, _ -> {}, nanoClock, TICK_EXECUTOR);
+        budget, workPerSecond, limit -> limit, _ -> {}, nanoClock, TICK_EXECUTOR);
   }
 }

@@ -1,5 +1,6 @@
 package io.roost.query.admission;
 
+import java.util.function.LongUnaryOperator;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import java.util.Comparator;
@@ -45,7 +46,7 @@ public final class AdmissionQueue {
       CompletableFuture<Reservation> result) {}
 
   private final Budget budget;
-  private final long overloadDelayNanos;
+  private final LongUnaryOperator overloadLimit;
   private final DoubleConsumer rateListener;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
@@ -73,20 +74,20 @@ public final class AdmissionQueue {
    * Creates a queue that is the only user of {@code budget}.
    *
    * @param workPerSecond the estimate until there has been a backlog
-   * @param overloadDelayNanos the delay limit from an overflow until the queue is empty again
+   * @param overloadLimit lowers the delay limit of arrivals, from an overflow until the queue is empty again
    * @param rateListener receives each later estimate, and may change the budget's limit
    * @param tickExecutor runs each task after a delay of a few milliseconds
    */
   AdmissionQueue(
       Budget budget,
       double workPerSecond,
-      long overloadDelayNanos,
+      LongUnaryOperator overloadLimit,
       DoubleConsumer rateListener,
       LongSupplier nanoClock,
       Executor tickExecutor) {
     this.budget = budget;
     this.workPerSecond = workPerSecond;
-    this.overloadDelayNanos = overloadDelayNanos;
+    this.overloadLimit = overloadLimit;
     this.rateListener = rateListener;
     this.nanoClock = nanoClock;
     this.tickExecutor = tickExecutor;
@@ -134,11 +135,11 @@ public final class AdmissionQueue {
         Math.min((double) waitingWork, (tag - virtualTime) * flowsByClient.size());
     long delayNanos = (long) (precedingWork / workPerSecond * 1e9);
     if (delayNanos
-        <= (isOverloaded ? Math.min(maxDelayNanos, overloadDelayNanos) : maxDelayNanos)) {
+        <= (isOverloaded ? overloadLimit.applyAsLong(maxDelayNanos) : maxDelayNanos)) {
       return null;
     }
     // One caller's short deadline is no overload.
-    isOverloaded |= delayNanos > 2 * (double) overloadDelayNanos;
+    isOverloaded |= delayNanos > RATE_SECONDS * 1e9 / 2;
     if (sharedRefusal == null) {
       // The queue lasts that long, so an earlier retry adds nothing to the goodput.
       int delayMillis = (int) (Math.min(delayNanos, maxDelayNanos) / 1_000_000);

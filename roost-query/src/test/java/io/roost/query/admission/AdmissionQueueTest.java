@@ -22,7 +22,7 @@ class AdmissionQueueTest {
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600);
   private final AdmissionQueue queue =
-      new AdmissionQueue(budget, 1e5, Long.MAX_VALUE, _ -> {}, () -> nowNanos, ticks::add);
+      new AdmissionQueue(budget, 1e5, limit -> limit, _ -> {}, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first").resultNow();
 
   @Test
@@ -118,7 +118,7 @@ class AdmissionQueueTest {
   @Test
   void shortensItsDelayLimitFromAnOverflowUntilItIsEmpty() {
     var shortened =
-        new AdmissionQueue(new Budget("reads", 1), 1, SECOND, _ -> {}, () -> 0, ticks::add);
+        new AdmissionQueue(new Budget("reads", 1), 1, _ -> SECOND, _ -> {}, () -> 0, ticks::add);
     var request = new QueueRequest(1, 1, 10 * SECOND);
     Supplier<List<CompletableFuture<Reservation>>> requestFour =
         () -> Stream.generate(() -> shortened.requestAdmission("a", request)).limit(4).toList();
