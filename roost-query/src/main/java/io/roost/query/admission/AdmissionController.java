@@ -181,12 +181,14 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns the delay limit of a batch in an overload. It follows the wall clock, so all readers
-   * prefer the same batches. Otherwise each would admit its parts of other ones, and few finish.
+   * Returns the delay limit of a batch in an overload. It is long only in the first {@code
+   * servedShare} of each period of the wall clock, so that all readers prefer the same batches.
+   * Otherwise each would admit its parts of different ones, and few batches would finish.
    */
-  private static long alignDelayLimit(long maxDelayNanos) {
-    long phaseNanos = System.currentTimeMillis() * 1_000_000 % CHECK_OVERLOAD_DELAY_NANOS;
-    return (long) ((double) maxDelayNanos * (double) phaseNanos / CHECK_OVERLOAD_DELAY_NANOS);
+  private static long alignDelayLimit(long maxDelayNanos, double servedShare) {
+    long periodMillis = TimeUnit.NANOSECONDS.toMillis(CHECK_OVERLOAD_DELAY_NANOS);
+    double phase = (double) (System.currentTimeMillis() % periodMillis) / (double) periodMillis;
+    return phase < servedShare ? 2 * maxDelayNanos : maxDelayNanos / 8;
   }
 
   /** Uses no dependent stage, which would give each refusal a stack trace. */
@@ -258,7 +260,9 @@ public final class AdmissionController {
         new AdmissionQueue(
             storeReads,
             STORE_READS_PER_SECOND,
-            isCheck ? limit -> Math.min(limit, CHECK_OVERLOAD_DELAY_NANOS) : AdmissionController::alignDelayLimit,
+            isCheck
+                ? (limit, _) -> Math.min(limit, CHECK_OVERLOAD_DELAY_NANOS)
+                : AdmissionController::alignDelayLimit,
             windowSetter,
             nanoClock,
             TICK_EXECUTOR),
@@ -269,6 +273,6 @@ public final class AdmissionController {
 
   private AdmissionQueue createQueue(Budget budget, double workPerSecond) {
     return new AdmissionQueue(
-        budget, workPerSecond, limit -> limit, _ -> {}, nanoClock, TICK_EXECUTOR);
+        budget, workPerSecond, (limit, _) -> limit, _ -> {}, nanoClock, TICK_EXECUTOR);
   }
 }

@@ -1,6 +1,5 @@
 package io.roost.query.admission;
 
-import java.util.function.LongUnaryOperator;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import java.util.Comparator;
@@ -31,6 +30,12 @@ public final class AdmissionQueue {
   /** The time constant of {@link #workPerSecond}, which counts only time with a backlog. */
   private static final double RATE_SECONDS = 1;
 
+  /** Sets the predicted delay that arrivals may have, from an overflow until the queue is empty. */
+  interface OverloadLimit {
+    /** {@code servedShare} is the rate of the work that ends over that of the work that arrives. */
+    long getDelayNanos(long maxDelayNanos, double servedShare);
+  }
+
   /** The state of a client that has requests waiting. */
   private static final class Flow {
     double lastTag;
@@ -46,7 +51,7 @@ public final class AdmissionQueue {
       CompletableFuture<Reservation> result) {}
 
   private final Budget budget;
-  private final LongUnaryOperator overloadLimit;
+  private final OverloadLimit overloadLimit;
   private final DoubleConsumer rateListener;
   private final LongSupplier nanoClock;
   private final Executor tickExecutor;
@@ -62,6 +67,8 @@ public final class AdmissionQueue {
   private long waitingWork;
   private double workPerSecond;
   private long measuredNanos;
+  private double offeredWorkPerSecond;
+  private long offeredNanos;
   private boolean isTickScheduled;
 
   /** Whether the queue has overflowed since it was last empty. */
@@ -74,14 +81,13 @@ public final class AdmissionQueue {
    * Creates a queue that is the only user of {@code budget}.
    *
    * @param workPerSecond the estimate until there has been a backlog
-   * @param overloadLimit lowers the delay limit of arrivals, from an overflow until the queue is empty again
    * @param rateListener receives each later estimate, and may change the budget's limit
    * @param tickExecutor runs each task after a delay of a few milliseconds
    */
   AdmissionQueue(
       Budget budget,
       double workPerSecond,
-      LongUnaryOperator overloadLimit,
+      OverloadLimit overloadLimit,
       DoubleConsumer rateListener,
       LongSupplier nanoClock,
       Executor tickExecutor) {
@@ -90,6 +96,7 @@ public final class AdmissionQueue {
     this.overloadLimit = overloadLimit;
     this.rateListener = rateListener;
     this.nanoClock = nanoClock;
+    this.offeredNanos = nanoClock.getAsLong();
     this.tickExecutor = tickExecutor;
     budget.setReleaseListener(this::dispatchWaiters);
   }
@@ -101,6 +108,9 @@ public final class AdmissionQueue {
   public CompletableFuture<Reservation> requestAdmission(Object client, QueueRequest request) {
     Waiter waiter;
     synchronized (this) {
+      long nowNanos = nanoClock.getAsLong();
+      offeredWorkPerSecond = addWork(offeredWorkPerSecond, nowNanos - offeredNanos, request.work());
+      offeredNanos = nowNanos;
       double tag = getTag(client, request.work());
       boolean isFirst = waiters.isEmpty() || tag < waiters.first().tag;
       Reservation reservation = isFirst ? tryAdmit(client, request, tag) : null;
@@ -135,7 +145,9 @@ public final class AdmissionQueue {
         Math.min((double) waitingWork, (tag - virtualTime) * flowsByClient.size());
     long delayNanos = (long) (precedingWork / workPerSecond * 1e9);
     if (delayNanos
-        <= (isOverloaded ? overloadLimit.applyAsLong(maxDelayNanos) : maxDelayNanos)) {
+        <= (isOverloaded
+            ? overloadLimit.getDelayNanos(maxDelayNanos, workPerSecond / offeredWorkPerSecond)
+            : maxDelayNanos)) {
       return null;
     }
     // One caller's short deadline is no overload.
@@ -198,11 +210,14 @@ public final class AdmissionQueue {
   private synchronized void recordEnd(long work) {
     if (!waiters.isEmpty()) {
       long nowNanos = nanoClock.getAsLong();
-      workPerSecond *= Math.exp((measuredNanos - nowNanos) / 1e9 / RATE_SECONDS);
-      workPerSecond += work / RATE_SECONDS;
+      workPerSecond = addWork(workPerSecond, nowNanos - measuredNanos, work);
       measuredNanos = nowNanos;
       rateListener.accept(workPerSecond);
     }
+  }
+
+  private static double addWork(double workPerSecond, long elapsedNanos, long work) {
+    return workPerSecond * Math.exp(-elapsedNanos / 1e9 / RATE_SECONDS) + work / RATE_SECONDS;
   }
 
   private void addWaiter(Waiter waiter) {

@@ -22,7 +22,7 @@ class AdmissionQueueTest {
   private final Queue<Runnable> ticks = new ArrayDeque<>();
   private final Budget budget = new Budget("batches", 1600);
   private final AdmissionQueue queue =
-      new AdmissionQueue(budget, 1e5, limit -> limit, _ -> {}, () -> nowNanos, ticks::add);
+      new AdmissionQueue(budget, 1e5, (limit, _) -> limit, _ -> {}, () -> nowNanos, ticks::add);
   private final Reservation running = requestLarge("first").resultNow();
 
   @Test
@@ -118,7 +118,8 @@ class AdmissionQueueTest {
   @Test
   void shortensItsDelayLimitFromAnOverflowUntilItIsEmpty() {
     var shortened =
-        new AdmissionQueue(new Budget("reads", 1), 1, _ -> SECOND, _ -> {}, () -> 0, ticks::add);
+        new AdmissionQueue(
+            new Budget("reads", 1), 1, (_, _) -> SECOND, _ -> {}, () -> 0, ticks::add);
     var request = new QueueRequest(1, 1, 10 * SECOND);
     Supplier<List<CompletableFuture<Reservation>>> requestFour =
         () -> Stream.generate(() -> shortened.requestAdmission("a", request)).limit(4).toList();
@@ -129,6 +130,28 @@ class AdmissionQueueTest {
 
     requests.forEach(each -> each.resultNow().close());
     assertThat(requestFour.get()).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void reportsTheServedShareOfAnOverload() {
+    double[] servedShare = {0};
+    AdmissionQueue.OverloadLimit limit =
+        (_, share) -> {
+          servedShare[0] = share;
+          return SECOND;
+        };
+    var overloaded =
+        new AdmissionQueue(new Budget("reads", 1), 1, limit, _ -> {}, () -> nowNanos, ticks::add);
+    Queue<Reservation> admitted = new ArrayDeque<>();
+    for (int round = 0; round < 1000; round++) {
+      for (int i = 0; i < 5; i++) {
+        var request = new QueueRequest(1, 1, 2 * SECOND);
+        var _ = overloaded.requestAdmission("a", request).thenAccept(admitted::add);
+      }
+      nowNanos += SECOND / 100;
+      admitted.remove().close();
+    }
+    assertThat(servedShare[0]).isBetween(0.19, 0.21);
   }
 
   /** Each smaller request arrives before its predecessor ends. */
