@@ -194,7 +194,8 @@ public final class AssignmentPlanner {
   private void spreadLoad(double maxLoad) {
     for (HotSegment segment : hotSegments.values()) {
       var byName = new SegmentRule(false, countReplicas(segment, false, maxLoad));
-      var byRange = new SegmentRule(true, countReplicas(segment, true, 2 * maxLoad));
+      // The table spreads slots evenly, so they may be hotter than hashed partitions.
+      var byRange = new SegmentRule(true, countReplicas(segment, true, 4 * maxLoad));
       boolean isByRange =
           topology.getScheme().isLocal(segment.getLayout())
               || (segment.object().length() > MAX_ALL_READERS_BYTES / 2
