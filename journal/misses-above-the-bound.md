@@ -38,6 +38,15 @@ Ratios below are (misses - 0.05 points) / bound in seconds 30 to 40, as median, 
 **The bound is right.** A cache that sees only 35 s of probes, and rates each segment by its posterior mean under the true prior, misses up to about 15% more than the bound
 in the 13 seeds that then looked limited by learning.
 
+**Real readers agree.** These are the three worst seeds with up to three readers, in seconds 30 to 90, one run each on three busy cores. Expressions used `XOR`, so that every operand is probed.
+The three worst of all have 10 to 12 readers, which only saturated those cores. Checks of recent ids on two real readers missed 0.87%, where 0.69% is possible; that was 1.28%.
+
+| Seed | Simulated | Real | Bound |
+| --- | ---: | ---: | ---: |
+| 322 | 0.91% | 0.91% | 0.22% |
+| 331 | 0.40% | 0.43% | 0.07% |
+| 119 | 0.77% | 0.86% | 0.42% |
+
 ## Left open
 
 The remaining violations have a cache that hot data just fills. The bound treats the fleet's bytes as one pool, but one more slot or 1 MiB partition is
@@ -55,7 +64,9 @@ partition, and optional copies of smaller segments had used the budget. So copie
 | 0.1 | 1.38 | 1.57 | 14 |
 | 0.7 over the square root of the fleet's size | 1.49 | 1.40 | 12 |
 
-With 0.7, six of 500 general seeds still exceeded 1.5, so it is 0.35, and one does, at 1.51.
+With 0.7, six of 500 general seeds still exceeded 1.5, so it is 0.35, and one does, at 1.51. That cost the hot band a little, where 16 MiB caches have no room for all those copies:
+the worst of 20 seeds has 1.50 with 24 readers, and the worst of six 1.53 with 200. Three seeds with 1,000 readers had 1.36 to 1.40, before slots were allowed to be twice as hot.
+Tables that 0cd6bf2 built by joins had 7, 27 and 48 times the mean under such a band, and 1.04 to 1.06 after one balancing (calculated from the table).
 
 Balancing the table by load instead of by slots per level of load was rejected: a member with one hot slot fewer would get most of the cold ones, which lie at the cache's edge.
 
