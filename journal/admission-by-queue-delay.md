@@ -36,6 +36,21 @@ Two one-core readers, cold single checks, store reads a second. One run each on 
 - **That the event loop needs no protection from admitted work.** On one core it competes with the compiler, the collector, the cache thread and the carriers, and got 0.13 cores.
   It now reports a round of over 20 ms, and for 250 ms only 64 reads run. Lowering the other threads' priority was not tried.
 
+## Split batches
+
+A client splits a batch by replica, and each reader admits its part alone. At 96 cold batches a second, two one-core readers finished a fifth of the parts, and so about a twenty-fifth of the batches.
+The parts share no id, but they arrive together, so the wall clock can stand for a common priority. Readers whose clocks differ by much of the period of 250 ms lose the gain. Batches a second, on busy cores:
+
+| Rule during an overload | Runs |
+| --- | --- |
+| None | 4.4, 4.4 |
+| The delay limit falls by 0.5 s in each half second (a0913783) | 3.2, 3.6 |
+| It rises from 0 to all of it in each period (82d1d5e4) | 2.8, 3.0 |
+| It is long only in the share of each period that equals the served share of the work (c76aa6fc, kept) | 8.1, 16.5 |
+
+The first two failed, probably because batches that share reads end together, so a queue's length swings by more than those limits did. One early run of b56caad4 got 15.4 without any rule, after 12 s at 30 batches a second:
+a large window shares more reads, and so serves a larger share. The variation between runs is therefore large, and the comparison needs repeating on idle cores.
+
 ## Overload of a two-core reader
 
 One reader of 512 MiB, 1.5 GB of cold data, four open-loop Java clients, and another client with 200 cached checks a second, which shares a core with the store. One run each of 657812a0, at load average 22-34.
