@@ -32,8 +32,8 @@ idle time, and dropped 19 of 23 rules (seed 35).
 ## Limits that moved
 
 2a11dcff had 8 s for a shutdown and three shares for one reader's movement, both as expected failures. When they became required, they got 10 s and four shares, which the code meets.
-The first values remain as `SHUTDOWN_TARGET` and `MOVEMENT_TARGET`. The first sweep of 500 seeds also failed seed 129, which moved 6.1 shares, and seed 368, which failed 5,021 checks
-while one of two readers drained. Seed 129's fix also moved the baseline of movement from the serving to the target topology. Fleets of two stay an expected failure.
+The first sweep of 500 seeds also failed seed 129, which moved 6.1 shares, and seed 368, which failed 5,021 checks
+while one of two readers drained. Seed 129's fix also moved the baseline of movement from the serving to the target topology.
 
 A later check found the raised movement limit unnecessary, and three shares are required again. A departure and a return move two shares at most; the excess came from slots that were
 balanced by load during the fault. That now waits, and a reader [gets its slots back](tenants-by-range.md#slots-return-with-their-reader). The target is the right baseline, since a handover in progress is no effect of the fault.
@@ -47,7 +47,13 @@ Shares of the applicable seeds in that sweep. The causes are hypotheses unless a
 | `STEADY_MISSES` | 205 of 277, and later 31 | [Measured](misses-above-the-bound.md): hot data just fills the caches, and their shares differ by a few percent |
 | `HANDOVER_MISSES` | 53 of 80 | The caches are full, so the remaining readers have no room for a leaving reader's share |
 | `LOAD_BALANCE` | 24 of 500, and later 1, at 1.51 | Hashing gives one reader many partitions that are each too small for another replica |
-| `TWO_READER_FAILURES` | Seed 368, where the behaviour of 0cd6bf2 fails 5,327 checks | The remaining reader misses 45% of 1,010 checks/s with 207 reads/s, and the returning one waits 15 s beside it |
-| `SHUTDOWN_TARGET` | 19 of 24 above, by up to 0.4 s | Not analysed |
 
-The store's read queue, admission, hedging, batches and disks are still modelled or absent, so the simulation says nothing about overload.
+`HANDOVER_MISSES` now subtracts what an ideal cache with the same steady misses loses with the absent readers' capacity. Without that, 46 of 80 seeds still fail, by up to 37 points.
+With it, 3 fail at 7ada688c, by up to 3.7. The allowance is an estimate and not a bound: the median seed is 0.07 points below it.
+
+Two-reader drains and the shutdown of 8 s are required again (38a2d346). Besides [the handover fixes](restart-and-handover.md), the model changed: a fill waited 6 s for a loader that had exited,
+each reader had a fixed share of the store's rate, and a refused miss failed at once after waiting up to 5 s. Now the real read queue refuses it sooner, and the client retries for 5 s.
+
+`READY_MISSES` ties readiness to misses. With [the early readiness](ready-before-admission.md) put back, it fails 7 of 24 restarts, at up to 272 misses a second; the worst without is 17.5.
+
+Admission, hedging, batches and disks are still modelled or absent, so the simulation says little about overload.

@@ -23,3 +23,5 @@ over 1.1 s, and it was read once. With three stalled replicas the slowest took 1
 
 **Cost.** A reader with slow fills sends one to three one-byte GETs a second. A store that lacks bandwidth can get a further reader's
 requests for each second that a query waits. At 300 kB/s per connection, six readers read a new version 2.0 and 5.5 times, against 2.0 and 3.5 with one bypass.
+
+**Later.** 1deeb879 deleted `SlowPeerDetector` and its tests. [A slow loader is now left after a fixed time](restart-and-handover.md#who-reads-the-store).

@@ -32,7 +32,8 @@ A log of six readers suggested that callers leave a loader that misses pings whi
 Never bypassing (1f57a65f) gave 2.3-9.2 reads and 421,000-537,000 failed checks instead of 400,000-411,000, beside other changes, and was removed.
 Counts were a wrong guess: a segment that they use was read once, and one that they do not use six times. Not examined: hedged store reads, and a loader's reads that bridge cached pages.
 
-`SlowPeerDetector` is gone. A FILL request is a `HedgedCall`, and leaves a silent loader after 2 s. One reader with slow data reads now costs its peers' misses 2 s, and forwarded checks 3 s, where the detector took 0.4-1 s.
+`SlowPeerDetector` is gone. A FILL request is a `HedgedCall`, and leaves a silent loader after 2 s. One reader with slow data reads now costs its peers' fills 2 s, where the detector took 0.4-1 s.
+A forwarded check first waits 3 s for that reader's store timeout, so it can miss a deadline of 5 s.
 
 ## Ready at once, or only when warm
 
@@ -76,4 +77,4 @@ A reader with its own share was once ready beside cold peers, and half of the ch
 ## Size
 
 The machines returned actions and took events, which wrote each call three times, and [once lost them](planner-lost-its-actions.md). The simulation injects the interfaces anyway, so they now call those directly (6978b3bb).
-Their timeouts are multiples of one value, in ticks. That did not bring the package back to its size at 0cd6bf2.
+Their timeouts are multiples of one value, in ticks. That did not bring `reader.fleet` back to its size at 0cd6bf2: it has 3,572 lines against 2,698, and 19 constants of time against 29.

@@ -28,6 +28,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PeerFillTest {
   private static final int ID_COUNT = 400_000;
@@ -64,8 +66,9 @@ final class PeerFillTest {
     }
   }
 
-  @Test
-  void aReaderLeavesALoaderWhoseReadHangs() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderLeavesAPeerWhoseReadHangs(boolean isForwardedCheck) throws Exception {
     var storeAvailability = new CompletableFuture<Boolean>();
     try (var fleet = new ReaderFleet()) {
       List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
@@ -91,11 +94,17 @@ final class PeerFillTest {
             }
           };
       try {
-        fills
-            .getPageSource()
-            .readDirectory(new DirectoryRequest(version, true, Priority.CHECK))
-            .join()
-            .close();
+        if (isForwardedCheck) {
+          var api = new DocumentedApi(caller, "");
+          assertThat(api.getJson("/v1/contains?id=2&q=even", 200).get("member").asBoolean())
+              .isTrue();
+        } else {
+          fills
+              .getPageSource()
+              .readDirectory(new DirectoryRequest(version, true, Priority.CHECK))
+              .join()
+              .close();
+        }
       } finally {
         storeAvailability.complete(true);
       }
