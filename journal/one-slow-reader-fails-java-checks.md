@@ -31,3 +31,7 @@ With two slow readers of four, 10-23% of cold single checks fail (33-50% on 11b5
 reaches the second slow reader, whose own probes fail, so it does not hedge. No fix was attempted: the client would have to hedge acknowledged checks or
 retry on two readers at once, and both multiply the requests to a store that is slow for every reader.
 `HedgedCallTest.expectedFailureReachesAHealthyReaderPastTwoWithStalledReads` shows the client's part.
+
+## Later
+
+1deeb879 deleted `SlowPeerDetector` in favour of deadlines and hedged fills. That is a regression for this fault: a check that is forwarded to a reader whose data reads hang takes about 5 s instead of 0.4-1 s.
