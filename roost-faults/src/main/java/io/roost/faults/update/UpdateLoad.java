@@ -122,6 +122,7 @@ public final class UpdateLoad {
                 }
               }));
     }
+    sequences.getFirst().sendCombinableRequests();
   }
 
   /** Records the final policies and histories. */

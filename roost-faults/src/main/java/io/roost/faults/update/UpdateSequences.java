@@ -29,6 +29,7 @@ final class UpdateSequences {
   private static final List<LoadKind> RANDOM_KINDS =
       List.of(ADD, ADD, ADD, REMOVE, REMOVE, REMOVE, REPLACE, QUERY, ROLLBACK);
   private static final int RANDOM_CALL_COUNT = 8;
+  private static final int COMBINABLE_PAIR_COUNT = 8;
 
   private static final Duration ORDERED_REQUEST_INTERVAL = Duration.ofMillis(30);
 
@@ -148,6 +149,20 @@ final class UpdateSequences {
     }
     updates.add(caller.createUpdate(caller.chooseItem(List.of(REMOVE, ROLLBACK))));
     updates.add(caller.createUpdate(ADD));
+    sendWithoutWaiting(updates);
+  }
+
+  /** No addition names the removed id, so a version can combine both kinds without a conflict. */
+  void sendCombinableRequests() throws IOException, InterruptedException {
+    List<Update> updates = new ArrayList<>();
+    for (int index = 0; index < COMBINABLE_PAIR_COUNT; index++) {
+      updates.add(caller.createUpdate(ADD, Set.of()));
+      updates.add(caller.createUpdate(REMOVE, Set.of(SHARED_IDS.getFirst())));
+    }
+    sendWithoutWaiting(updates);
+  }
+
+  private void sendWithoutWaiting(List<Update> updates) throws IOException, InterruptedException {
     int writerIndex = caller.chooseWriterIndex();
     List<HttpUpdateConnection> connections = new ArrayList<>();
     while (connections.size() < updates.size()) {
