@@ -38,3 +38,6 @@ assumption, and `docs/resp.md` names the safe ones. The Predis and phpredis case
 **GLIDE** could not connect at all, because `INFO` had no `role:master`. It has one now.
 
 **Tests.** `RedisClientFaultTest` and `SlowClientTest.aCloseWithUnsentRepliesIsAReset`.
+
+**node-redis 5.12.5 is not safe either.** One trial for each length had passed, until a CI run failed with `:1\r` and a reset. Against a mock server, the next `SMISMEMBER` then returned one value
+instead of three in 24 of 5,519 trials, and never after a shorter cut. node-redis 6.4.0 was right in all 11,455 such trials, and ioredis in 76. The other libraries still have one trial for each length and run.

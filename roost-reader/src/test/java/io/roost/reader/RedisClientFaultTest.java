@@ -45,6 +45,9 @@ class RedisClientFaultTest {
           "php client.php phpredis-pipeline", 1,
           "php client.php predis", 1);
 
+  /** Also listed as unsafe, but only a race shows it. */
+  private static final String RARELY_UNSAFE_LIBRARY = "node client.js redis5";
+
   private static ReaderFleet fleet;
   private static HostPort address;
 
@@ -83,6 +86,7 @@ class RedisClientFaultTest {
     return Stream.concat(
         RedisLibraries.listLibraries().stream()
             .filter(library -> !UNSAFE_REPLY_LENGTHS.containsKey(library))
+            .filter(library -> !library.equals(RARELY_UNSAFE_LIBRARY))
             .flatMap(library ->
                 Stream.of(
                     Arguments.of(library, Ending.CLOSE), Arguments.of(library, Ending.RESET))),

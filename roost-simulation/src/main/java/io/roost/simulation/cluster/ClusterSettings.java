@@ -23,7 +23,7 @@ public record ClusterSettings(
     double readsPerSecond) {
   public static final int DEFAULT_REAL_CACHE_COUNT = 24;
 
-  boolean hasModelledCaches() {
+  public boolean hasModelledCaches() {
     return readerCount > realCacheCount;
   }
 

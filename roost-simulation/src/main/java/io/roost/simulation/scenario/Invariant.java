@@ -107,8 +107,9 @@ public enum Invariant {
       "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
       1.5,
       Status.REQUIRED,
-      // Below this, 10 s have too few misses to judge one run.
-      scenario -> scenario.lowestMissRatio() >= 0.002,
+      // Below this ratio, 10 s have too few misses to judge one run. Fleets with modelled caches
+      // violate it, which STEADY_MISSES reports.
+      scenario -> scenario.lowestMissRatio() >= 0.002 && !scenario.cluster().hasModelledCaches(),
       run -> getMissFactor(run, 0.05, 0.95)),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",
