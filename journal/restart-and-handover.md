@@ -78,3 +78,9 @@ A reader with its own share was once ready beside cold peers, and half of the ch
 
 The machines returned actions and took events, which wrote each call three times, and [once lost them](planner-lost-its-actions.md). The simulation injects the interfaces anyway, so they now call those directly (6978b3bb).
 Their timeouts are multiples of one value, in ticks. That did not bring `reader.fleet` back to its size at 0cd6bf2: it has 3,572 lines against 2,698, and 19 constants of time against 29.
+
+## What a review found weaker
+
+- The simulated client's retries have no budget and no growing backoff, count an answer after the deadline as a success, and count a failure about 5 s late. So `HANDOVER_FAILURES` is looser than before, and the two-reader drain is not shown to be fixed.
+- `HANDOVER_MISSES` subtracts an estimate of the lost capacity, which cut its failing seeds from 46 to 3 of 80. The original definition should return beside it.
+- The model notices a paused loader within 100 ms, where real readers take 0.1-1.5 s.
