@@ -35,7 +35,7 @@ I did not find out whether the disk or the in-memory store's lock limits it. `--
 ## Release 0cd6bf2
 
 The product, its client and its publisher were those of 0cd6bf2, and the benchmark that of e26dfa09.
-[Benchmarks](../docs/benchmarks.md#peak-target) has the three runs at the full rate. The host was contended in the first.
+[Benchmarks](../docs/benchmarks.md#peak-target) has the three runs at the full rate, with `--warm-up 90 --duration 180 --echo-duration 6` and seeds 911-913. The host was contended in the first.
 A fourth had `--seed 914 --rate 40000 --warm-up 90 --duration 150 --scenario rolling-restart:2@125 --scenario kill:zone@200+40`.
 No check failed after its warm-up, and 3.3% did in it.
 
@@ -58,6 +58,53 @@ and the machine was nearly saturated: the clients' I/O threads took 3-6 cores, t
 Unanswered calls probably cause that collector load. The readers' 246 µs alone would need over 40 cores at the full rate, unless batching lowers it.
 But the driver has not been shown to carry the full rate against a fleet that keeps up. The idle echo's p99 of 3.1-3.7 ms, measured while new readers
 compile and fill their disks, is a third of the target. `dense` has not been run, so the echo is untested above 95,000 requests/s.
+
+## Commit 092be7a8
+
+This is the first measurement after the control plane, batches, placement and the disk tier were rebuilt. **It is a regression**, which I have not bisected.
+The runs shared one idle 32-core VM and one `--data-directory`, with `--warm-up 90 --echo-duration 6`. All nine disk caches shared the VM's disk. No answer was wrong or stale.
+
+| | Seed 922 | 924 | 923 |
+| --- | ---: | ---: | ---: |
+| Options | `--duration 220 --scenario rolling-restart@245` | `--duration 180 --writers 2` | Those of seed 914 above: 40,000 checks/s |
+| Failed checks in the warm-up, and after it | 94%, 97% | 95%, 96% | 8.6%, 19% |
+| Verified checks, millions | 2.4 | 2.2 | 8.8 |
+| Misses, and store reads, per check | 13%, 0.18% | 18%, 0.23% | 34%, 0.30% |
+| Requests between readers, per call | 0.02 | 0.03 | 0.03 |
+| Cores of the readers, and of the drivers | 14.8, 12.0 | 14.4, 11.8 | 16.8, 3.9 |
+| Cores of the readers' collector threads, seconds 100-110 | 5.7 | 5.3 | 6.1 |
+| p99 of the driver's scheduling lag, ms | 778 | 2,007 | 1.35 |
+| p99 of the echo under load, ms | 573 | 819 | 3.9 |
+| Store GET/s, by minute | 2,200-2,600 | 2,500-3,200 | 1,400-4,500 |
+| Disk caches at second 120, GiB | 7.3 | 9.8 | 24.5 |
+
+At the full rate the fleet never leaves its cold start, and the p99 of every phase is infinite. Sampled errors were the driver's own limit of 500,000 unanswered calls, and a full
+`checks_store_reads` budget. Most checks probably never reached a reader, so the ratios per check and call in those two columns understate the cost.
+The driver is still unproven at the full rate, and these runs say nothing about the cost of writers, apart from their 0.9 cores.
+
+| Phase at 40,000 checks/s | Seconds | p99 of the worst 10 s, ms | p99 of singles | Of batches | Misses | Store reads | Failed |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Steady | 25 | 138 | 114 | 108 | 0.93% | 0.05% | 0 |
+| Campaign starts | 9 | 114 | 117 | 114 | 1.4% | 0.03% | 0 |
+| Two readers restart in turn, through the publish peak and the burst | 112 | inf | inf | inf | 41% | 0.35% | 1,215,574 |
+
+The restart delayed the loss of the zone to the last 3 s, so that fault is unmeasured. Failures were 0.3% in seconds 120-180 and 40% in 180-240, which contain the burst.
+The run is invalid: one reader had exited at its end. I did not keep its log, so I cannot tell a crash from an effect of the late kill.
+
+Two more runs were profiled with JFR and ended without a report: seed 921 at the full rate, from second 70, and seed 925 at 40,000 checks/s, in seconds 70-80.
+In the latter, p50 was 0.78 ms and p99 72 ms, and 24% of the checks took over 10 ms, with 0.42% misses.
+
+| Likely bottleneck | Measured | Guessed |
+| --- | --- | --- |
+| The readers' garbage collector | It takes a third of their CPU time at either rate. At 40,000 checks/s, 57 MB of a 112 MiB heap are live, a cycle takes 180 ms to free 25 MB, and a reader allocates 54 MB/s. There were 198 cycles in 90 s, none degenerated. | Allocation stalls cause the slow checks that misses cannot explain. |
+| Metadata on the heap | One reader has a million objects, with 21,000 `CachedVersion`s, 53,000 `SegmentVersion`s, 27,000 `DiskObject`s, 125,000 strings and 22 MB of byte and int arrays. | Placement by range raises the number of segments that a reader holds. |
+| Signing each GET | `GetSigner.signHead` has 42% of the allocation samples (by count, not bytes) and 9% of the CPU samples, the most of any method. `HttpConnection.sendRequest` has another 12% of the allocation samples. | The cache of signatures misses, because a fill reads each small object once. |
+| Slow restarts | Two readers took 112 s, against 79 s on 0cd6bf2, and misses rose to 41%. | The survivors' memory does not hold the hot data of the slots that they take over. |
+| Disk timeouts | 9-11 warnings a run of a disk `TIMEOUT`, whose limit for a check is 50 ms. The device averaged 0.1-0.8 ms a read in seconds 100-110. | The delay is in the reader, and sends reads to the store. |
+| The client under overload | `ReaderConnection.cancel`, `reportUnresponsive` and `copyPendingCalls` have 22% of the driver's CPU samples, and its collector takes 3.9 cores. | Work that grows with the pending calls prevents recovery. |
+
+Forwarding, the first bottleneck of 0cd6bf2, is gone: 0.03 requests a call instead of 2.8 at 40,000 checks/s. But the readers' CPU time per check rose from 246 to 369 µs, restarts included.
+Start with that rate: it shows the collector's cost and the failing restart while the driver still keeps up.
 
 ## Writers starve the fleet after their start
 
