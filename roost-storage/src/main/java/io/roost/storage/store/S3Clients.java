@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -115,7 +116,7 @@ final class S3Clients {
     if (!SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
       if (proxies.selectProxy(bucketUrl) == null) {
-        var signer = new GetSigner(bucketUrl, region, credentials);
+        var signer = new GetSigner(bucketUrl, region, credentials, InstantSource.system());
         rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }
     }

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -219,7 +220,7 @@ class RangeClientTest {
                 url,
                 new StoreTls(location, url),
                 addresses,
-                new GetSigner(url, Region.US_EAST_1, credentials),
+                new GetSigner(url, Region.US_EAST_1, credentials, InstantSource.system()),
                 1,
                 requestTimeout);
         RangeResponse response = client.openRange("key", 0, 4, false)) {
