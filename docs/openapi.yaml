@@ -687,7 +687,7 @@ components:
       name: q
       in: query
       required: true
-      description: An expression, such as `vip AND eu-residents EXCLUDING opted-out`.
+      description: An expression, such as `vip AND BUCKET(spring, 0, 4999) EXCLUDING opted-out`.
       schema: {type: string, maxLength: 65535}
     id:
       name: id

@@ -8,7 +8,11 @@ from typing import NamedTuple
 from ._process_local import ProcessLocal
 
 _SEGMENT_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]*")
-_OPERAND = re.compile(rf"(?P<name>{_SEGMENT_NAME.pattern})(?P<constraints>\s*@[^\s()]*)?")
+BUCKET_OPERAND = r"(?i:BUCKET)\s*\([^)]*\)"
+"""Precedes the pattern of a name, because a salt may equal a segment name."""
+_OPERAND = re.compile(
+    rf"{BUCKET_OPERAND}|(?P<name>{_SEGMENT_NAME.pattern})(?P<constraints>\s*@[^\s()]*)?"
+)
 _UNPINNED_CONSTRAINTS = re.compile(r"(@(>=[^@]*|latest))*", re.IGNORECASE)
 _BARE_MINIMUM = re.compile(r"@>=([0-9]+)")
 _TAG = re.compile(r"[0-9a-f]{16}")
@@ -133,7 +137,7 @@ def require_versions(expression: str, minimums: SavedVersions) -> str:
 
 
 def _is_unpinned(operand: re.Match[str]) -> bool:
-    return bool(_UNPINNED_CONSTRAINTS.fullmatch(operand["constraints"] or ""))
+    return bool(operand["name"] and _UNPINNED_CONSTRAINTS.fullmatch(operand["constraints"] or ""))
 
 
 def _combine_tags(versions: Mapping[str, int], tags: Mapping[str, str]) -> dict[str, SavedVersion]:

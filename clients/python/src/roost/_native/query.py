@@ -5,6 +5,7 @@ import struct
 from typing import TYPE_CHECKING, NamedTuple
 
 from .._versions import (
+    BUCKET_OPERAND,
     LastSeenVersions,
     SavedVersion,
     SavedVersions,
@@ -16,8 +17,8 @@ from . import frames
 if TYPE_CHECKING:
     from .router import Route
 
-_KNOWN_SYNTAX = re.compile(r"[A-Za-z0-9._:@>=~() \t\r\n-]*")
-_NAME = re.compile(r"([^\s()@]+)[^\s()]*")
+_KNOWN_SYNTAX = re.compile(r"[A-Za-z0-9._:@>=~(), \t\r\n-]*")
+_NAME = re.compile(rf"{BUCKET_OPERAND}|([^\s()@]+)[^\s()]*")
 _KEYWORDS = ("AND", "XOR", "OR", "EXCLUDING")
 _VERSION_LENGTH = 17
 _NO_MINIMUM = [SavedVersion(0)]
@@ -37,7 +38,7 @@ class Expression:
     def __init__(self, text: str) -> None:
         self.text = text
         self.has_known_syntax = bool(_KNOWN_SYNTAX.fullmatch(text))
-        tokens = _NAME.findall(text)
+        tokens = filter(None, _NAME.findall(text))
         self.names = list(dict.fromkeys(name for name in tokens if name.upper() not in _KEYWORDS))
         self.unpinned_names = list_unpinned_names(text) if "@" in text else self.names
         self.layouts: tuple[int, ...] = ()

@@ -1,5 +1,6 @@
 package io.roost.bitmap;
 
+import io.roost.bitmap.SetExpression.Condition;
 import io.roost.bitmap.SetExpression.Operand;
 import io.roost.bitmap.SetExpression.Operation;
 import java.io.IOException;
@@ -11,20 +12,27 @@ import java.util.List;
 /**
  * Evaluates a whole expression one chunk at a time, reading its operands in place.
  *
- * <p>For each chunk key, bind every operand and then ask for the count or the result. An operand
- * starts empty and keeps its binding until it is set again. Nothing is allocated after
+ * <p>For each chunk, set its key, bind every operand and then ask for the count or the result. An
+ * operand starts empty and keeps its binding until it is set again. Nothing is allocated after
  * construction, which takes 16 KiB per level of nesting. Not thread-safe.
  */
 public final class ChunkEvaluator {
   private final BoundContainer[] containers;
   private final List<EvaluationNode.Scratch> scratchByDepth = new ArrayList<>();
+  private final ConditionNode.Candidates candidates;
   private final EvaluationNode root;
 
   /** Compiles {@code expression}, whose operand indexes must be below {@code operandCount}. */
   public ChunkEvaluator(SetExpression expression, int operandCount) {
     containers = new BoundContainer[operandCount];
     Arrays.setAll(containers, _ -> new BoundContainer());
+    candidates = new ConditionNode.Candidates(containers);
     root = compileNode(expression, 0);
+  }
+
+  /** Starts the chunk {@code key}. Only an expression with a {@link Condition} needs this call. */
+  public void setKey(int key) {
+    candidates.startChunk(key);
   }
 
   /** Binds an operand to a chunk of the verified page at {@code pageOffset} in {@code memory}. */
@@ -93,6 +101,7 @@ public final class ChunkEvaluator {
         }
         yield new OperandNode(scratch, containers[index]);
       }
+      case Condition(var predicate) -> new ConditionNode(scratch, predicate, candidates);
       case Operation operation -> compileOperation(operation, scratch, depth + 1);
     };
   }

@@ -11,7 +11,8 @@ package io.roost.bitmap;
  * active at a time. The methods here go through the scratch words; {@link OperandNode} overrides
  * them to read its container in place.
  */
-abstract sealed class EvaluationNode permits OperandNode, IntersectionNode, UnionNode {
+abstract sealed class EvaluationNode
+    permits OperandNode, ConditionNode, IntersectionNode, UnionNode {
   static final class Scratch {
     final long[] words = new long[Chunks.WORD_COUNT];
     final char[] values = new char[Chunks.MAX_ARRAY_CARDINALITY];

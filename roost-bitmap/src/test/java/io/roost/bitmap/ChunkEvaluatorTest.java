@@ -152,6 +152,7 @@ class ChunkEvaluatorTest {
       SetExpression expression, List<RoaringBitmap> sets) {
     return switch (expression) {
       case Operand(int index) -> sets.get(index);
+      case SetExpression.Condition _ -> throw new IllegalArgumentException("not generated");
       case Operation(var operator, var operands) ->
           operands.stream()
               .map(operand -> evaluateWithRoaring(operand, sets))

@@ -30,10 +30,12 @@ public final class Expression {
   /** Membership is not known yet. */
   public static final byte UNKNOWN = 2;
 
-  private static final Pattern WORD_WITH_CONSTRAINTS = Pattern.compile("([\\w.:-]+)([^\\s()]*)");
+  /** A BUCKET operand matches without groups, because its salt may equal a segment name. */
+  private static final Pattern WORD_WITH_CONSTRAINTS =
+      Pattern.compile("(?i:BUCKET)\\s*\\([^)]*\\)|([\\w.:-]+)([^\\s()]*)");
 
   /** A node of the syntax tree. */
-  public sealed interface Node {}
+  public sealed interface Node permits Operand, BucketRange, Operation {}
 
   /** A reference to the segment with the given index. */
   public record Operand(int segmentIndex) implements Node {}
@@ -59,8 +61,10 @@ public final class Expression {
   private final String text;
   private final Node root;
   private final Segment[] segments;
+  private final List<BucketRange> bucketRanges;
 
-  Expression(String text, Node root, List<Segment> segments) {
+  Expression(String text, Node root, List<Segment> segments, List<BucketRange> bucketRanges) {
+    this.bucketRanges = List.copyOf(bucketRanges);
     this.text = text;
     this.root = root;
     this.segments = segments.toArray(new Segment[0]);
@@ -83,6 +87,16 @@ public final class Expression {
   /** Returns the number of distinct segments. */
   public int getSegmentCount() {
     return segments.length;
+  }
+
+  /** Returns the number of distinct segments plus the number of BUCKET operands. */
+  public int getOperandCount() {
+    return segments.length + bucketRanges.size();
+  }
+
+  /** Returns the index of a BUCKET operand. These indexes follow those of the segments. */
+  public int getOperandIndex(BucketRange range) {
+    return segments.length + bucketRanges.indexOf(range);
   }
 
   public String getSegment(int segmentIndex) {
@@ -139,25 +153,28 @@ public final class Expression {
   }
 
   /**
-   * Evaluates membership in three-valued logic.
+   * Evaluates the membership of {@code id} in three-valued logic.
    *
    * @param values {@link #FALSE}, {@link #TRUE} or {@link #UNKNOWN} by segment index
    */
-  public byte evaluate(byte[] values) {
-    return evaluateNode(root, values);
+  public byte evaluate(byte[] values, int id) {
+    return evaluateNode(root, values, id);
   }
 
-  private static byte evaluateNode(Node node, byte[] values) {
+  private static byte evaluateNode(Node node, byte[] values, int id) {
+    if (node instanceof BucketRange range) {
+      return range.contains(id) ? TRUE : FALSE;
+    }
     return node instanceof Operand operand
         ? values[operand.segmentIndex()]
-        : evaluateOperation((Operation) node, values);
+        : evaluateOperation((Operation) node, values, id);
   }
 
-  private static byte evaluateOperation(Operation operation, byte[] values) {
+  private static byte evaluateOperation(Operation operation, byte[] values, int id) {
     List<Node> operands = operation.operands();
-    byte result = evaluateNode(operands.get(0), values);
+    byte result = evaluateNode(operands.get(0), values, id);
     for (int i = 1; i < operands.size(); i++) {
-      byte right = evaluateNode(operands.get(i), values);
+      byte right = evaluateNode(operands.get(i), values, id);
       result = applyOperator(operation.operator(), result, right);
     }
     return result;

@@ -10,6 +10,8 @@ import io.roost.protocol.Expression.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,14 +23,20 @@ import java.util.stream.Stream;
  * xor       = and {XOR and}
  * and       = primary {AND primary}
  * primary   = "(" exclusion ")" | name {"@" ("latest" | ["&gt;="] number ["~" tag])}
+ *           | BUCKET "(" salt "," number "," number ")"
  * </pre>
  */
 final class ExpressionParser {
   private static final String WHITESPACE = " \t\r\n";
   private static final String DELIMITERS = WHITESPACE + "()";
+  private static final Pattern BUCKET_ARGUMENTS =
+      Pattern.compile(
+          "\\(_([A-Za-z0-9][\\w.:-]{0,127})_,_([\\w.+-]+)_,_([\\w.+-]+)_\\)"
+              .replace("_", "[" + WHITESPACE + "]*"));
 
   private final String text;
   private final List<Segment> segments = new ArrayList<>();
+  private final List<BucketRange> bucketRanges = new ArrayList<>();
 
   /** The current token, which is empty at the end of the text. */
   private String token = "";
@@ -51,7 +59,25 @@ final class ExpressionParser {
     if (!token.isEmpty()) {
       throw createSyntaxError("AND, XOR, OR or EXCLUDING");
     }
-    return new Expression(text, root, segments);
+    if (!bucketRanges.isEmpty() && !isBounded(root)) {
+      throw createError(
+          "no segment bounds the result of %s; write 'segment AND BUCKET(salt, first, last)'"
+              .formatted(quoteValue(text)));
+    }
+    return new Expression(text, root, segments, bucketRanges);
+  }
+
+  /** Returns whether every id of {@code node} is in a segment, whatever its bucket. */
+  private static boolean isBounded(Node node) {
+    if (!(node instanceof Operation operation)) {
+      return node instanceof Operand;
+    }
+    List<Node> operands = operation.operands();
+    return switch (operation.operator()) {
+      case AND -> operands.stream().anyMatch(ExpressionParser::isBounded);
+      case OR, XOR -> operands.stream().allMatch(ExpressionParser::isBounded);
+      case EXCLUDING -> isBounded(operands.get(0));
+    };
   }
 
   private Node parseExclusion() {
@@ -118,13 +144,34 @@ final class ExpressionParser {
     if (++operandCount > Expression.MAX_OPERANDS) {
       throw createError("expression has more than " + Expression.MAX_OPERANDS + " operands");
     }
-    var operand = new Operand(addSegment(parseSegment(token)));
-    boolean isNegation = token.equalsIgnoreCase("NOT");
+    String word = token;
     readToken();
-    if (isNegation && !isOperandMissing()) {
+    // BUCKET is no keyword: without the parenthesis, it is a segment's name.
+    if (token.equals("(") && word.equalsIgnoreCase("BUCKET")) {
+      return parseBucketRange();
+    }
+    var operand = new Operand(addSegment(parseSegment(word)));
+    if (word.equalsIgnoreCase("NOT") && !isOperandMissing()) {
       throw createError("there is no NOT operator; write 'a EXCLUDING b' for 'a AND NOT b'");
     }
     return operand;
+  }
+
+  private BucketRange parseBucketRange() {
+    Matcher arguments = BUCKET_ARGUMENTS.matcher(text).region(tokenOffset, text.length());
+    if (!arguments.lookingAt()) {
+      throw createError(
+          "expected BUCKET(salt, first, last), where salt has the syntax of a segment name, got %s"
+              .formatted(quoteValue("BUCKET" + text.substring(tokenOffset))));
+    }
+    int maxBucket = BucketRange.BUCKET_COUNT - 1;
+    int first = (int) Arguments.parseDecimal("BUCKET's first", arguments.group(2), 0, maxBucket);
+    int last = (int) Arguments.parseDecimal("BUCKET's last", arguments.group(3), first, maxBucket);
+    BucketRange range = BucketRange.create(arguments.group(1), first, last);
+    bucketRanges.add(range);
+    token = arguments.group();
+    readToken();
+    return range;
   }
 
   private boolean isOperandMissing() {

@@ -70,7 +70,7 @@ class ExpressionTest {
       }
       int included = values[0] | (values[1] ^ (values[2] & values[3]));
       int expected = included & ~values[4] & ~(values[5] & values[0]);
-      assertThat((int) expression.evaluate(values)).as("bits %d", bits).isEqualTo(expected);
+      assertThat((int) expression.evaluate(values, 0)).as("bits %d", bits).isEqualTo(expected);
     }
   }
 
@@ -82,11 +82,11 @@ class ExpressionTest {
       for (byte known : new byte[] {FALSE, TRUE, UNKNOWN}) {
         byte[] values = {known, known};
         values[unknownIndex] = FALSE;
-        byte ifFalse = expression.evaluate(values);
+        byte ifFalse = expression.evaluate(values, 0);
         values[unknownIndex] = TRUE;
-        byte ifTrue = expression.evaluate(values);
+        byte ifTrue = expression.evaluate(values, 0);
         values[unknownIndex] = UNKNOWN;
-        assertThat(expression.evaluate(values)).isEqualTo(ifFalse == ifTrue ? ifTrue : UNKNOWN);
+        assertThat(expression.evaluate(values, 0)).isEqualTo(ifFalse == ifTrue ? ifTrue : UNKNOWN);
       }
     }
   }

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Timeout;
 class ForwardingTest {
   private static final int SEGMENT_COUNT = 16;
   private static final String PARITY =
-      IntStream.range(0, SEGMENT_COUNT).mapToObj(bit -> "bit" + bit).collect(joining(" XOR "));
+      IntStream.range(0, SEGMENT_COUNT).mapToObj(bit -> "bit" + bit).collect(joining(" XOR "))
+          + " XOR bit0 AND BUCKET(x, 0, 4999) XOR bit0 AND BUCKET(x, 5000, 9999) XOR bit0";
 
   @Test
   void sendsEachPeerOneRequestAndFailsOverWithAllItsOperands() {

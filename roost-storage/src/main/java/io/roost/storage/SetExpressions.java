@@ -2,6 +2,7 @@ package io.roost.storage;
 
 import io.roost.bitmap.SetExpression;
 import io.roost.bitmap.SetOperator;
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 
 /** Converts parsed expressions to the input of the bitmap evaluator. */
@@ -11,6 +12,7 @@ public final class SetExpressions {
   public static SetExpression convertNode(Expression.Node node) {
     return switch (node) {
       case Expression.Operand(int index) -> new SetExpression.Operand(index);
+      case BucketRange range -> new SetExpression.Condition(range::contains);
       case Expression.Operation(var operator, var operands) ->
           new SetExpression.Operation(
               SetOperator.valueOf(operator.name()),

@@ -132,6 +132,7 @@ final class StoreQuery implements IdSource {
     long[] words = new long[Chunks.WORD_COUNT];
     char[] values = new char[Chunks.MAX_ARRAY_CARDINALITY];
     for (int key = firstKey; key < endKey; key++) {
+      evaluator.setKey(key);
       for (int index = 0; index < operands.size(); index++) {
         operands.get(index).bindChunk(evaluator, index, key);
       }

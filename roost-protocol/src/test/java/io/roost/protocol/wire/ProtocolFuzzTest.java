@@ -41,7 +41,7 @@ class ProtocolFuzzTest {
       for (int i = 0; i < expression.getSegmentCount(); i++) {
         assertThat(expression.getSegment(i)).matches("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
       }
-      assertThat(expression.evaluate(new byte[expression.getSegmentCount()])).isZero();
+      assertThat(expression.evaluate(new byte[expression.getSegmentCount()], 0)).isZero();
     } catch (RoostException error) {
       assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
       assertThat(error.getMessage()).isPrintable();

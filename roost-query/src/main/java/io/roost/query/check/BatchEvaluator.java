@@ -68,18 +68,18 @@ public final class BatchEvaluator {
       int[] ids,
       int idCount,
       boolean mayForward) {
-    int segmentCount = prepared.getExpression().getSegmentCount();
+    int operandCount = prepared.getExpression().getOperandCount();
     ResolvedVersions versions;
     try {
       versions = engine.resolver.tryResolve(prepared, requested);
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (versions == null || !tryReserveCells(idCount, segmentCount)) {
+    if (versions == null || !tryReserveCells(idCount, operandCount)) {
       return engine.check(
           context.get(), prepared, requested, Arrays.copyOf(ids, idCount), mayForward);
     }
-    if (evaluateIds(prepared.getPlan(), versions, ids, idCount)) {
+    if (evaluateIds(prepared, versions, ids, idCount)) {
       lastVersions = versions;
       return null;
     }
@@ -102,12 +102,12 @@ public final class BatchEvaluator {
       RequestedVersions requested,
       int[] ids,
       long[] cellWords) {
-    int segmentCount = prepared.getExpression().getSegmentCount();
-    int wordCount = OperandCells.getLength(segmentCount, ids.length);
+    int operandCount = prepared.getExpression().getOperandCount();
+    int wordCount = OperandCells.getLength(operandCount, ids.length);
     Arguments.checkRange("the number of cell words", cellWords.length, wordCount, wordCount);
-    var partCells = new OperandCells(segmentCount, ids.length, cellWords);
+    var partCells = new OperandCells(operandCount, ids.length, cellWords);
     ResolvedVersions versions = tryResolve(prepared, requested);
-    if (versions == null || !tryReserveCells(ids.length, segmentCount)) {
+    if (versions == null || !tryReserveCells(ids.length, operandCount)) {
       return Cancellation.composeStages(
           engine.resolveVersions(context, prepared, requested, ids.length, false),
           resolved ->
@@ -177,8 +177,9 @@ public final class BatchEvaluator {
       int end,
       byte[] results) {
     for (int count; start < end; start += count) {
-      count = Math.min(end - start, MAX_SLICE_CELL_COUNT / versions.getSegmentCount());
-      probeCells(prepared.getPlan(), versions, ids, start, count, false);
+      count =
+          Math.min(end - start, MAX_SLICE_CELL_COUNT / prepared.getExpression().getOperandCount());
+      probeCells(prepared, versions, ids, start, count, false);
       cells.evaluateRows(prepared.getPlan(), results, start);
     }
   }
@@ -220,27 +221,35 @@ public final class BatchEvaluator {
     }
   }
 
-  private boolean tryReserveCells(int idCount, int segmentCount) {
-    int cellCount = idCount < CellProber.MIN_STAGED_ID_COUNT ? 0 : idCount * segmentCount;
+  private boolean tryReserveCells(int idCount, int operandCount) {
+    int cellCount = idCount < CellProber.MIN_STAGED_ID_COUNT ? 0 : idCount * operandCount;
     boolean isReserved = cellCount <= remainingCellCount;
     remainingCellCount -= isReserved ? cellCount : 0;
     return isReserved;
   }
 
   /** Returns whether the cache decides every id. If not, {@link #cells} has what is known. */
-  private boolean evaluateIds(PlanNode plan, ResolvedVersions versions, int[] ids, int count) {
+  private boolean evaluateIds(
+      PreparedExpression prepared, ResolvedVersions versions, int[] ids, int count) {
+    PlanNode plan = prepared.getPlan();
     if (count == 1 && plan.kind == PlanNode.Kind.OPERAND) {
       members[0] = engine.cache.probe(versions.getVersion(0), ids[0]);
       cells.reset(1, 1);
       return members[0] != Expression.UNKNOWN;
     }
-    probeCells(plan, versions, ids, 0, count, count > 1);
+    probeCells(prepared, versions, ids, 0, count, count > 1);
     return cells.evaluateRows(plan, members);
   }
 
   private void probeCells(
-      PlanNode plan, ResolvedVersions versions, int[] ids, int start, int count, boolean isBatch) {
-    cells.reset(versions.getSegmentCount(), count);
-    prober.probeCells(plan, versions, ids, start, cells, 0, cells.getWordCount(), isBatch);
+      PreparedExpression prepared,
+      ResolvedVersions versions,
+      int[] ids,
+      int start,
+      int count,
+      boolean isBatch) {
+    cells.reset(prepared.getExpression().getOperandCount(), count);
+    prober.probeCells(
+        prepared.getPlan(), versions, ids, start, cells, 0, cells.getWordCount(), isBatch);
   }
 }

@@ -6,6 +6,7 @@ import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.cache.BatchProber;
 import io.roost.cache.SegmentCache;
+import io.roost.protocol.BucketRange;
 import io.roost.query.plan.PlanNode;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.storage.SegmentVersion;
@@ -29,6 +30,9 @@ final class CellProber {
 
   /** All threads share a plan, so checks of few ids update it only once in this many. */
   private static final int OBSERVATION_ID_COUNT = 16;
+
+  /** This many hashes of a BUCKET operand cost as much as the cheapest probe. */
+  private static final int HASHES_PER_PROBE = 8;
 
   private static final VarHandle RESULT_WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -100,12 +104,17 @@ final class CellProber {
       OperandCells cells,
       int stackOffset,
       int rowCount) {
+    if (node.bucketRange != null) {
+      computeBuckets(node.bucketRange, node.operandIndex, ids, cells, stackOffset);
+      totalCost += isObserving ? Math.ceilDiv(rowCount, HASHES_PER_PROBE) : 0;
+      return;
+    }
     if (node.kind == PlanNode.Kind.OPERAND) {
-      SegmentVersion version = versions.getVersion(node.segmentIndex);
+      SegmentVersion version = versions.getVersion(node.operandIndex);
       int probeCount =
           rowCount < MIN_STAGED_ID_COUNT
-              ? probeSingly(version, node.segmentIndex, ids, cells, stackOffset)
-              : probeTogether(version, node.segmentIndex, ids, cells, stackOffset);
+              ? probeSingly(version, node.operandIndex, ids, cells, stackOffset)
+              : probeTogether(version, node.operandIndex, ids, cells, stackOffset);
       totalCost += isObserving ? (long) probeCount * getProbeCost(version.object()) : 0;
       return;
     }
@@ -128,6 +137,19 @@ final class CellProber {
     }
     if (isObserving) {
       node.sortChildren();
+    }
+  }
+
+  private void computeBuckets(
+      BucketRange range, int operandIndex, int[] ids, OperandCells cells, int stackOffset) {
+    for (int i = 0, word = firstWord; i < wordCount; i++, word++) {
+      long missingRows = rowStack[stackOffset + i] & cells.getMissingRows(operandIndex, word);
+      long trueRows = 0;
+      for (long rows = missingRows; rows != 0; rows &= rows - 1) {
+        int bit = Long.numberOfTrailingZeros(rows);
+        trueRows |= (range.contains(ids[idOffset + word * Long.SIZE + bit]) ? 1L : 0L) << bit;
+      }
+      cells.setCells(operandIndex, word, missingRows, trueRows);
     }
   }
 

@@ -176,7 +176,7 @@ public final class CheckEngine {
       ResolvedVersions versions,
       int[] ids,
       boolean mayForward) {
-    var cells = new OperandCells(versions.getSegmentCount(), ids.length);
+    var cells = new OperandCells(prepared.getExpression().getOperandCount(), ids.length);
     return startCheck(
         createRequest(context, prepared, versions, ids, cells, mayForward), CheckRequest::toResult);
   }
@@ -202,8 +202,7 @@ public final class CheckEngine {
       probeWords(new CellProber(cache), request, 0, request.cells().getWordCount());
       return finishCheck(request, finisher);
     }
-    long heapBytes =
-        PendingCheck.estimateBytes(request.versions().getSegmentCount(), request.ids().length);
+    long heapBytes = PendingCheck.estimateBytes(request.getOperandCount(), request.ids().length);
     CompletableFuture<CheckRequest> probing =
         runAdmitted(
             misses.admitWait(
@@ -221,7 +220,7 @@ public final class CheckEngine {
       CheckRequest request, int startWord, CompletableFuture<CheckRequest> result) {
     int wordCount = request.cells().getWordCount();
     int sliceWordCount =
-        BatchEvaluator.MAX_SLICE_CELL_COUNT / Long.SIZE / request.versions().getSegmentCount();
+        BatchEvaluator.MAX_SLICE_CELL_COUNT / Long.SIZE / request.getOperandCount();
     int endWord = Math.min(wordCount, startWord + sliceWordCount);
     batchExecutor.execute(() -> {
       try {
@@ -268,7 +267,7 @@ public final class CheckEngine {
     int segmentCount = expression.getSegmentCount();
     long heapBytes =
         (long) RESOLUTION_BYTES_PER_SEGMENT * segmentCount
-            + PendingCheck.estimateBytes(segmentCount, idCount);
+            + PendingCheck.estimateBytes(expression.getOperandCount(), idCount);
     RequestedVersions retained = requested.copy(segmentCount);
     return runAdmitted(
         misses.admitWait(context, heapBytes, 0, !mayForward),
@@ -312,7 +311,7 @@ public final class CheckEngine {
                 values[i] = members.get(i) ? Expression.TRUE : Expression.FALSE;
               }
               return new Explanation(
-                  versions, expression.evaluate(values) == Expression.TRUE, members);
+                  versions, expression.evaluate(values, id) == Expression.TRUE, members);
             });
     Cancellation.onCancel(explanation, () -> checks.forEach(check -> check.cancel(false)));
     return explanation;

@@ -87,7 +87,7 @@ public final class CheckPart {
 
   /** Sets the check's cells from the peer's. Those that the peer did not need stay missing. */
   void applyReply(long[] replyCells) {
-    var reply = new OperandCells(request.versions().getSegmentCount(), ids.length, replyCells);
+    var reply = new OperandCells(request.getOperandCount(), ids.length, replyCells);
     for (Lookup lookup : lookups) {
       for (int i = 0; i < lookup.getRowCount(); i++) {
         byte value = reply.getCell(lookup.segmentIndex, getPartRow(lookup.getRow(i)));

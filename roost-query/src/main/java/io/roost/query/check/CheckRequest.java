@@ -33,6 +33,10 @@ record CheckRequest(
   }
 
   int getCellCount() {
-    return ids.length * versions.getSegmentCount();
+    return ids.length * getOperandCount();
+  }
+
+  int getOperandCount() {
+    return prepared.getExpression().getOperandCount();
   }
 }

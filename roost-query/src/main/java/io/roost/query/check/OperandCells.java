@@ -6,17 +6,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a check knows of each id in each segment, as bit sets with one row per id. Expressions are
+ * What a check knows of each id in each operand, as bit sets with one row per id. Expressions are
  * evaluated in three-valued logic, 64 rows at a time. Not thread-safe.
  *
  * <p>A cell has a bit for "known" and a bit for its value. An unknown cell is <i>missing</i> if its
  * value bit is clear. Otherwise it is <i>delegated</i>: another reader determines it.
  */
 final class OperandCells {
-  /** For each segment and each 64 rows, the known bits and then the value bits. */
+  /** For each operand and each 64 rows, the known bits and then the value bits. */
   private final long[] words;
 
-  private int segmentCount;
+  private int operandCount;
   private int rowCount;
   private int wordCount;
 
@@ -24,20 +24,20 @@ final class OperandCells {
   private long falseRows;
 
   /** Creates missing cells. */
-  OperandCells(int segmentCount, int rowCount) {
-    this(segmentCount, rowCount, new long[getLength(segmentCount, rowCount)]);
+  OperandCells(int operandCount, int rowCount) {
+    this(operandCount, rowCount, new long[getLength(operandCount, rowCount)]);
   }
 
   /** Wraps {@code words}, which has at least the {@link #getLength} of these counts. */
-  OperandCells(int segmentCount, int rowCount, long[] words) {
-    this.segmentCount = segmentCount;
+  OperandCells(int operandCount, int rowCount, long[] words) {
+    this.operandCount = operandCount;
     this.rowCount = rowCount;
     this.wordCount = getWordCount(rowCount);
     this.words = words;
   }
 
-  static int getLength(int segmentCount, int rowCount) {
-    return 2 * segmentCount * getWordCount(rowCount);
+  static int getLength(int operandCount, int rowCount) {
+    return 2 * operandCount * getWordCount(rowCount);
   }
 
   static int getWordCount(int rowCount) {
@@ -49,16 +49,16 @@ final class OperandCells {
   }
 
   /** Changes the dimensions within the array's length, and makes every cell missing. */
-  void reset(int newSegmentCount, int newRowCount) {
-    segmentCount = newSegmentCount;
+  void reset(int newOperandCount, int newRowCount) {
+    operandCount = newOperandCount;
     rowCount = newRowCount;
     wordCount = getWordCount(rowCount);
-    Arrays.fill(words, 0, 2 * segmentCount * wordCount, 0);
+    Arrays.fill(words, 0, 2 * operandCount * wordCount, 0);
   }
 
   OperandCells copy() {
     return new OperandCells(
-        segmentCount, rowCount, Arrays.copyOf(words, 2 * segmentCount * wordCount));
+        operandCount, rowCount, Arrays.copyOf(words, 2 * operandCount * wordCount));
   }
 
   long[] getWords() {
@@ -67,15 +67,15 @@ final class OperandCells {
 
   /** Returns the cells of the {@code selectedCount} given rows, with each unknown one delegated. */
   OperandCells delegateRows(long[] selectedRows, int selectedCount) {
-    var selection = new OperandCells(segmentCount, selectedCount);
-    for (int segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+    var selection = new OperandCells(operandCount, selectedCount);
+    for (int operandIndex = 0; operandIndex < operandCount; operandIndex++) {
       for (int word = 0, row = 0; row < selectedCount; row += Long.bitCount(selectedRows[word++])) {
-        int index = getIndex(segmentIndex, word);
+        int index = getIndex(operandIndex, word);
         long known = Long.compress(words[index], selectedRows[word]);
         long values = Long.compress(words[index + 1] | ~words[index], selectedRows[word]);
-        selection.setCells(segmentIndex, row >>> 6, known << row, values << row);
+        selection.setCells(operandIndex, row >>> 6, known << row, values << row);
         if ((row & 63) + Long.bitCount(selectedRows[word]) > Long.SIZE) {
-          selection.setCells(segmentIndex, (row >>> 6) + 1, known >>> -row, values >>> -row);
+          selection.setCells(operandIndex, (row >>> 6) + 1, known >>> -row, values >>> -row);
         }
       }
     }
@@ -83,13 +83,13 @@ final class OperandCells {
   }
 
   /** Makes a delegated cell missing. */
-  void setMissing(int segmentIndex, int row) {
-    words[getIndex(segmentIndex, row >>> 6) + 1] &= ~(1L << row);
+  void setMissing(int operandIndex, int row) {
+    words[getIndex(operandIndex, row >>> 6) + 1] &= ~(1L << row);
   }
 
   /** Returns one of {@link Expression}'s truth values. */
-  byte getCell(int segmentIndex, int row) {
-    int index = getIndex(segmentIndex, row >>> 6);
+  byte getCell(int operandIndex, int row) {
+    int index = getIndex(operandIndex, row >>> 6);
     return ((words[index] >>> row) & 1) == 0
         ? Expression.UNKNOWN
         : (byte) ((words[index + 1] >>> row) & 1);
@@ -100,21 +100,21 @@ final class OperandCells {
     return word < wordCount - 1 ? -1 : -1L >>> -rowCount;
   }
 
-  long getMissingRows(int segmentIndex, int word) {
-    int index = getIndex(segmentIndex, word);
+  long getMissingRows(int operandIndex, int word) {
+    int index = getIndex(operandIndex, word);
     return ~(words[index] | words[index + 1]);
   }
 
   /** Sets the known bits and the value bits of missing cells. */
-  void setCells(int segmentIndex, int word, long knownRows, long trueRows) {
-    int index = getIndex(segmentIndex, word);
+  void setCells(int operandIndex, int word, long knownRows, long trueRows) {
+    int index = getIndex(operandIndex, word);
     words[index] |= knownRows;
     words[index + 1] |= trueRows;
   }
 
   /** Sets a missing cell to one of {@link Expression}'s truth values. */
-  void setCell(int segmentIndex, int row, byte value) {
-    setCells(segmentIndex, row >>> 6, (value >> 1 ^ 1L) << row, (value & 1L) << row);
+  void setCell(int operandIndex, int row, byte value) {
+    setCells(operandIndex, row >>> 6, (value >> 1 ^ 1L) << row, (value & 1L) << row);
   }
 
   /** Returns the rows of a word for which {@code node} is known to be false. */
@@ -145,11 +145,11 @@ final class OperandCells {
   }
 
   /**
-   * Returns the missing cells that can still affect their rows, at {@code segmentIndex * wordCount
+   * Returns the missing cells that can still affect their rows, at {@code operandIndex * wordCount
    * + word}.
    */
   long[] findRequiredCells(PlanNode root) {
-    long[] required = new long[segmentCount * wordCount];
+    long[] required = new long[operandCount * wordCount];
     for (int word = 0; word < wordCount; word++) {
       var _ = markRequiredCells(root, word, getRows(word), required);
     }
@@ -169,9 +169,9 @@ final class OperandCells {
   private long markRequiredCells(PlanNode node, int word, long rows, long @Nullable [] required) {
     long markedRows = 0;
     if (node.kind == PlanNode.Kind.OPERAND) {
-      markedRows = rows & getMissingRows(node.segmentIndex, word);
+      markedRows = rows & getMissingRows(node.operandIndex, word);
       if (required != null) {
-        required[node.segmentIndex * wordCount + word] |= markedRows;
+        required[node.operandIndex * wordCount + word] |= markedRows;
       }
       return markedRows;
     }
@@ -190,7 +190,7 @@ final class OperandCells {
     long trueRows;
     long knownRows;
     if (node.kind == PlanNode.Kind.OPERAND) {
-      int index = getIndex(node.segmentIndex, word);
+      int index = getIndex(node.operandIndex, word);
       knownRows = words[index];
       trueRows = knownRows & words[index + 1];
     } else if (node.kind == PlanNode.Kind.AND) {
@@ -216,7 +216,7 @@ final class OperandCells {
     return trueRows;
   }
 
-  private int getIndex(int segmentIndex, int word) {
-    return 2 * (segmentIndex * wordCount + word);
+  private int getIndex(int operandIndex, int word) {
+    return 2 * (operandIndex * wordCount + word);
   }
 }

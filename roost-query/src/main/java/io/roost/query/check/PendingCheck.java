@@ -81,14 +81,14 @@ final class PendingCheck<T> {
     this.cells = request.cells();
     this.plan = request.prepared().getPlan();
     this.finisher = finisher;
-    this.heapBytes = estimateBytes(request.versions().getSegmentCount(), request.ids().length);
+    this.heapBytes = estimateBytes(request.getOperandCount(), request.ids().length);
   }
 
   /** Returns the heap that a check retains apart from its lookups. */
-  static long estimateBytes(int segmentCount, int idCount) {
+  static long estimateBytes(int operandCount, int idCount) {
     return BASE_BYTES
         + (long) Integer.BYTES * idCount
-        + (long) Long.BYTES * OperandCells.getLength(segmentCount, idCount);
+        + (long) Long.BYTES * OperandCells.getLength(operandCount, idCount);
   }
 
   CompletableFuture<T> start() {
@@ -206,8 +206,7 @@ final class PendingCheck<T> {
 
   private void addPeerRequests(Peer peer, List<Lookup> lookups) {
     int maxIdCount = Math.min(request.ids().length, countRows(lookups));
-    if (peer.acceptsParts()
-        && maxIdCount * request.versions().getSegmentCount() <= MAX_PART_CELL_COUNT) {
+    if (peer.acceptsParts() && maxIdCount * request.getOperandCount() <= MAX_PART_CELL_COUNT) {
       peerRequests.add(new PeerRequest(peer, lookups));
     } else {
       lookups.forEach(lookup -> peerRequests.add(new PeerRequest(peer, List.of(lookup))));

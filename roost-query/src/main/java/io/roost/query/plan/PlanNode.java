@@ -1,8 +1,10 @@
 package io.roost.query.plan;
 
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression as operands, conjunctions and exclusive disjunctions, each of which may be negated.
@@ -31,23 +33,31 @@ public final class PlanNode {
   public final Kind kind;
   public final boolean isNegated;
 
-  /** The segment of an {@link Kind#OPERAND}. */
-  public final int segmentIndex;
+  /** The index of an {@link Kind#OPERAND}: a segment's, or {@link #bucketRange}'s. */
+  public final int operandIndex;
+
+  public final @Nullable BucketRange bucketRange;
 
   private volatile PlanNode[] children;
 
   /** The ids that this node has made false per unit of cost, averaged with exponential decay. */
   private float score;
 
-  private PlanNode(Kind kind, boolean isNegated, int segmentIndex, PlanNode[] children) {
+  private PlanNode(
+      Kind kind,
+      boolean isNegated,
+      int operandIndex,
+      @Nullable BucketRange bucketRange,
+      PlanNode[] children) {
     this.kind = kind;
     this.isNegated = isNegated;
-    this.segmentIndex = segmentIndex;
+    this.operandIndex = operandIndex;
+    this.bucketRange = bucketRange;
     this.children = children;
   }
 
   public static PlanNode compile(Expression expression) {
-    return compileNode(expression.getRoot(), false);
+    return compileNode(expression, expression.getRoot(), false);
   }
 
   /** Returns the children in the order of evaluation. The caller must not modify the array. */
@@ -78,21 +88,27 @@ public final class PlanNode {
     }
   }
 
-  private static PlanNode compileNode(Expression.Node node, boolean isNegated) {
+  private static PlanNode compileNode(
+      Expression expression, Expression.Node node, boolean isNegated) {
     return switch (node) {
       case Expression.Operand operand ->
-          new PlanNode(Kind.OPERAND, isNegated, operand.segmentIndex(), NO_CHILDREN);
+          new PlanNode(Kind.OPERAND, isNegated, operand.segmentIndex(), null, NO_CHILDREN);
+      case BucketRange range ->
+          new PlanNode(
+              Kind.OPERAND, isNegated, expression.getOperandIndex(range), range, NO_CHILDREN);
       case Expression.Operation operation ->
           switch (operation.operator()) {
-            case AND -> combineOperands(Kind.AND, isNegated, operation, false, false);
-            case EXCLUDING -> combineOperands(Kind.AND, isNegated, operation, false, true);
-            case OR -> combineOperands(Kind.AND, !isNegated, operation, true, true);
-            case XOR -> combineOperands(Kind.XOR, isNegated, operation, false, false);
+            case AND -> combineOperands(expression, Kind.AND, isNegated, operation, false, false);
+            case EXCLUDING ->
+                combineOperands(expression, Kind.AND, isNegated, operation, false, true);
+            case OR -> combineOperands(expression, Kind.AND, !isNegated, operation, true, true);
+            case XOR -> combineOperands(expression, Kind.XOR, isNegated, operation, false, false);
           };
     };
   }
 
   private static PlanNode combineOperands(
+      Expression expression,
       Kind kind,
       boolean isNegated,
       Expression.Operation operation,
@@ -100,10 +116,11 @@ public final class PlanNode {
       boolean negatesOthers) {
     List<PlanNode> children = new ArrayList<>();
     for (Expression.Node operand : operation.operands()) {
-      PlanNode child = compileNode(operand, children.isEmpty() ? negatesFirst : negatesOthers);
+      PlanNode child =
+          compileNode(expression, operand, children.isEmpty() ? negatesFirst : negatesOthers);
       children.addAll(
           child.kind == kind && !child.isNegated ? List.of(child.children) : List.of(child));
     }
-    return new PlanNode(kind, isNegated, 0, children.toArray(NO_CHILDREN));
+    return new PlanNode(kind, isNegated, 0, null, children.toArray(NO_CHILDREN));
   }
 }

@@ -90,7 +90,9 @@ final class CountPartitioner {
     this.span = span;
     // A single segment is counted from its directory, except at the ends of each range.
     long maxReadCount =
-        query.versions().size() == 1 ? 2L * ranges.size() : ResultEstimate.of(query).maxCount();
+        query.expression().getOperandCount() == 1
+            ? 2L * ranges.size()
+            : ResultEstimate.of(query).maxCount();
     double coveredShare =
         ranges.stream().mapToDouble(range -> range.to() - range.from() + 1.0).sum()
             / (ranges.getLast().to() - ranges.getFirst().from() + 1.0);

@@ -19,6 +19,7 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
+import io.roost.query.TestBuckets;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.Budget;
 import io.roost.query.admission.Price;
@@ -182,8 +183,17 @@ class CheckEngineTest {
       }
     }
     fixture.resolver.pollCatalog();
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 200; i++) {
+      while (i >= 100 && segments.size() < 22) {
+        String text = TestBuckets.generateOperand(random.nextLong());
+        segments.add(
+            new GeneratedExpression(
+                text, TestBuckets.filterIds(text, RoaringBitmap.bitmapOf(universe))));
+      }
       GeneratedExpression expression = generateExpression(random, segments, random.nextInt(5));
+      if (!TestBuckets.isBounded(expression.text)) {
+        continue;
+      }
       int[] ids =
           random
               .ints(1L << random.nextInt(11), 0, universe.length)

@@ -7,6 +7,7 @@ import io.roost.protocol.Ids;
 import io.roost.protocol.Operator;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
+import io.roost.query.TestBuckets;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportFormat;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Compares every operation with RoaringBitmap on random sets, expressions, ranges and caches. */
 class ScanPropertyTest extends ScanFixture {
   private static final int SEGMENT_COUNT = 7;
+  private static final int BUCKET_RANGE_COUNT = 3;
   private static final long REGION_LENGTH = 24L << 16;
 
   /** The regions that hold ids: the start, the sign boundary and the end of the id space. */
@@ -138,7 +140,7 @@ class ScanPropertyTest extends ScanFixture {
 
   private void checkProperty(int caseCount, Property property) throws Exception {
     var segments = new ArrayList<Sample>();
-    for (int i = 0; i < caseCount; i++) {
+    for (int i = 0; i < caseCount * 3 / 2; i++) {
       if (i % 30 == 0) {
         segments.clear();
         while (segments.size() < SEGMENT_COUNT) {
@@ -146,12 +148,23 @@ class ScanPropertyTest extends ScanFixture {
           storage.addSegment(segments.getLast().text(), segments.getLast().ids());
         }
       }
+      while (i >= caseCount && segments.size() < SEGMENT_COUNT + BUCKET_RANGE_COUNT) {
+        var segmentIds = segments.stream().map(Sample::ids).iterator();
+        String text = TestBuckets.generateOperand(random.nextLong());
+        segments.add(new Sample(text, TestBuckets.filterIds(text, RoaringBitmap.or(segmentIds))));
+      }
       double cachedShare = random.nextInt(3) / 2.0;
       double evictedShare = random.nextInt(3) / 10.0;
       var cacheRandom = new Random(random.nextLong());
       storage.isCached = _ -> cacheRandom.nextDouble() < cachedShare;
       storage.isEvicted = _ -> cacheRandom.nextDouble() < evictedShare;
       Sample sample = generateExpression(segments, random.nextInt(4));
+      if (!TestBuckets.isBounded(sample.text())) {
+        sample =
+            new Sample(
+                "s0 AND " + sample.text(),
+                RoaringBitmap.and(segments.getFirst().ids(), sample.ids()));
+      }
       long[] bounds = LongStream.generate(this::chooseId).limit(2).sorted().toArray();
       IdRange range = random.nextBoolean() ? IdRange.ALL : new IdRange(bounds[0], bounds[1]);
       RoaringBitmap expected = sample.ids().clone();

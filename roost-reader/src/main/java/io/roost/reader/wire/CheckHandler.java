@@ -70,7 +70,7 @@ final class CheckHandler {
     RequestedVersions requested = frontEnd.readVersions(prepared);
     frame.readIds(frontEnd.ids, 0);
     if (frame.hasMergedChecks()
-        && idCount * prepared.getExpression().getSegmentCount()
+        && idCount * prepared.getExpression().getOperandCount()
             <= BatchEvaluator.MAX_SLICE_CELL_COUNT) {
       return checkMergedIds(frame, prepared, requested);
     }

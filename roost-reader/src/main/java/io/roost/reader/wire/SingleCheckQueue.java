@@ -16,10 +16,10 @@ import java.util.Arrays;
  * One event loop owns an instance, and empties it before it decodes another connection.
  */
 final class SingleCheckQueue {
-  /** With {@link #MAX_SEGMENT_COUNT}, bounds the replies that are written without back pressure. */
+  /** With {@link #MAX_OPERAND_COUNT}, bounds the replies that are written without back pressure. */
   private static final int MAX_FRAME_COUNT = 128;
 
-  private static final int MAX_SEGMENT_COUNT = 8;
+  private static final int MAX_OPERAND_COUNT = 8;
 
   /** A frame with more merged checks gains nothing from others. A queue with more is full. */
   private static final int MAX_FRAME_ID_COUNT = BatchProber.MAX_ID_COUNT / 2;
@@ -64,7 +64,7 @@ final class SingleCheckQueue {
     return idCount > 0
         && idCount <= (frame.hasMergedChecks() ? MAX_FRAME_ID_COUNT : 1)
         && (frameCount > 0 || input.isReadable())
-        && prepared.getExpression().getSegmentCount() <= MAX_SEGMENT_COUNT;
+        && prepared.getExpression().getOperandCount() <= MAX_OPERAND_COUNT;
   }
 
   boolean isEmpty() {

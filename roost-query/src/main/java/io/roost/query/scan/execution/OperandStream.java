@@ -1,6 +1,7 @@
 package io.roost.query.scan.execution;
 
 import io.roost.bitmap.Page;
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
@@ -72,6 +73,7 @@ public final class OperandStream implements AutoCloseable {
   int findNextKeyBound(Expression.Node node) {
     return switch (node) {
       case Expression.Operand(int index) -> cursors[index].getNextKeyBound();
+      case BucketRange _ -> 0;
       case Expression.Operation(var operator, var nodes) -> {
         int bound = findNextKeyBound(nodes.getFirst());
         for (int i = 1; i < nodes.size(); i++) {

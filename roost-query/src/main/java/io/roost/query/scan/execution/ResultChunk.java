@@ -26,6 +26,7 @@ public final class ResultChunk {
   /** Binds the operands to {@code stream}, which is positioned at {@code newKey}. */
   void bindOperands(int newKey, KeyPlan plan, OperandStream stream) {
     key = newKey;
+    evaluator.setKey(key);
     for (int i = 0; i < operandCount; i++) {
       if (plan.isFull(i, key)) {
         evaluator.setFullOperand(i);

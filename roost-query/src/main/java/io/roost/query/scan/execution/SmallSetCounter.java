@@ -6,6 +6,7 @@ import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.query.scan.plan.ScanOperand;
@@ -94,6 +95,7 @@ public final class SmallSetCounter {
             ? object.cardinality()
             : Integer.MAX_VALUE;
       }
+      case BucketRange _ -> Integer.MAX_VALUE;
       case Expression.Operation(var _, var nodes) -> {
         long idCount = 0;
         for (Expression.Node child : nodes) {

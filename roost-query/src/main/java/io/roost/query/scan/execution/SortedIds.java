@@ -1,5 +1,6 @@
 package io.roost.query.scan.execution;
 
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Operator;
@@ -20,6 +21,7 @@ final class SortedIds {
   static int[] evaluateNode(Expression.Node node, int[][] operands) {
     return switch (node) {
       case Expression.Operand(int index) -> operands[index];
+      case BucketRange _ -> throw new IllegalArgumentException("BUCKET is not a small operand");
       case Expression.Operation(var operator, var nodes) -> evaluateAll(operator, nodes, operands);
     };
   }

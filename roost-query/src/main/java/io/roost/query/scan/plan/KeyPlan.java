@@ -1,6 +1,7 @@
 package io.roost.query.scan.plan;
 
 import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,16 +26,21 @@ public final class KeyPlan {
 
   private final List<Occupancy> operands;
   private final BitSet[] neededKeys;
+  private final BitSet requestedKeys;
   private final BitSet resultKeys;
 
   /** Keys at which at least one leaf of the expression is needed. */
   private final BitSet readKeys = new BitSet();
 
-  /** Keys with several needed leaves or a full operand. Elsewhere the result is the needed leaf. */
+  /**
+   * Keys with several needed leaves, a needed BUCKET or a full operand. Elsewhere the result is the
+   * needed leaf.
+   */
   private final BitSet combinedKeys = new BitSet();
 
   public KeyPlan(Expression.Node root, List<Occupancy> operands, BitSet requestedKeys) {
     this.operands = operands;
+    this.requestedKeys = requestedKeys;
     neededKeys = new BitSet[operands.size()];
     Arrays.setAll(neededKeys, _ -> new BitSet());
     operands.forEach(operand -> combinedKeys.or(operand.fullKeys()));
@@ -82,6 +88,8 @@ public final class KeyPlan {
   private PlannedNode planNode(Expression.Node node) {
     return switch (node) {
       case Expression.Operand(int index) -> new PlannedNode(node, operands.get(index), List.of());
+      case BucketRange _ ->
+          new PlannedNode(node, new Occupancy(requestedKeys, new BitSet()), List.of());
       case Expression.Operation(var operator, var nodes) -> {
         List<PlannedNode> children = nodes.stream().map(this::planNode).toList();
         Occupancy occupancy = children.getFirst().occupancy().copy();
@@ -103,6 +111,8 @@ public final class KeyPlan {
       keys.and(readKeys);
       combinedKeys.or(keys);
       readKeys.or(neededKeys[index]);
+    } else if (planned.node() instanceof BucketRange) {
+      combinedKeys.or(keys);
     }
   }
 }

@@ -2,8 +2,10 @@ package io.roost.query.scan.plan;
 
 import io.roost.bitmap.Chunks;
 import io.roost.bitmap.ObjectDescriptor;
+import io.roost.protocol.BucketRange;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.Ids;
 import io.roost.protocol.Operator;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
@@ -41,6 +43,8 @@ public record ResultEstimate(int firstKey, int lastKey, long maxCount, double de
             object.cardinality(),
             object.cardinality() / idCount);
       }
+      case BucketRange range ->
+          new ResultEstimate(0, Chunks.KEY_COUNT - 1, Ids.MAX_ID + 1, range.getShare());
       case Expression.Operation(var operator, var operands) ->
           operands.stream()
               .map(operand -> estimateNode(operand, versions))
