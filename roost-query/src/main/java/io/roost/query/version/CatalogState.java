@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +35,10 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Table versions only rise, and a deferral is removed before a newer version is served, so a
- * segment never moves backward. Every such change raises {@code generation} under the monitor,
- * which invalidates the resolutions that {@link #isReusable} validates without locking. Resolutions
- * of exact versions outlast publishes: they depend on {@code identityGeneration}, which rises only
- * when a known number may name another object.
+ * segment never moves backward. Every such change is recorded in {@code changes} under the monitor,
+ * which invalidates the segment's resolutions that {@link #isReusable} validates without locking.
+ * Resolutions of exact versions outlast publishes: they depend on {@code identityChanges}, which
+ * records only that a known number may name another object.
  */
 final class CatalogState {
   /** The promised 2 s, less a margin for clock drift and for sending the reply. */
@@ -64,8 +63,8 @@ final class CatalogState {
   private final TimeSource time;
   private final VersionListener listener;
   volatile Predicate<String> isHot = _ -> false;
-  private final AtomicLong generation = new AtomicLong();
-  private final AtomicLong identityGeneration = new AtomicLong();
+  private final SegmentGenerations changes = new SegmentGenerations();
+  private final SegmentGenerations identityChanges = new SegmentGenerations();
 
   /** Orders listener calls without holding the monitor, which event loops need. */
   private final Object listenerLock = new Object();
@@ -184,50 +183,74 @@ final class CatalogState {
         || !requested.isSatisfiedBy(resolved, known.ancestors)) {
       return false;
     }
+    // confirmedAt was read first, so the generations include the changes of that poll.
     if (requested.isExact()) {
-      return resolved.identityGeneration == identityGeneration.get();
+      return !identityChanges.hasAnyChangedSince(resolved.identityGeneration, resolved.stripes);
     }
-    // confirmedAt was read first, so this generation includes the changes of that poll.
     Timestamp deferredSince = resolved.deferredSince;
-    if (resolved.generation != generation.get()
-        || (deferredSince != null
-            && !deferredSince.isYoungerThan(MAX_DEFERRAL_MILLIS, nowNanos, nowMillis))) {
-      return false;
-    }
-    return true;
+    return !changes.hasAnyChangedSince(resolved.generation, resolved.stripes)
+        && (deferredSince == null
+            || deferredSince.isYoungerThan(MAX_DEFERRAL_MILLIS, nowNanos, nowMillis));
   }
 
-  /** Resolves all segments and remembers the result. Returns null if a store read is needed. */
+  /**
+   * Resolves the segments that have changed since the last resolution, and remembers the result.
+   * Returns null if a store read is needed.
+   */
   synchronized @Nullable ResolvedVersions resolveExpression(
       PreparedExpression prepared, RequestedVersions requested) {
     Timestamp now = Timestamp.read(time);
     Expression expression = prepared.getExpression();
+    ResolvedVersions resolved = prepared.lastResolution;
     SegmentVersion[] versions = new SegmentVersion[expression.getSegmentCount()];
     Timestamp deferredSince = null;
     boolean isProvenByPolls = true;
     for (int i = 0; i < versions.length; i++) {
-      SegmentVersion version = resolveSegment(requested.getConstraint(expression, i), now);
+      String segment = expression.getSegment(i);
+      SegmentVersion version = findUnchangedVersion(resolved, i, requested, now);
       if (version == null) {
-        return null;
+        version = resolveSegment(requested.getConstraint(expression, i), now);
+        if (version == null) {
+          return null;
+        }
+        isProvenByPolls &= known.isProvenByPolls(segment);
       }
       versions[i] = version;
-      isProvenByPolls &= known.isProvenByPolls(version.segment());
-      Deferral deferral = advanceDeferrals(version.segment(), 0, now);
+      Deferral deferral = advanceDeferrals(segment, 0, now);
       if (deferral != null && (deferredSince == null || deferral.since.isBefore(deferredSince))) {
         deferredSince = deferral.since;
       }
     }
-    ResolvedVersions resolved = prepared.lastResolution;
-    // Keeping the object spares the old generation a copy of every resolution at each publish.
     if (resolved == null || !resolved.hasContent(versions, deferredSince)) {
       resolved = new ResolvedVersions(versions, deferredSince);
       prepared.lastResolution = resolved;
     }
     resolved.generation =
-        isProvenByPolls && !requested.isExact() ? generation.get() : ResolvedVersions.NO_GENERATION;
+        isProvenByPolls && !requested.isExact() ? changes.getGeneration() : SegmentGenerations.NONE;
     resolved.identityGeneration =
-        isProvenByPolls ? identityGeneration.get() : ResolvedVersions.NO_GENERATION;
+        isProvenByPolls ? identityChanges.getGeneration() : SegmentGenerations.NONE;
     return resolved;
+  }
+
+  /** As {@link #isReusable}, for one segment of a resolution. */
+  private @Nullable SegmentVersion findUnchangedVersion(
+      @Nullable ResolvedVersions resolved,
+      int segmentIndex,
+      RequestedVersions requested,
+      Timestamp now) {
+    if (resolved == null || !isCatalogFresh(now)) {
+      return null;
+    }
+    SegmentVersion version = resolved.getVersion(segmentIndex);
+    char stripe = resolved.stripes[segmentIndex];
+    var _ = advanceDeferrals(version.segment(), 0, now);
+    boolean hasChanged =
+        requested.isExact()
+            ? identityChanges.hasChangedSince(resolved.identityGeneration, stripe)
+            : changes.hasChangedSince(resolved.generation, stripe);
+    return !hasChanged && requested.isSatisfiedBy(segmentIndex, version, known.ancestors)
+        ? version
+        : null;
   }
 
   /**
@@ -312,7 +335,7 @@ final class CatalogState {
     List<SegmentVersion> page = listLatestVersions(prefix, startAfter, limit);
     for (SegmentVersion version : page) {
       if (deferrals.remove(version.segment()) != null) {
-        generation.incrementAndGet();
+        changes.recordChange(version.segment());
       }
     }
     return page;
@@ -398,7 +421,7 @@ final class CatalogState {
     if (!isSuccessor) {
       invalidateSegment(segment);
     } else if (previousData != null) {
-      generation.incrementAndGet();
+      changes.recordChange(segment);
       known.addEarlierVersion(previous);
       if (entry.data() == null || !known.isCoveredByCatalog(segment)) {
         deferrals.remove(segment);
@@ -424,12 +447,13 @@ final class CatalogState {
   private void invalidateSegment(String segment) {
     known.removeEarlierVersions(segment);
     deferrals.remove(segment);
-    invalidateResolutions();
+    changes.recordChange(segment);
+    identityChanges.recordChange(segment);
   }
 
   private void invalidateResolutions() {
-    generation.incrementAndGet();
-    identityGeneration.incrementAndGet();
+    changes.recordChangeOfAll();
+    identityChanges.recordChangeOfAll();
   }
 
   /** Makes the deferrals of {@code version} and older ones end within {@link #PREPARED_MILLIS}. */
@@ -438,7 +462,7 @@ final class CatalogState {
     deferrals.computeIfPresent(
         version.segment(),
         (_, queue) -> {
-          generation.incrementAndGet();
+          changes.recordChange(version.segment());
           return queue.stream()
               .map(deferral ->
                   deferral.previous.version() < version.version() && since.isBefore(deferral.since)
@@ -457,7 +481,7 @@ final class CatalogState {
         return oldest;
       }
       queue.remove();
-      generation.incrementAndGet();
+      changes.recordChange(segment);
     }
     deferrals.remove(segment);
     return null;

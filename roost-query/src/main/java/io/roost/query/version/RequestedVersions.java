@@ -71,21 +71,24 @@ public final class RequestedVersions {
       return !isExact;
     }
     for (int i = 0; i < resolved.getSegmentCount(); i++) {
-      SegmentVersion served = resolved.getVersion(i);
-      long number = getVersion(i);
-      long tag = getTag(i);
-      if (number == served.version()) {
-        if (tag != served.nonce() && tag != TaggedVersion.NO_TAG) {
-          return false;
-        }
-      } else if (isExact
-          || number > served.version()
-          || (needsEvidence(number, tag, served.version())
-              && !ancestors.containsConfirmed(served.segment(), number, tag, served.version()))) {
+      if (!isSatisfiedBy(i, resolved.getVersion(i), ancestors)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code served} meets the constraint on one segment. */
+  boolean isSatisfiedBy(int segmentIndex, SegmentVersion served, AncestorCache ancestors) {
+    long number = getVersion(segmentIndex);
+    long tag = getTag(segmentIndex);
+    if (number == served.version()) {
+      return tag == served.nonce() || tag == TaggedVersion.NO_TAG;
+    }
+    return !isExact
+        && number < served.version()
+        && (!needsEvidence(number, tag, served.version())
+            || ancestors.containsConfirmed(served.segment(), number, tag, served.version()));
   }
 
   /**

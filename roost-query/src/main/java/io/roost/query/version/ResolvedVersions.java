@@ -11,26 +11,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The one version of each segment that a query reads, by the expression's segment index. */
 public final class ResolvedVersions implements ReplyVersions {
-  /** The generation of a resolution that does not prove its versions to be the current ones. */
-  static final long NO_GENERATION = -1;
-
   private final SegmentVersion[] versions;
   private final byte[] layouts;
+
+  /** The {@link SegmentGenerations} stripe of each segment. */
+  final char[] stripes;
 
   /** The oldest poll that justifies serving a replaced version, or null if none is served. */
   final @Nullable Timestamp deferredSince;
 
   /** The {@link CatalogState} generation in which these versions were last found to be current. */
-  volatile long generation = NO_GENERATION;
+  volatile long generation = SegmentGenerations.NONE;
 
   /** The identity generation in which their numbers were last found to name their objects. */
-  volatile long identityGeneration = NO_GENERATION;
+  volatile long identityGeneration = SegmentGenerations.NONE;
 
   ResolvedVersions(SegmentVersion[] versions, @Nullable Timestamp deferredSince) {
     this.versions = versions;
     this.deferredSince = deferredSince;
     this.layouts = new byte[versions.length];
+    this.stripes = new char[versions.length];
     for (int i = 0; i < versions.length; i++) {
+      stripes[i] = SegmentGenerations.getStripe(versions[i].segment());
       layouts[i] = (byte) versions[i].chooseLayout();
     }
   }
